@@ -1,0 +1,2 @@
+/** Benchmarks and the peers that they compare against. */
+package com.finchpost.benchmark;

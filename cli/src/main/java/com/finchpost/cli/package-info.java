@@ -1,0 +1,2 @@
+/** The finchpost command. */
+package com.finchpost.cli;

@@ -1,0 +1,2 @@
+/** Verified lookups, mirror selection and writes. */
+package com.finchpost.client;

@@ -1,0 +1,2 @@
+/** Replicated log on Apache Ratis, with durability guards. */
+package com.finchpost.consensus;

@@ -1,0 +1,2 @@
+/** Local clusters, faulty mirrors, data and load generators. */
+package com.finchpost.harness;

@@ -1,0 +1,2 @@
+/** The volunteer mirror node. */
+package com.finchpost.mirror;

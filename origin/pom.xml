@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.finchpost</groupId>
+    <artifactId>finchpost</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>finchpost-origin</artifactId>
+  <description>The replicated origin node.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-replica</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-consensus</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,2 @@
+/** The replicated origin node. */
+package com.finchpost.origin;

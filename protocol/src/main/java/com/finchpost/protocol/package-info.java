@@ -1,0 +1,2 @@
+/** Formats, hashing, proof verification and acceptance rules. */
+package com.finchpost.protocol;

@@ -1,0 +1,2 @@
+/** HTTP serving, admission control, certificates and metrics. */
+package com.finchpost.server;

@@ -1,0 +1,2 @@
+/** Versioned Merkle store and bulk import. */
+package com.finchpost.store;

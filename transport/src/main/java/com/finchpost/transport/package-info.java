@@ -1,0 +1,2 @@
+/** HTTP client, event loops and TLS. */
+package com.finchpost.transport;
