@@ -1,0 +1,65 @@
+package com.finchpost.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** One node of a Raft group. Thread-safe. See docs/consensus.md. */
+@SuppressWarnings("DoNotCallSuggester")
+public interface ReplicatedLog extends AutoCloseable {
+    /** The size limit of an entry, a reply and a peer request. */
+    int MAX_ENTRY_BYTES = 16 << 20;
+
+    /**
+     * Founds a new history. Call it once, on the one node whose state machine holds the initial state, at {@link
+     * LogPosition#INITIAL}. The other members start empty and copy that state.
+     *
+     * @throws IOException if {@code config.directory()} already belongs to a history
+     */
+    static void format(LogConfig config) throws IOException {
+        throw new UnsupportedOperationException("not implemented yet");
+    }
+
+    /** Binds the peer port and returns without waiting for peers. */
+    static ReplicatedLog start(LogConfig config, StateMachine stateMachine) throws IOException {
+        throw new UnsupportedOperationException("not implemented yet");
+    }
+
+    /**
+     * Proposes an entry through the leader, from any node, and never retries it. Concurrent appends are unordered.
+     *
+     * @return the reply of the leader's state machine, once a majority has fsynced the entry (this node may apply it
+     *     later); fails with {@link AppendException} only, and within 10 s
+     */
+    CompletableFuture<byte[]> append(byte[] entry);
+
+    /** Whether this node leads and has applied every entry of earlier terms. Not a lease: it can be 2 s out of date. */
+    boolean isLeader();
+
+    /** Whether this node is, or has just heard from, a leader that is in contact with a majority. */
+    boolean hasQuorum();
+
+    /**
+     * Whether the state machine has applied everything that was committed before this node started. It stays true when
+     * the quorum is lost, and is false again while a checkpoint is fetched.
+     */
+    boolean isCaughtUp();
+
+    LogStatus getStatus();
+
+    /** Calls {@link StateMachine#handlePeerRequest} on a member, which may be this node. */
+    CompletableFuture<byte[]> sendRequest(String memberId, byte[] request, Duration timeout);
+
+    /** Replaces the membership, from any node. Added nodes must be running, with {@code members} in their config. */
+    CompletableFuture<Void> changeMembers(List<Member> members);
+
+    /**
+     * Operator override: stops waiting for absent peers and trusts the reachable ones. If this node's disk is old,
+     * entries that only the absent peers hold are lost.
+     */
+    void overrideGate();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,45 @@
+package com.finchpost.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * The replicated state. {@link #apply}, {@link #makeDurable}, {@link #createCheckpoint} and {@link #installCheckpoint}
+ * are never called concurrently with each other; the other methods must be thread-safe.
+ */
+public interface StateMachine {
+    /**
+     * Applies a committed entry deterministically and returns the reply for its proposer. Indexes ascend, with gaps. An
+     * exception is fatal to the node.
+     */
+    byte[] apply(LogPosition position, byte[] entry);
+
+    /**
+     * Returns the position of the last entry in the state: {@link LogPosition#INITIAL} for the initial state, or empty
+     * if there is no state, in which case a checkpoint is installed before any entry is applied. After a start or an
+     * installation, exactly the entries after this position are applied.
+     */
+    Optional<LogPosition> getLastApplied();
+
+    /**
+     * Fsyncs the state and returns the position that {@link #getLastApplied} would at least report after a power loss.
+     * It may be before the last applied entry. The log up to it may be deleted.
+     */
+    LogPosition makeDurable() throws IOException;
+
+    /** Creates {@code directory} with a copy of the state that is no older than the last {@link #makeDurable}. */
+    void createCheckpoint(Path directory) throws IOException;
+
+    /**
+     * Replaces the state, atomically and durably, with a peer's checkpoint. The files are already fsynced, and the
+     * implementation may move them or the whole directory.
+     */
+    void installCheckpoint(Path directory) throws IOException;
+
+    /** Answers {@link ReplicatedLog#sendRequest}, also while the node is gated or has no state. May block. */
+    byte[] handlePeerRequest(byte[] request);
+
+    /** Reports, once, that the log has stopped for good, for example on a full disk. The process should exit. */
+    void handleFatalError(Throwable cause);
+}
