@@ -1,0 +1,99 @@
+package com.finchpost.transport;
+
+import com.finchpost.transport.TransportException.Reason;
+import com.google.common.primitives.Longs;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One request and its partial response. Except for {@link #result}, it is confined to its pool's event loop. */
+final class Call {
+    final HttpRequest request;
+    final CompletableFuture<HttpResponse> result = new CompletableFuture<>();
+
+    /** The path and query. */
+    final String target;
+
+    private final Map<String, String> headers = new HashMap<>();
+    private final BodyBuffer body;
+    private int status;
+    private boolean retried;
+    private @Nullable Runnable abortAction;
+
+    Call(HttpRequest request, String target) {
+        this.request = request;
+        this.target = target;
+        this.body = new BodyBuffer(request.maxResponseBytes());
+    }
+
+    /** Sets what releases the stream or connection if this call fails or is cancelled. */
+    void setAbortAction(Runnable action) {
+        abortAction = action;
+    }
+
+    void abort() {
+        if (abortAction != null) {
+            abortAction.run();
+        }
+    }
+
+    /** Returns true at most once, for a GET that has received nothing. */
+    boolean tryStartRetry() {
+        if (retried || status != 0 || result.isDone() || !request.method().equals("GET")) {
+            return false;
+        }
+        retried = true;
+        abortAction = null;
+        return true;
+    }
+
+    /** Records the final response's headers. Informational responses and trailers are ignored. */
+    void receiveHeaders(int status, Iterator<Map.Entry<CharSequence, CharSequence>> fields) {
+        if (this.status != 0 || status < 200) {
+            return;
+        }
+        this.status = status;
+        fields.forEachRemaining(field -> headers.putIfAbsent(
+                field.getKey().toString().toLowerCase(Locale.ROOT),
+                field.getValue().toString()));
+        headers.remove(":status");
+        Long declaredLength = Longs.tryParse(headers.getOrDefault("content-length", ""));
+        if (declaredLength != null && !body.tryPreallocate(declaredLength)) {
+            failTooLarge();
+        }
+    }
+
+    void receiveData(ByteBuf data) {
+        if (status == 0) {
+            fail(Reason.CONNECTION_LOST, "response has data before its status");
+        } else if (!result.isDone() && !body.tryAppend(data)) {
+            failTooLarge();
+        }
+    }
+
+    boolean hasStatus() {
+        return status != 0;
+    }
+
+    void complete() {
+        if (status == 0) {
+            fail(Reason.CONNECTION_LOST, "response has no status");
+        } else {
+            result.complete(new HttpResponse(status, headers, body.toByteArray()));
+        }
+    }
+
+    void fail(Reason reason, String detail) {
+        if (!result.isDone()) {
+            result.completeExceptionally(new TransportException(reason, request + ": " + detail));
+        }
+    }
+
+    private void failTooLarge() {
+        fail(Reason.RESPONSE_TOO_LARGE, "response body exceeds " + request.maxResponseBytes() + " bytes");
+    }
+}

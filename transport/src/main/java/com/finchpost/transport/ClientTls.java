@@ -1,0 +1,82 @@
+package com.finchpost.transport;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/** Trusted certificate authorities and a session cache. Expensive to create, thread-safe, and meant to be shared. */
+public final class ClientTls {
+    private final SslContext context;
+    private final AtomicInteger lastSessionKey = new AtomicInteger();
+
+    private ClientTls(SslContext context) {
+        this.context = context;
+    }
+
+    /**
+     * Trusts the Java runtime's certificate authorities, and those in {@code caCertificatePem} if it is given: a
+     * network can have a private authority for its origin nodes and public certificates on its mirrors.
+     *
+     * @throws IllegalArgumentException if {@code caCertificatePem} holds no valid certificate
+     */
+    public static ClientTls create(@Nullable String caCertificatePem) {
+        try {
+            SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+            if (caCertificatePem != null) {
+                builder.trustManager(createTrustManagers(caCertificatePem));
+            }
+            return new ClientTls(TlsSettings.buildContext(builder));
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns trust managers for the runtime's certificate authorities and those in {@code caCertificatePem}. */
+    public static TrustManagerFactory createTrustManagers(String caCertificatePem) {
+        try {
+            List<Certificate> authorities = new ArrayList<>(CertificateFactory.getInstance("X.509")
+                    .generateCertificates(new ByteArrayInputStream(caCertificatePem.getBytes(UTF_8))));
+            checkArgument(!authorities.isEmpty(), "ca_certificate holds no PEM certificate");
+            TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+            factory.init((KeyStore) null);
+            authorities.addAll(List.of(((X509TrustManager) factory.getTrustManagers()[0]).getAcceptedIssuers()));
+            KeyStore store = KeyStore.getInstance("PKCS12");
+            store.load(null, null);
+            for (Certificate authority : authorities) {
+                store.setCertificateEntry("authority-" + store.size(), authority);
+            }
+            factory.init(store);
+            return factory;
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException("ca_certificate is not a valid PEM certificate: " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns a new key. Only connections with the same key resume each other's sessions. */
+    int allocateSessionKey() {
+        return lastSessionKey.incrementAndGet() & Integer.MAX_VALUE;
+    }
+
+    SslHandler createHandler(ByteBufAllocator allocator, String host, int sessionKey) {
+        // An SSLEngine uses the peer port only as part of its session cache key.
+        return context.newHandler(allocator, host, sessionKey);
+    }
+}

@@ -1,0 +1,192 @@
+package com.finchpost.transport;
+
+import com.finchpost.transport.TransportException.Reason;
+import com.google.common.base.Throwables;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Opens channels to one endpoint, one at a time: name resolution, address policy, TCP, TLS. Confined to its loop. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Connector {
+    /** Receives exactly one call for each {@link #connect}. */
+    interface Listener {
+        /** Called before the channel delivers any application data. */
+        void onConnected(Channel channel, boolean http2);
+
+        void onConnectFailed(Reason reason, String detail);
+    }
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+    /** Applies while other addresses remain, so that a broken address family does not consume a request's timeout. */
+    private static final int FAILOVER_TIMEOUT_MILLIS = 1_500;
+
+    private static final int MAX_ADDRESSES = 4;
+
+    private final Endpoint endpoint;
+    private final EventLoop loop;
+    private final EventLoops eventLoops;
+    private final ClientTls tls;
+    private final AddressPolicy addressPolicy;
+    private final ChannelCustomizer customizer;
+    private final int sessionKey;
+    private @Nullable Channel pendingChannel;
+    private boolean closed;
+
+    Connector(
+            Endpoint endpoint,
+            EventLoop loop,
+            EventLoops eventLoops,
+            ClientTls tls,
+            AddressPolicy addressPolicy,
+            ChannelCustomizer customizer) {
+        this.endpoint = endpoint;
+        this.loop = loop;
+        this.eventLoops = eventLoops;
+        this.tls = tls;
+        this.addressPolicy = addressPolicy;
+        this.customizer = customizer;
+        this.sessionKey = tls.allocateSessionKey();
+    }
+
+    void connect(Listener listener) {
+        eventLoops
+                .resolveHost(endpoint.host())
+                .whenCompleteAsync(
+                        (addresses, error) -> {
+                            if (error != null) {
+                                listener.onConnectFailed(Reason.CONNECT_FAILED, "cannot resolve " + error.getMessage());
+                                return;
+                            }
+                            Iterator<InetAddress> allowed = addresses.stream()
+                                    .filter(address -> addressPolicy.isAllowed(endpoint, address))
+                                    .limit(MAX_ADDRESSES)
+                                    .iterator();
+                            if (allowed.hasNext()) {
+                                connectToNext(allowed, listener);
+                            } else {
+                                listener.onConnectFailed(Reason.ADDRESS_REFUSED, describeRefusal(addresses.getFirst()));
+                            }
+                        },
+                        loop);
+    }
+
+    void close() {
+        closed = true;
+        if (pendingChannel != null) {
+            pendingChannel.close();
+        }
+    }
+
+    private String describeRefusal(InetAddress address) {
+        return endpoint.secure() || address.isLoopbackAddress()
+                ? address.getHostAddress() + " is not a public address, and allow_private_addresses is false"
+                : "plain HTTP is allowed only on loopback, not to " + address.getHostAddress();
+    }
+
+    private void connectToNext(Iterator<InetAddress> addresses, Listener listener) {
+        if (closed) {
+            listener.onConnectFailed(Reason.CLOSED, "transport is closed");
+            return;
+        }
+        new Attempt(new InetSocketAddress(addresses.next(), endpoint.port()), addresses, listener).start();
+    }
+
+    /** The connection attempt to one address. */
+    private final class Attempt extends ChannelInitializer<Channel> {
+        private final InetSocketAddress address;
+        private final Iterator<InetAddress> remainingAddresses;
+        private final Listener listener;
+        private final ScheduledFuture<?> timeout;
+        private boolean finished;
+
+        Attempt(InetSocketAddress address, Iterator<InetAddress> remainingAddresses, Listener listener) {
+            this.address = address;
+            this.remainingAddresses = remainingAddresses;
+            this.listener = listener;
+            int millis = remainingAddresses.hasNext() ? FAILOVER_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
+            timeout =
+                    loop.schedule(() -> fail("no connection within " + millis + " ms"), millis, TimeUnit.MILLISECONDS);
+        }
+
+        void start() {
+            ChannelFuture connected = new Bootstrap()
+                    .group(loop)
+                    .channel(EpollSocketChannel.class)
+                    .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
+                    .handler(this)
+                    .connect(address);
+            pendingChannel = connected.channel();
+            connected.addListener(result -> {
+                if (!result.isSuccess()) {
+                    fail("cannot connect: "
+                            + Throwables.getRootCause(result.cause()).getMessage());
+                } else if (!endpoint.secure()) {
+                    succeed(connected.channel(), true);
+                } else {
+                    // The SslHandler's handshake timeout applies from here.
+                    timeout.cancel(false);
+                }
+            });
+        }
+
+        @Override
+        protected void initChannel(Channel channel) {
+            customizer.customize(channel, address);
+            if (!endpoint.secure()) {
+                return;
+            }
+            SslHandler handler = tls.createHandler(channel.alloc(), endpoint.host(), sessionKey);
+            channel.pipeline().addLast(handler, CloseOnException.INSTANCE);
+            handler.handshakeFuture().addListener(result -> {
+                if (result.isSuccess()) {
+                    succeed(channel, ApplicationProtocolNames.HTTP_2.equals(handler.applicationProtocol()));
+                } else {
+                    fail("TLS handshake failed: " + Throwables.getRootCause(result.cause()));
+                }
+            });
+        }
+
+        private void succeed(Channel channel, boolean http2) {
+            if (tryFinish()) {
+                pendingChannel = null;
+                listener.onConnected(channel, http2);
+            }
+        }
+
+        private void fail(String detail) {
+            if (!tryFinish()) {
+                return;
+            }
+            if (pendingChannel != null && pendingChannel.isRegistered()) {
+                pendingChannel.close();
+            }
+            pendingChannel = null;
+            if (remainingAddresses.hasNext()) {
+                connectToNext(remainingAddresses, listener);
+            } else {
+                listener.onConnectFailed(Reason.CONNECT_FAILED, detail);
+            }
+        }
+
+        private boolean tryFinish() {
+            boolean first = !finished;
+            finished = true;
+            timeout.cancel(false);
+            return first;
+        }
+    }
+}

@@ -1,0 +1,73 @@
+package com.finchpost.transport;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The I/O and name resolution threads that all clients and servers of a process share. All are daemon threads. */
+public final class EventLoops implements AutoCloseable {
+    private static final int MAX_RESOLVER_THREADS = 32;
+
+    private final EventLoopGroup group;
+
+    // The system resolver blocks in native code, which would pin the carrier of a virtual thread.
+    private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
+            MAX_RESOLVER_THREADS,
+            MAX_RESOLVER_THREADS,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("resolver", true));
+
+    private EventLoops(int threadCount) {
+        group = new MultiThreadIoEventLoopGroup(
+                threadCount, new DefaultThreadFactory("event-loop", true), EpollIoHandler.newFactory());
+        resolver.allowCoreThreadTimeOut(true);
+    }
+
+    /** Creates one event loop per available processor. A thread starts when its loop is first used. */
+    public static EventLoops create() {
+        return create(Runtime.getRuntime().availableProcessors());
+    }
+
+    public static EventLoops create(int threadCount) {
+        return new EventLoops(threadCount);
+    }
+
+    /** Returns the loops, which also serve as a {@code ScheduledExecutorService} for non-blocking tasks. */
+    public EventLoopGroup group() {
+        return group;
+    }
+
+    /** Resolves a host name or IP literal without blocking. The future fails with {@link UnknownHostException}. */
+    public CompletableFuture<List<InetAddress>> resolveHost(String host) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+        if (literal != null) {
+            return CompletableFuture.completedFuture(List.of(literal));
+        }
+        CompletableFuture<List<InetAddress>> addresses = new CompletableFuture<>();
+        resolver.execute(() -> {
+            try {
+                addresses.complete(List.of(InetAddress.getAllByName(host)));
+            } catch (UnknownHostException e) {
+                addresses.completeExceptionally(e);
+            }
+        });
+        return addresses;
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+        resolver.shutdownNow();
+    }
+}

@@ -1,0 +1,49 @@
+package com.finchpost.transport;
+
+import java.time.Duration;
+import java.util.Map;
+
+/**
+ * An outgoing request. The {@code body} array is not copied and must not change.
+ *
+ * @param url absolute, with its path and query already percent-encoded
+ * @param headers with lower-case names
+ * @param timeout for everything from name resolution to the last byte of the response; 10 s by default
+ * @param maxResponseBytes limit of the response body; 1 MiB by default
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record HttpRequest(
+        String method, String url, Map<String, String> headers, byte[] body, Duration timeout, int maxResponseBytes) {
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    private static final int DEFAULT_MAX_RESPONSE_BYTES = 1 << 20;
+
+    public static HttpRequest get(String url) {
+        return of("GET", url, new byte[0]);
+    }
+
+    public static HttpRequest post(String url, byte[] body) {
+        return of("POST", url, body);
+    }
+
+    public static HttpRequest of(String method, String url, byte[] body) {
+        return new HttpRequest(method, url, Map.of(), body, DEFAULT_TIMEOUT, DEFAULT_MAX_RESPONSE_BYTES);
+    }
+
+    public HttpRequest withHeader(String name, String value) {
+        return new HttpRequest(method, url, Headers.copyWith(headers, name, value), body, timeout, maxResponseBytes);
+    }
+
+    public HttpRequest withTimeout(Duration timeout) {
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes);
+    }
+
+    public HttpRequest withMaxResponseBytes(int maxResponseBytes) {
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes);
+    }
+
+    /** Omits the path and headers, which hold queries and credentials. */
+    @Override
+    public String toString() {
+        return method + " " + Endpoint.extractPrefix(url);
+    }
+}

@@ -1,0 +1,23 @@
+package com.finchpost.transport;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * An asynchronous HTTP client for untrusted servers. It follows no redirects, decodes no content encoding and keeps
+ * no cookies. Implementations are thread-safe.
+ */
+public interface HttpTransport extends AutoCloseable {
+    /**
+     * Sends {@code request}. The future completes with a response of any status or fails with a {@link
+     * TransportException}. It completes on an event loop, so dependent stages must not block. Cancelling this future
+     * (not a dependent stage) aborts the request.
+     */
+    CompletableFuture<HttpResponse> send(HttpRequest request);
+
+    /** Returns whether a request to {@code url} would use an established connection that is not suspected dead. */
+    boolean isConnected(String url);
+
+    /** Closes all connections and fails pending requests, without blocking. */
+    @Override
+    void close();
+}

@@ -1,0 +1,40 @@
+package com.finchpost.transport;
+
+import java.io.IOException;
+
+/** A request that ended without a complete response. It has no stack trace, since failing peers are routine. */
+public final class TransportException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    /** Why a request failed. */
+    public enum Reason {
+        /** The URL is malformed or the address policy forbids it. Nothing was sent. */
+        ADDRESS_REFUSED,
+        /** Name resolution, the TCP connection or the TLS handshake failed. Nothing was sent. */
+        CONNECT_FAILED,
+        /** The node's monthly traffic cap is exhausted. Nothing was sent. */
+        TRAFFIC_CAP,
+        /** The connection or stream ended early, or the server violated HTTP. */
+        CONNECTION_LOST,
+        TIMEOUT,
+        RESPONSE_TOO_LARGE,
+        /** The transport was closed. */
+        CLOSED
+    }
+
+    private final Reason reason;
+
+    public TransportException(Reason reason, String message) {
+        super(message);
+        this.reason = reason;
+    }
+
+    public Reason reason() {
+        return reason;
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+}
