@@ -9,6 +9,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>files</module>
     <module>transport</module>
     <module>server</module>
     <module>store</module>
@@ -96,6 +97,11 @@
       <dependency>
         <groupId>com.finchpost</groupId>
         <artifactId>finchpost-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.finchpost</groupId>
+        <artifactId>finchpost-files</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,88 @@
+package com.finchpost.protocol.codec;
+
+import com.finchpost.protocol.VerificationException;
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdException;
+import java.nio.ByteBuffer;
+import java.util.Set;
+
+/** The {@code section} framing of docs/protocol.md: bytes with their length, as one zstd frame when that is smaller. */
+public final class CompressedBlock {
+    private static final int IDENTITY = 0;
+    private static final int ZSTD = 1;
+    private static final int COMPRESSION_LEVEL = 3;
+
+    /** Shorter content is mostly hashes, which do not compress. */
+    private static final int MIN_COMPRESSIBLE_BYTES = 640;
+
+    private static final int FRAME_MAGIC = 0x28B52FFD;
+    private static final int DESCRIPTOR_OFFSET = 4;
+    private static final Set<Integer> SINGLE_SEGMENT_DESCRIPTORS = Set.of(0x20, 0x60, 0xA0);
+
+    private CompressedBlock() {}
+
+    public static byte[] encode(byte[] content) {
+        if (content.length >= MIN_COMPRESSIBLE_BYTES) {
+            byte[] frame = compressFrame(content);
+            if (frame.length < content.length) {
+                return new ByteWriter(frame.length + 11)
+                        .writeU8(ZSTD)
+                        .writeVarint(content.length)
+                        .writeVarintPrefixed(Bytes.wrap(frame))
+                        .toByteArray();
+            }
+        }
+        return encodeUncompressed(content);
+    }
+
+    public static byte[] encodeUncompressed(byte[] content) {
+        return new ByteWriter(content.length + 6)
+                .writeU8(IDENTITY)
+                .writeVarintPrefixed(Bytes.wrap(content))
+                .toByteArray();
+    }
+
+    /** Returns the content of {@code block}, which must hold nothing else. */
+    public static byte[] decode(byte[] block, int maxContentBytes) throws VerificationException {
+        ByteReader reader = new ByteReader(block);
+        byte[] content = read(reader, maxContentBytes);
+        reader.expectEnd();
+        return content;
+    }
+
+    /** Reads one block. A length above {@code maxContentBytes} is rejected before anything is allocated. */
+    public static byte[] read(ByteReader reader, int maxContentBytes) throws VerificationException {
+        int encoding = reader.readU8();
+        int length = reader.readVarint(maxContentBytes);
+        return switch (encoding) {
+            case IDENTITY -> reader.readBytes(length);
+            case ZSTD -> decompressFrame(reader.readVarintPrefixed(length - 1).array(), length);
+            default -> throw VerificationException.malformed("unknown block encoding " + encoding);
+        };
+    }
+
+    private static byte[] compressFrame(byte[] content) {
+        try (var context = new ZstdCompressCtx()) {
+            // zstd shrinks the window to the content, and emits a single segment when the window covers it.
+            return context.setLevel(COMPRESSION_LEVEL)
+                    .setWindowLog(Zstd.windowLogMax())
+                    .compress(content);
+        }
+    }
+
+    private static byte[] decompressFrame(byte[] frame, int length) throws VerificationException {
+        try {
+            if (frame.length <= DESCRIPTOR_OFFSET
+                    || ByteBuffer.wrap(frame).getInt() != FRAME_MAGIC
+                    || !SINGLE_SEGMENT_DESCRIPTORS.contains(frame[DESCRIPTOR_OFFSET] & 0xFF)
+                    || Zstd.getFrameContentSize(frame) != length
+                    || Zstd.findFrameCompressedSize(frame) != frame.length) {
+                throw VerificationException.malformed("expected one single-segment zstd frame of " + length + " bytes");
+            }
+            return Zstd.decompress(frame, length);
+        } catch (ZstdException e) {
+            throw VerificationException.malformed("invalid zstd frame: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package com.finchpost.protocol.codec;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HexFormat;
+
+/** A SHA-256 digest as four big-endian words, ordered as unsigned bytes. */
+public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
+    public static final int BYTES = 32;
+
+    private static final MessageDigest PROTOTYPE = loadSha256();
+
+    /** Returns the SHA-256 digest of {@code data}. */
+    public static Hash digest(byte[] data) {
+        return digest(data, 0, data.length);
+    }
+
+    public static Hash digest(byte[] data, int offset, int length) {
+        try {
+            // Cloning avoids a provider lookup, and a ThreadLocal would not be reused by virtual threads.
+            MessageDigest digest = (MessageDigest) PROTOTYPE.clone();
+            digest.update(data, offset, length);
+            return read(digest.digest(), 0);
+        } catch (CloneNotSupportedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Reads the 32 bytes at {@code offset} as a hash. */
+    public static Hash read(byte[] source, int offset) {
+        ByteBuffer buffer = ByteBuffer.wrap(source, offset, BYTES);
+        return new Hash(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+    }
+
+    public void write(byte[] target, int offset) {
+        ByteBuffer.wrap(target, offset, BYTES)
+                .putLong(word0)
+                .putLong(word1)
+                .putLong(word2)
+                .putLong(word3);
+    }
+
+    public byte[] toByteArray() {
+        byte[] bytes = new byte[BYTES];
+        write(bytes, 0);
+        return bytes;
+    }
+
+    public String toBase64() {
+        return Base64.getEncoder().encodeToString(toByteArray());
+    }
+
+    /** Returns the leading {@code bucketBits} bits: the bucket of the partition with this hash. */
+    public int getBucketIndex(int bucketBits) {
+        return bucketBits == 0 ? 0 : (int) (word0 >>> (Long.SIZE - bucketBits));
+    }
+
+    @Override
+    public int compareTo(Hash other) {
+        if (word0 != other.word0) {
+            return Long.compareUnsigned(word0, other.word0);
+        }
+        if (word1 != other.word1) {
+            return Long.compareUnsigned(word1, other.word1);
+        }
+        return word2 != other.word2
+                ? Long.compareUnsigned(word2, other.word2)
+                : Long.compareUnsigned(word3, other.word3);
+    }
+
+    @Override
+    public String toString() {
+        return HexFormat.of().formatHex(toByteArray());
+    }
+
+    private static MessageDigest loadSha256() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new AssertionError(e);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package com.finchpost.protocol.directory;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
+import java.util.List;
+
+/** One node in the signed directory. Unknown members are ignored, so that a newer origin can add some. */
+@JsonIgnoreProperties(ignoreUnknown = true)
+public record DirectoryEntry(
+        String id,
+        String region,
+        String url,
+        int weight,
+        Status status,
+        String key,
+        String operator,
+        int shardCount,
+        List<Integer> shards) {
+    public static final Hash MIRROR_PARTITION = RecordKey.hashPartition("mirror");
+    public static final Hash ORIGIN_PARTITION = RecordKey.hashPartition("origin");
+
+    public enum Status {
+        ONLINE,
+        OFFLINE,
+        DELISTED
+    }
+
+    public DirectoryEntry {
+        url = new NodeAddress(id, url, region, weight).url();
+        shards = List.copyOf(shards);
+    }
+
+    /** Throws {@link IllegalArgumentException} if {@code value} is not an entry. */
+    public static DirectoryEntry decode(Bytes value) {
+        return Json.decode(value.array(), DirectoryEntry.class);
+    }
+
+    public RecordKey toKey(Hash partitionHash) {
+        return new RecordKey(partitionHash, Bytes.ofUtf8(region + "/" + id));
+    }
+
+    public Mutation.Put toMutation(Hash partitionHash) {
+        return new Mutation.Put(toKey(partitionHash), Bytes.wrap(Json.encode(this)));
+    }
+
+    public NodeAddress toAddress() {
+        return new NodeAddress(id, url, region, weight);
+    }
+}

@@ -1,0 +1,69 @@
+package com.finchpost.protocol.proof;
+
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.tree.TopTreeView;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Assembles an answer from a signed root, a top tree and encoded sections, without hashing or copying the sections. */
+public final class AnswerEncoder {
+    private final int bucketBits;
+    private final TopTreeView topTree;
+    private final List<BucketQuery> buckets;
+    private final List<byte[]> sections;
+    private final List<byte[]> parts = new ArrayList<>(3);
+    private final ByteWriter pending = new ByteWriter(1024);
+    private int sectionIndex;
+
+    private AnswerEncoder(int bucketBits, TopTreeView topTree, List<BucketQuery> buckets, List<byte[]> sections) {
+        this.bucketBits = bucketBits;
+        this.topTree = topTree;
+        this.buckets = buckets;
+        this.sections = sections;
+    }
+
+    /**
+     * Returns buffers whose concatenation is the answer.
+     *
+     * @param buckets the result of {@link Query#splitByBucket}
+     * @param sections the encoded section of each of {@code buckets}
+     */
+    public static List<byte[]> encodeParts(
+            SignedRoot root, TreeId tree, TopTreeView topTree, List<BucketQuery> buckets, List<byte[]> sections) {
+        AnswerEncoder encoder = new AnswerEncoder(root.header().getBucketBits(tree), topTree, buckets, sections);
+        encoder.pending.writeU8(Answer.FORMAT).writeU16Prefixed(root.getEncoded());
+        encoder.writeNode(0, 0);
+        encoder.flushPending();
+        return encoder.parts;
+    }
+
+    /** Like {@link #encodeParts}, as one array. */
+    public static byte[] encode(
+            SignedRoot root, TreeId tree, TopTreeView topTree, List<BucketQuery> buckets, List<byte[]> sections) {
+        ByteWriter writer = new ByteWriter();
+        encodeParts(root, tree, topTree, buckets, sections).forEach(writer::writeBytes);
+        return writer.toByteArray();
+    }
+
+    private void writeNode(int depth, int index) {
+        if (sectionIndex == buckets.size()
+                || buckets.get(sectionIndex).bucketIndex() >>> (bucketBits - depth) != index) {
+            pending.writeHash(topTree.getNodeHash(depth, index));
+        } else if (depth == bucketBits) {
+            flushPending();
+            parts.add(sections.get(sectionIndex++));
+        } else {
+            writeNode(depth + 1, 2 * index);
+            writeNode(depth + 1, 2 * index + 1);
+        }
+    }
+
+    private void flushPending() {
+        if (pending.size() > 0) {
+            parts.add(pending.toByteArray());
+            pending.clear();
+        }
+    }
+}

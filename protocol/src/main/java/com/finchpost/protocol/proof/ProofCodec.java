@@ -1,0 +1,113 @@
+package com.finchpost.protocol.proof;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.RecordKey;
+import java.util.List;
+
+/** The uncompressed {@code proof} encoding of docs/protocol.md, which is relative to a bucket's sub-query. */
+public final class ProofCodec {
+    /** The longest trie path: the partition hash, nine bits per sort-key byte, and the terminator. */
+    static final int MAX_DEPTH = 256 + 9 * Limits.MAX_KEY_BYTES + 1;
+
+    private static final int EMPTY_BUCKET = 0;
+    private static final int BRANCH = 1;
+    private static final int PRUNED = 2;
+    private static final int HASH_LEAF = 3;
+    private static final int VALUE_LEAF = 4;
+    private static final int EXPLICIT_PARTITION = 0xFF;
+
+    private final List<Hash> indexedPartitions;
+
+    /** Creates a codec that abbreviates each of the distinct {@code indexedPartitions} to its index. */
+    public ProofCodec(List<Hash> indexedPartitions) {
+        this.indexedPartitions = indexedPartitions;
+    }
+
+    public static ProofCodec forQuery(Query subQuery) {
+        return new ProofCodec(subQuery.ranges().stream()
+                .map(KeyRange::partitionHash)
+                .distinct()
+                .toList());
+    }
+
+    public byte[] encode(ProofNode proof) {
+        ByteWriter writer = new ByteWriter(4096);
+        writeNode(writer, proof);
+        return writer.toByteArray();
+    }
+
+    public ProofNode decode(byte[] encoded) throws VerificationException {
+        ByteReader reader = new ByteReader(encoded);
+        ProofNode proof = readNode(reader, 0);
+        reader.expectEnd();
+        return proof;
+    }
+
+    private void writeNode(ByteWriter writer, ProofNode node) {
+        switch (node) {
+            case ProofNode.EmptyBucket _ -> writer.writeU8(EMPTY_BUCKET);
+            case ProofNode.Branch branch -> {
+                writeNode(writer.writeU8(BRANCH), branch.left());
+                writeNode(writer, branch.right());
+            }
+            case ProofNode.Pruned pruned -> writer.writeU8(PRUNED).writeHash(pruned.hash());
+            case ProofNode.HashLeaf leaf ->
+                writeKey(writer.writeU8(HASH_LEAF), leaf.key()).writeHash(leaf.valueHash());
+            case ProofNode.ValueLeaf leaf ->
+                writeKey(writer.writeU8(VALUE_LEAF), leaf.key()).writeVarintPrefixed(leaf.value());
+        }
+    }
+
+    private ByteWriter writeKey(ByteWriter writer, RecordKey key) {
+        int index = indexedPartitions.indexOf(key.partitionHash());
+        return index < 0
+                ? key.write(writer.writeU8(EXPLICIT_PARTITION))
+                : writer.writeU8(index).writeU8Prefixed(key.sortKey());
+    }
+
+    private ProofNode readNode(ByteReader reader, int depth) throws VerificationException {
+        if (depth > MAX_DEPTH) {
+            throw VerificationException.malformed("proof is deeper than " + MAX_DEPTH + " branches");
+        }
+        int tag = reader.readU8();
+        if (tag == EMPTY_BUCKET && depth == 0) {
+            return new ProofNode.EmptyBucket();
+        }
+        return switch (tag) {
+            case BRANCH -> readBranch(reader, depth);
+            case PRUNED -> new ProofNode.Pruned(reader.readHash());
+            case HASH_LEAF -> new ProofNode.HashLeaf(readKey(reader), reader.readHash());
+            case VALUE_LEAF ->
+                new ProofNode.ValueLeaf(readKey(reader), reader.readVarintPrefixed(Limits.MAX_VALUE_BYTES));
+            default -> throw VerificationException.malformed("invalid proof node tag " + tag + " at depth " + depth);
+        };
+    }
+
+    private ProofNode readBranch(ByteReader reader, int depth) throws VerificationException {
+        ProofNode left = readNode(reader, depth + 1);
+        ProofNode right = readNode(reader, depth + 1);
+        if (left instanceof ProofNode.Pruned && right instanceof ProofNode.Pruned) {
+            throw VerificationException.badProof("branch at depth " + depth + " has two pruned children");
+        }
+        return new ProofNode.Branch(left, right);
+    }
+
+    private RecordKey readKey(ByteReader reader) throws VerificationException {
+        int index = reader.readU8();
+        if (index < indexedPartitions.size()) {
+            return new RecordKey(indexedPartitions.get(index), reader.readU8Prefixed());
+        }
+        if (index != EXPLICIT_PARTITION) {
+            throw VerificationException.malformed("partition index " + index + " is not in the query");
+        }
+        RecordKey key = RecordKey.read(reader);
+        if (indexedPartitions.contains(key.partitionHash())) {
+            throw VerificationException.malformed("explicit partition hash " + key.partitionHash() + " has an index");
+        }
+        return key;
+    }
+}

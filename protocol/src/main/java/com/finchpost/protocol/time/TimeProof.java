@@ -1,0 +1,58 @@
+package com.finchpost.protocol.time;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.tree.TreeHashes;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A hash path from a nonce to a signed batch root. It is untrusted until {@code TrustRoot.verifyTime} passes. */
+public record TimeProof(SignedTime time, List<Step> steps) {
+    public static final int MAX_STEPS = 64;
+    public static final int MAX_ENCODED_BYTES = 4 + SignedNote.MAX_BYTES + MAX_STEPS * (1 + Hash.BYTES);
+
+    private static final int FORMAT = 1;
+
+    public record Step(boolean siblingIsRight, Hash sibling) {}
+
+    public TimeProof {
+        steps = List.copyOf(steps);
+    }
+
+    public static TimeProof decode(byte[] encoded) throws VerificationException {
+        ByteReader reader = new ByteReader(encoded);
+        reader.expectFormat("time proof", FORMAT);
+        SignedTime time = SignedTime.decode(reader.readU16Prefixed().array());
+        List<Step> steps = new ArrayList<>();
+        for (int remaining = reader.readVarint(MAX_STEPS); remaining > 0; remaining--) {
+            steps.add(new Step(reader.readVarint(1) == 1, reader.readHash()));
+        }
+        reader.expectEnd();
+        return new TimeProof(time, steps);
+    }
+
+    public byte[] encode() {
+        ByteWriter writer = new ByteWriter()
+                .writeU8(FORMAT)
+                .writeU16Prefixed(time.note().getEncoded())
+                .writeU8(steps.size());
+        steps.forEach(step -> writer.writeU8(step.siblingIsRight() ? 1 : 0).writeHash(step.sibling()));
+        return writer.toByteArray();
+    }
+
+    /** Checks that the steps lead from {@code nonce} to the batch root. */
+    public void verifyPath(Hash nonce) throws VerificationException {
+        Hash hash = nonce;
+        for (Step step : steps) {
+            hash = step.siblingIsRight()
+                    ? TreeHashes.hashNonceNode(hash, step.sibling())
+                    : TreeHashes.hashNonceNode(step.sibling(), hash);
+        }
+        if (!hash.equals(time.batchRoot())) {
+            throw VerificationException.badProof("the time proof is for another nonce");
+        }
+    }
+}

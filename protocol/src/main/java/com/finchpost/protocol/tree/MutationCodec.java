@@ -1,0 +1,45 @@
+package com.finchpost.protocol.tree;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The binary form of a mutation list: a varint count, then a tag byte and the fields of each mutation. */
+public final class MutationCodec {
+    private static final int PUT = 0;
+    private static final int DELETE = 1;
+    private static final int DELETE_PARTITION = 2;
+
+    private MutationCodec() {}
+
+    public static void writeMutations(ByteWriter writer, List<Mutation> mutations) {
+        writer.writeVarint(mutations.size());
+        for (Mutation mutation : mutations) {
+            switch (mutation) {
+                case Mutation.Put put -> put.key().write(writer.writeU8(PUT)).writeVarintPrefixed(put.value());
+                case Mutation.Delete delete -> delete.key().write(writer.writeU8(DELETE));
+                case Mutation.DeletePartition delete ->
+                    writer.writeU8(DELETE_PARTITION).writeHash(delete.partitionHash());
+            }
+        }
+    }
+
+    public static List<Mutation> readMutations(ByteReader reader) throws VerificationException {
+        List<Mutation> mutations = new ArrayList<>();
+        for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
+            int tag = reader.readU8();
+            mutations.add(
+                    switch (tag) {
+                        case PUT ->
+                            new Mutation.Put(RecordKey.read(reader), reader.readVarintPrefixed(Limits.MAX_VALUE_BYTES));
+                        case DELETE -> new Mutation.Delete(RecordKey.read(reader));
+                        case DELETE_PARTITION -> new Mutation.DeletePartition(reader.readHash());
+                        default -> throw VerificationException.malformed("unknown mutation tag " + tag);
+                    });
+        }
+        return mutations;
+    }
+}

@@ -1,0 +1,30 @@
+package com.finchpost.protocol.version;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.note.SigningKey;
+
+/** The note that clients accept a version by. It is untrusted until {@code TrustRoot.verifyRoot} passes. */
+public record SignedRoot(VersionHeader header, SignedNote note) {
+    private static final String TYPE_LINE = "finchpost root 1";
+
+    public static SignedRoot sign(VersionHeader header, SigningKey onlineKey) {
+        return new SignedRoot(header, SignedNote.sign(header.formatLines(TYPE_LINE), onlineKey));
+    }
+
+    public static SignedRoot decode(byte[] encoded) throws VerificationException {
+        SignedNote note = SignedNote.decode(encoded);
+        return new SignedRoot(
+                VersionHeader.parseLines(note.readLines(TYPE_LINE, VersionHeader.LINE_COUNT, VersionHeader.LINE_COUNT)),
+                note);
+    }
+
+    public long getVersion() {
+        return header.version();
+    }
+
+    public Bytes getEncoded() {
+        return note.getEncoded();
+    }
+}

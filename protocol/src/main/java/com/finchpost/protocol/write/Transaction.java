@@ -1,0 +1,88 @@
+package com.finchpost.protocol.write;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.CompanyRecord;
+import com.finchpost.protocol.tree.Mutation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Operations that apply atomically, at most once per {@code id}. It is also one line of {@code edits.jsonl}, where the
+ * id is optional; the write API requires it.
+ */
+public record Transaction(@Nullable String id, @Nullable List<Precondition> preconditions, List<Operation> operations) {
+    private static final Pattern ID = Pattern.compile("[!-~]{1,128}");
+
+    public static Transaction of(Operation... operations) {
+        return new Transaction(null, null, List.of(operations));
+    }
+
+    public Transaction withId(String newId) {
+        return new Transaction(newId, preconditions, operations);
+    }
+
+    public List<Precondition> listPreconditions() {
+        return requireNonNullElse(preconditions, List.of());
+    }
+
+    /** Validates the whole transaction, or throws {@link IllegalArgumentException} naming the member or limit. */
+    public List<Mutation> toMutations() {
+        checkArgument(
+                id == null || ID.matcher(id).matches(),
+                "id must be 1 to 128 printable ASCII characters without spaces");
+        checkArgument(!operations.isEmpty(), "operations is empty");
+        int stepCount = operations.size() + listPreconditions().size();
+        checkArgument(
+                stepCount <= Limits.MAX_TRANSACTION_OPERATIONS,
+                "transaction has %s operations and preconditions; the limit is %s",
+                stepCount,
+                Limits.MAX_TRANSACTION_OPERATIONS);
+        List<Mutation> mutations = convertEach("operations", operations, Operation::toMutation);
+        // A precondition has the same key and value limits as a put.
+        List<Mutation> conditions = convertEach(
+                "preconditions",
+                listPreconditions(),
+                condition -> new CompanyRecord(
+                                condition.company(), condition.key(), requireNonNullElse(condition.value(), ""))
+                        .toMutation());
+        long byteCount = Stream.concat(mutations.stream(), conditions.stream())
+                .mapToLong(Transaction::countBytes)
+                .sum();
+        checkArgument(
+                byteCount <= Limits.MAX_TRANSACTION_BYTES,
+                "transaction has %s bytes; the limit is %s",
+                byteCount,
+                Limits.MAX_TRANSACTION_BYTES);
+        return mutations;
+    }
+
+    private static <T> List<Mutation> convertEach(String memberName, List<T> items, Function<T, Mutation> converter) {
+        List<Mutation> mutations = new ArrayList<>(items.size());
+        for (T item : items) {
+            try {
+                mutations.add(converter.apply(item));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException(memberName + "[" + mutations.size() + "]: " + e.getMessage(), e);
+            }
+        }
+        return mutations;
+    }
+
+    private static int countBytes(Mutation mutation) {
+        return Hash.BYTES
+                + switch (mutation) {
+                    case Mutation.Put put ->
+                        put.key().sortKey().length() + put.value().length();
+                    case Mutation.Delete delete -> delete.key().sortKey().length();
+                    case Mutation.DeletePartition _ -> 0;
+                };
+    }
+}
