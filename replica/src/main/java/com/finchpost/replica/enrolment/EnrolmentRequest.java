@@ -1,0 +1,57 @@
+package com.finchpost.replica.enrolment;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.protocol.RejectionReason;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.note.VerifierKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of {@code POST /v1/mirrors}, which enrols or updates a mirror and returns its directory entry.
+ *
+ * @param statement a signed note that holds a {@link MirrorStatement}
+ * @param invitationSecret required only if the mirror is not in the directory
+ */
+public record EnrolmentRequest(String statement, @Nullable String invitationSecret) {
+    public static final String PATH = "/v1/mirrors";
+    public static final int MAX_BODY_BYTES = 2 * SignedNote.MAX_BYTES;
+
+    private static final String TYPE_LINE = "finchpost mirror 1";
+
+    public static EnrolmentRequest sign(
+            MirrorStatement statement, String networkId, SigningKey mirrorKey, @Nullable String invitationSecret) {
+        SignedNote note = SignedNote.sign(List.of(TYPE_LINE, networkId, Json.encodeLine(statement)), mirrorKey);
+        return new EnrolmentRequest(note.getEncoded().toUtf8(), invitationSecret);
+    }
+
+    /** Returns the statement, if it is for {@code networkId} and signed by the key that it names. */
+    public MirrorStatement verifyStatement(String networkId) throws VerificationException {
+        SignedNote note = SignedNote.decode(statement.getBytes(UTF_8));
+        List<String> lines = note.readLines(TYPE_LINE, 3, 3);
+        if (!lines.get(1).equals(networkId)) {
+            throw new VerificationException(
+                    RejectionReason.WRONG_NETWORK, "network id is " + lines.get(1) + ", expected " + networkId);
+        }
+        try {
+            MirrorStatement decoded = Json.decode(lines.get(2).getBytes(UTF_8), MirrorStatement.class);
+            note.verifySignatures(List.of(VerifierKey.parse(decoded.key())), 1);
+            return decoded;
+        } catch (IllegalArgumentException e) {
+            throw VerificationException.malformed("statement: " + e.getMessage());
+        }
+    }
+
+    public byte[] encode() {
+        return Json.encode(this);
+    }
+
+    @Override
+    public String toString() {
+        return "EnrolmentRequest[" + statement + "]";
+    }
+}

@@ -1,0 +1,36 @@
+package com.finchpost.replica.enrolment;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.ClientConfig;
+import java.util.Base64;
+
+/**
+ * Everything that a volunteer needs to enrol a mirror. Its text form is the invitation token.
+ *
+ * @param network the trust root and the origin nodes
+ */
+public record Invitation(String secret, ClientConfig network) {
+    private static final String PREFIX = "finchpost-invitation-1.";
+
+    /** Parses a token, ignoring whitespace that a mail client added. Errors never quote the token. */
+    public static Invitation parse(String token) {
+        String compact = token.replaceAll("\\s", "");
+        checkArgument(compact.startsWith(PREFIX), "an invitation token must start with '%s'", PREFIX);
+        try {
+            return Json.decode(Base64.getUrlDecoder().decode(compact.substring(PREFIX.length())), Invitation.class);
+        } catch (IllegalArgumentException _) {
+            throw new IllegalArgumentException("the invitation token is truncated or corrupt");
+        }
+    }
+
+    public String encodeToken() {
+        return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(Json.encode(this));
+    }
+
+    @Override
+    public String toString() {
+        return "Invitation[origins=" + network.origins() + "]";
+    }
+}

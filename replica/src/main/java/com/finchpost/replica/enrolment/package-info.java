@@ -1,0 +1,2 @@
+/** The messages by which a mirror joins the directory and updates its entry. */
+package com.finchpost.replica.enrolment;
