@@ -16,7 +16,20 @@
     </dependency>
     <dependency>
       <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
       <artifactId>finchpost-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.shredzone.acme4j</groupId>
+      <artifactId>acme4j-client</artifactId>
+      <version>4.0.0</version>
     </dependency>
   </dependencies>
 </project>

@@ -61,6 +61,12 @@ final class ConnectionPool implements Connector.Listener {
     }
 
     /** Thread-safe. */
+    void closeConnections() {
+        connected = false;
+        loop.execute(() -> List.copyOf(connections).forEach(ClientConnection::disconnect));
+    }
+
+    /** Thread-safe. */
     void close() {
         if (loop.isShuttingDown()) {
             return;

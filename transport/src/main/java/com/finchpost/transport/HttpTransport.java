@@ -17,6 +17,9 @@ public interface HttpTransport extends AutoCloseable {
     /** Returns whether a request to {@code url} would use an established connection that is not suspected dead. */
     boolean isConnected(String url);
 
+    /** Closes the established connections. The transport stays usable and keeps its TLS sessions. */
+    default void closeConnections() {}
+
     /** Closes all connections and fails pending requests, without blocking. */
     @Override
     void close();

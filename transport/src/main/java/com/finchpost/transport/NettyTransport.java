@@ -68,6 +68,11 @@ public final class NettyTransport implements HttpTransport {
         poolsByPrefix.values().forEach(ConnectionPool::close);
     }
 
+    @Override
+    public void closeConnections() {
+        poolsByPrefix.values().forEach(ConnectionPool::closeConnections);
+    }
+
     private ConnectionPool createPool(String prefix) {
         Endpoint endpoint = Endpoint.parse(prefix);
         EventLoop loop = eventLoops.group().next();

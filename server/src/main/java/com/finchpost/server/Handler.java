@@ -1,0 +1,42 @@
+package com.finchpost.server;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Answers the requests of a route. It is called on an event loop and must not block. A future that is already complete
+ * is written without a thread switch. The server never cancels the future, so requests may share one.
+ *
+ * <p>An {@link HttpException}, thrown or as the future's failure, becomes its response. Any other failure is logged and
+ * becomes status 500.
+ */
+@FunctionalInterface
+public interface Handler {
+    CompletableFuture<Response> handle(Request request) throws Exception;
+
+    /** A handler that returns its response directly. */
+    @FunctionalInterface
+    interface Synchronous {
+        Response handle(Request request) throws Exception;
+    }
+
+    /** Runs {@code handler}, which must not block, on the event loop. */
+    static Handler immediate(Synchronous handler) {
+        return request -> handler.handle(request).toFuture();
+    }
+
+    /** Runs {@code handler} on {@code executor}, normally {@link NodeRuntime#executor}. */
+    static Handler blocking(Executor executor, Synchronous handler) {
+        return request -> {
+            CompletableFuture<Response> response = new CompletableFuture<>();
+            executor.execute(() -> {
+                try {
+                    response.complete(handler.handle(request));
+                } catch (Throwable e) {
+                    response.completeExceptionally(e);
+                }
+            });
+            return response;
+        };
+    }
+}

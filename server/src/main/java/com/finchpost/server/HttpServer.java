@@ -1,0 +1,206 @@
+package com.finchpost.server;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.server.admission.AdmissionController;
+import com.finchpost.server.admission.MonthlyTraffic;
+import com.finchpost.server.admission.TrafficMeter;
+import com.finchpost.server.connection.Dispatcher;
+import com.finchpost.server.connection.Listener;
+import com.finchpost.server.tls.ServerTls;
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's HTTP endpoint and the accounting of all its HTTP traffic: create it, add routes, then {@link #start} it. It
+ * serves {@code /healthz}, {@code /readyz} and {@code /metrics} itself, and owns no platform thread. Thread-safe.
+ */
+public final class HttpServer implements AutoCloseable {
+    /** Leaves half of the usual 10 s between SIGTERM and SIGKILL for closing storage. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+
+    private final ServerConfig config;
+    private final NodeRuntime runtime;
+    private final Router router;
+    private final Metrics metrics = new Metrics();
+    private final TrafficMeter trafficMeter;
+    private final MonthlyTraffic monthlyTraffic;
+    private final @Nullable ServerTls tls;
+    private final Listener listener;
+    private final List<HttpTransport> transports = new CopyOnWriteArrayList<>();
+    private final List<Future<?>> backgroundTasks = new CopyOnWriteArrayList<>();
+    private volatile Supplier<Optional<String>> readinessCheck = Optional::empty;
+
+    private HttpServer(ServerConfig config, Path stateDirectory, NodeRuntime runtime) throws IOException {
+        this.config = config;
+        this.runtime = runtime;
+        router = new Router(runtime.handlerDecorator());
+        trafficMeter = new TrafficMeter(config.uplinkMbps(), metrics, System::nanoTime);
+        monthlyTraffic = MonthlyTraffic.open(
+                stateDirectory.resolve("monthly-traffic"),
+                config.monthlyTrafficGb(),
+                trafficMeter::totalBytes,
+                runtime.clock());
+        monthlyTraffic.registerMetrics(metrics);
+        ServerConfig.Tls files = config.tls();
+        tls = files == null
+                ? null
+                : new ServerTls(
+                        stateDirectory.resolve(files.certificateFile()),
+                        stateDirectory.resolve(files.keyFile()),
+                        metrics);
+        AdmissionController admission =
+                new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
+        listener = new Listener(
+                runtime.eventLoops(),
+                runtime.serverCustomizer().andThen(trafficMeter),
+                tls,
+                new Dispatcher(router, admission, config, metrics));
+        router.get("/healthz", TrafficClass.OPERATIONS, Handler.immediate(request -> Response.text(200, "ok\n")));
+        router.get(
+                "/readyz", TrafficClass.OPERATIONS, Handler.blocking(runtime.executor(), request -> checkReadiness()));
+        router.get(
+                "/metrics",
+                TrafficClass.OPERATIONS,
+                Handler.blocking(
+                        runtime.executor(),
+                        request -> Response.of(
+                                200,
+                                "text/plain; version=0.0.4; charset=utf-8",
+                                metrics.renderText().getBytes(UTF_8))));
+    }
+
+    /**
+     * Creates a server that does not listen yet.
+     *
+     * @param stateDirectory the node's data directory; the server keeps {@code monthly-traffic} and {@code acme/} there
+     * @throws IllegalArgumentException if {@code config} asks for plain HTTP on an address other than loopback
+     */
+    public static HttpServer create(ServerConfig config, Path stateDirectory, NodeRuntime runtime) throws IOException {
+        checkArgument(
+                config.usesTls() || resolveAddress(config.listen()).getAddress().isLoopbackAddress(),
+                "listen address %s is not on loopback, so it needs tls or acme",
+                config.listen());
+        Files.createDirectories(stateDirectory);
+        return new HttpServer(config, stateDirectory, runtime);
+    }
+
+    /** Loads the certificate and starts listening. */
+    public void start() throws IOException {
+        if (tls != null) {
+            tls.loadCertificate();
+        }
+        listener.bind(resolveAddress(config.listen()));
+        startPeriodicTask(MAINTENANCE_INTERVAL, () -> {
+            monthlyTraffic.update();
+            if (tls != null) {
+                tls.reloadIfChanged();
+            }
+        });
+    }
+
+    public Router router() {
+        return router;
+    }
+
+    public Metrics metrics() {
+        return metrics;
+    }
+
+    /** Returns the byte counts since start. Traffic that does not use HTTP can be added to it. */
+    public TrafficMeter trafficMeter() {
+        return trafficMeter;
+    }
+
+    public MonthlyTraffic monthlyTraffic() {
+        return monthlyTraffic;
+    }
+
+    /** Returns when the served certificate expires; empty for plain HTTP. */
+    public Optional<Instant> certificateExpiry() {
+        return tls == null ? Optional.empty() : tls.expiry();
+    }
+
+    /** Sets the check behind {@code /readyz}. It returns why the node is not ready, or empty, and may block. */
+    public void setReadinessCheck(Supplier<Optional<String>> readinessCheck) {
+        this.readinessCheck = readinessCheck;
+    }
+
+    /** Creates a transport whose bytes count against this node's caps. It closes with the server. */
+    public HttpTransport createTransport(@Nullable String caCertificatePem, AddressPolicy addressPolicy) {
+        HttpTransport transport = new CappedTransport(
+                runtime.createTransport(caCertificatePem, addressPolicy, trafficMeter), monthlyTraffic);
+        transports.add(transport);
+        return transport;
+    }
+
+    /** Returns the bound port. Valid after {@link #start}. */
+    public int port() {
+        return listener.address().getPort();
+    }
+
+    /** Returns the base URL of the listen address, with loopback in place of a wildcard. Valid after {@link #start}. */
+    public String localUrl() {
+        InetAddress address = listener.address().getAddress();
+        return (config.usesTls() ? "https://" : "http://")
+                + InetAddresses.toUriString(address.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address)
+                + ":" + port();
+    }
+
+    /** Drains for at most 5 s; see {@link #close(Duration)}. */
+    @Override
+    public void close() {
+        close(DRAIN_TIMEOUT);
+    }
+
+    /**
+     * Stops listening, ends long polls with status 503, waits up to {@code drainTimeout} for other requests, and closes
+     * all connections. With a zero timeout, peers see what a crash would show them. Must not run on an event loop.
+     */
+    public void close(Duration drainTimeout) {
+        listener.close(drainTimeout);
+        transports.forEach(HttpTransport::close);
+        monthlyTraffic.close();
+        backgroundTasks.forEach(task -> task.cancel(true));
+    }
+
+    private Response checkReadiness() {
+        Optional<String> problem =
+                monthlyTraffic.isExhausted() ? Optional.of(MonthlyTraffic.EXHAUSTED_MESSAGE) : readinessCheck.get();
+        return problem.map(message -> Response.retryLater(503, 1, message)).orElse(Response.text(200, "ready\n"));
+    }
+
+    private void startPeriodicTask(Duration interval, Runnable task) {
+        backgroundTasks.add(runtime.executor().submit(() -> {
+            while (true) {
+                Thread.sleep(interval);
+                task.run();
+            }
+        }));
+    }
+
+    @SuppressWarnings("AddressSelection")
+    private static InetSocketAddress resolveAddress(String address) throws UnknownHostException {
+        HostAndPort parts = HostAndPort.fromString(address);
+        return new InetSocketAddress(InetAddress.getByName(parts.getHost()), parts.getPort());
+    }
+}

@@ -1,0 +1,128 @@
+package com.finchpost.server;
+
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.ClientTls;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.NettyTransport;
+import java.time.Clock;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node takes from its process. The {@code with} methods return a view that shares the threads and TLS contexts,
+ * so that many differently configured nodes fit in one JVM. Nodes do not close their runtime; its creator does.
+ */
+public final class NodeRuntime implements AutoCloseable {
+    private record Shared(
+            EventLoops eventLoops, ExecutorService executor, Map<Optional<String>, ClientTls> tlsByAuthority) {}
+
+    private final Shared shared;
+    private final Clock clock;
+    private final HandlerDecorator handlerDecorator;
+    private final ChannelCustomizer clientCustomizer;
+    private final ChannelCustomizer serverCustomizer;
+
+    private NodeRuntime(
+            Shared shared,
+            Clock clock,
+            HandlerDecorator handlerDecorator,
+            ChannelCustomizer clientCustomizer,
+            ChannelCustomizer serverCustomizer) {
+        this.shared = shared;
+        this.clock = clock;
+        this.handlerDecorator = handlerDecorator;
+        this.clientCustomizer = clientCustomizer;
+        this.serverCustomizer = serverCustomizer;
+    }
+
+    /** Creates a runtime with one event loop per processor, the system clock and no hooks. */
+    public static NodeRuntime create() {
+        return create(EventLoops.create());
+    }
+
+    /** Creates a runtime that owns {@code eventLoops}. */
+    public static NodeRuntime create(EventLoops eventLoops) {
+        return new NodeRuntime(
+                new Shared(eventLoops, Executors.newVirtualThreadPerTaskExecutor(), new ConcurrentHashMap<>()),
+                Clock.systemUTC(),
+                HandlerDecorator.NONE,
+                ChannelCustomizer.NONE,
+                ChannelCustomizer.NONE);
+    }
+
+    public NodeRuntime withClock(Clock clock) {
+        return new NodeRuntime(shared, clock, handlerDecorator, clientCustomizer, serverCustomizer);
+    }
+
+    public NodeRuntime withHandlerDecorator(HandlerDecorator handlerDecorator) {
+        return new NodeRuntime(shared, clock, handlerDecorator, clientCustomizer, serverCustomizer);
+    }
+
+    /** Sets the customizer of outgoing connections. */
+    public NodeRuntime withClientCustomizer(ChannelCustomizer clientCustomizer) {
+        return new NodeRuntime(shared, clock, handlerDecorator, clientCustomizer, serverCustomizer);
+    }
+
+    /** Sets the customizer of accepted connections. */
+    public NodeRuntime withServerCustomizer(ChannelCustomizer serverCustomizer) {
+        return new NodeRuntime(shared, clock, handlerDecorator, clientCustomizer, serverCustomizer);
+    }
+
+    public EventLoops eventLoops() {
+        return shared.eventLoops();
+    }
+
+    /** Returns the executor for blocking work, which starts a virtual thread per task. */
+    public ExecutorService executor() {
+        return shared.executor();
+    }
+
+    /** Returns the scheduler for timers. Its tasks run on the event loops and must not block. */
+    public ScheduledExecutorService scheduler() {
+        return shared.eventLoops().group();
+    }
+
+    /** Returns the node's wall clock. Timeouts use {@link System#nanoTime} instead. */
+    public Clock clock() {
+        return clock;
+    }
+
+    /** Returns the process's {@link ClientTls} for {@code caCertificatePem}. */
+    public ClientTls getClientTls(@Nullable String caCertificatePem) {
+        return shared.tlsByAuthority()
+                .computeIfAbsent(Optional.ofNullable(caCertificatePem), pem -> ClientTls.create(pem.orElse(null)));
+    }
+
+    /** Creates a transport for a tool or test. Nodes use {@link HttpServer#createTransport}, which counts bytes. */
+    public HttpTransport createTransport(@Nullable String caCertificatePem, AddressPolicy addressPolicy) {
+        return createTransport(caCertificatePem, addressPolicy, ChannelCustomizer.NONE);
+    }
+
+    HttpTransport createTransport(
+            @Nullable String caCertificatePem, AddressPolicy addressPolicy, ChannelCustomizer customizer) {
+        return new NettyTransport(
+                eventLoops(), getClientTls(caCertificatePem), addressPolicy, clientCustomizer.andThen(customizer));
+    }
+
+    HandlerDecorator handlerDecorator() {
+        return handlerDecorator;
+    }
+
+    ChannelCustomizer serverCustomizer() {
+        return serverCustomizer;
+    }
+
+    /** Stops the threads of this runtime and of all its views. */
+    @Override
+    public void close() {
+        shared.executor().shutdownNow();
+        shared.eventLoops().close();
+    }
+}

@@ -1,0 +1,26 @@
+package com.finchpost.server;
+
+import java.util.Locale;
+
+/** The admission priority of a route, highest first. See docs/serving.md. */
+public enum TrafficClass {
+    /** Health, metrics, status and administration. Served even when the monthly traffic cap is exhausted. */
+    OPERATIONS,
+    /** Transactions. */
+    WRITE,
+    /** Announcements, manifests, deltas and heartbeats: whatever keeps a mirror fresh. Long polls belong here. */
+    SYNC,
+    /** Time proofs. */
+    TIME,
+    /** Bucket proofs for another mirror's lookup. */
+    FORWARDED,
+    /** Lookups and other requests by clients. */
+    CLIENT,
+    /** Bulk transfers to a node that catches up. They use the capacity that the other classes leave. */
+    REPAIR;
+
+    /** Returns the value of the {@code class} label in metrics. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,191 @@
+package com.finchpost.server.admission;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.server.Metrics;
+import com.finchpost.server.ServerConfig;
+import com.finchpost.server.TrafficClass;
+import com.google.common.math.IntMath;
+import java.net.InetAddress;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits or sheds each connection and request at once; nothing queues. Thread-safe.
+ *
+ * <p>Rates (uplink, CPU) are expressed as a load level that stays near 0 while the resource has spare capacity. Each
+ * traffic class is shed within its own band of levels, the client with the highest recent demand first. Under overload
+ * the level settles where the admitted requests just use the capacity, so the scheme is work-conserving for any number
+ * of clients. Held resources (connections, requests in progress, body memory) are each a {@link FairQuota}.
+ */
+public final class AdmissionController {
+    /** The demand that a request adds before its response is known, also when it is shed. */
+    private static final int REQUEST_COST_BYTES = 1024;
+
+    private static final int BODY_MEMORY_BYTES = 64 << 20;
+    private static final double BAND_WIDTH = 0.1;
+
+    /** Long polls are cheap, and every mirror of the network may hold several at an origin node. */
+    private static final int SYNC_CONCURRENCY_FACTOR = 16;
+
+    /**
+     * Routes of a high class are open to anyone. So a client with more than this share of the node's whole demand is
+     * shed before lookups, whichever class it uses.
+     */
+    private static final double DOMINANT_SHARE = 0.75;
+
+    private record ClassState(
+            double maxLoad,
+            FairQuota requests,
+            FairQuota bodyMemory,
+            RecentDemand demand,
+            Map<Rejection, LongAdder> shedCounts) {}
+
+    private final ClientKey clientKey = new ClientKey();
+    private final Map<TrafficClass, ClassState> states = new EnumMap<>(TrafficClass.class);
+    private final FairQuota connections;
+    private final TrafficMeter trafficMeter;
+    private final MonthlyTraffic monthlyTraffic;
+    private final Metrics metrics;
+    private final LongAdder acceptedConnectionCount;
+    private final LongAdder refusedConnectionCount;
+
+    public AdmissionController(
+            ServerConfig.Limits limits,
+            TrafficMeter trafficMeter,
+            MonthlyTraffic monthlyTraffic,
+            Metrics metrics,
+            LongSupplier nanoTime) {
+        this.trafficMeter = trafficMeter;
+        this.monthlyTraffic = monthlyTraffic;
+        this.metrics = metrics;
+        connections = new FairQuota(limits.maxConnections());
+        for (TrafficClass trafficClass : TrafficClass.values()) {
+            FairQuota requests = new FairQuota(IntMath.saturatedMultiply(
+                    limits.maxConcurrentRequests(), trafficClass == TrafficClass.SYNC ? SYNC_CONCURRENCY_FACTOR : 1));
+            states.put(
+                    trafficClass,
+                    new ClassState(
+                            getMaxLoad(trafficClass),
+                            requests,
+                            new FairQuota(BODY_MEMORY_BYTES),
+                            new RecentDemand(nanoTime.getAsLong()),
+                            new ConcurrentHashMap<>()));
+            metrics.gauge(
+                    "finchpost_http_active_requests",
+                    "Requests in progress.",
+                    () -> (double) requests.total(),
+                    "class",
+                    trafficClass.label());
+        }
+        metrics.gauge("finchpost_http_connections", "Open incoming connections.", () -> (double) connections.total());
+        acceptedConnectionCount = metrics.counter("finchpost_http_accepted_connections_total", "Connections accepted.");
+        refusedConnectionCount =
+                metrics.counter("finchpost_http_refused_connections_total", "Connections closed by admission control.");
+    }
+
+    /** Returns the top of the class's band of load levels. */
+    private static double getMaxLoad(TrafficClass trafficClass) {
+        return switch (trafficClass) {
+            case OPERATIONS, WRITE -> 20;
+            case SYNC -> 10;
+            case TIME -> 1.5;
+            case FORWARDED -> 1;
+            case CLIENT -> 0.6;
+            case REPAIR -> 0.3;
+        };
+    }
+
+    /** Returns the {@code clientSlot} that identifies {@code address} in the other methods. */
+    public int computeClientSlot(InetAddress address) {
+        return clientKey.computeSlot(address);
+    }
+
+    /** Acquires a connection, which the caller releases through {@link #connections}. */
+    public boolean tryAdmitConnection(InetAddress address, int clientSlot) {
+        boolean admitted = mayStayConnected(address) && connections.tryAcquire(clientSlot, 1);
+        (admitted ? acceptedConnectionCount : refusedConnectionCount).increment();
+        return admitted;
+    }
+
+    /** Returns false once the monthly cap is exceeded, except on loopback, where the operator reads the status. */
+    public boolean mayStayConnected(InetAddress address) {
+        return !monthlyTraffic.isExceeded() || address.isLoopbackAddress();
+    }
+
+    public FairQuota connections() {
+        return connections;
+    }
+
+    /** Returns the quota for buffered request bodies and large response bodies. */
+    public FairQuota getBodyMemory(TrafficClass trafficClass) {
+        return getState(trafficClass).bodyMemory();
+    }
+
+    /**
+     * Returns why the request is shed, or null if it is admitted and {@link #releaseRequest} must follow.
+     *
+     * @param cpuLoad from {@link EventLoopDelay#measureLoad}
+     */
+    public @Nullable Rejection admitRequest(TrafficClass trafficClass, int clientSlot, double cpuLoad, long nowNanos) {
+        ClassState state = getState(trafficClass);
+        state.demand().applyDecay(nowNanos);
+        state.demand().addDemand(clientSlot, REQUEST_COST_BYTES);
+        if (trafficClass != TrafficClass.OPERATIONS && monthlyTraffic.isExhausted()) {
+            return Rejection.MONTHLY_CAP;
+        }
+        double uplinkLoad = trafficMeter.measureLoad(nowNanos);
+        double load = Math.max(uplinkLoad, cpuLoad);
+        if (load > BAND_WIDTH && load > computeMaxLoad(state, clientSlot, nowNanos)) {
+            return uplinkLoad > cpuLoad ? Rejection.UPLINK : Rejection.CPU;
+        }
+        return state.requests().tryAcquire(clientSlot, 1) ? null : Rejection.CONCURRENCY;
+    }
+
+    public void releaseRequest(TrafficClass trafficClass, int clientSlot) {
+        getState(trafficClass).requests().release(clientSlot, 1);
+    }
+
+    public void recordResponseBytes(TrafficClass trafficClass, int clientSlot, int byteCount) {
+        getState(trafficClass).demand().addDemand(clientSlot, byteCount);
+    }
+
+    public void recordRejection(TrafficClass trafficClass, Rejection rejection) {
+        getState(trafficClass)
+                .shedCounts()
+                .computeIfAbsent(
+                        rejection,
+                        key -> metrics.counter(
+                                "finchpost_http_shed_requests_total",
+                                "Requests shed by admission control.",
+                                "class",
+                                trafficClass.label(),
+                                "reason",
+                                key.name().toLowerCase(Locale.ROOT)))
+                .increment();
+    }
+
+    private double computeMaxLoad(ClassState state, int clientSlot, long nowNanos) {
+        double nodeBytes = 0;
+        double clientBytes = 0;
+        for (ClassState other : states.values()) {
+            other.demand().applyDecay(nowNanos);
+            nodeBytes += other.demand().totalBytes();
+            clientBytes += other.demand().getClientBytes(clientSlot);
+        }
+        boolean dominant = state.demand().getClientBytes(clientSlot) > DOMINANT_SHARE * nodeBytes
+                && nodeBytes - clientBytes >= REQUEST_COST_BYTES / 2.0;
+        double maxLoad =
+                dominant ? Math.min(state.maxLoad(), getMaxLoad(TrafficClass.CLIENT) - BAND_WIDTH) : state.maxLoad();
+        return maxLoad - BAND_WIDTH * state.demand().computeRank(clientSlot);
+    }
+
+    private ClassState getState(TrafficClass trafficClass) {
+        return requireNonNull(states.get(trafficClass));
+    }
+}

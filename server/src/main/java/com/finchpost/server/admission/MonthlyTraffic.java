@@ -1,0 +1,140 @@
+package com.finchpost.server.admission;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.server.Metrics;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.YearMonth;
+import java.time.ZoneOffset;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's sent and received bytes in the current UTC month, kept in a file across restarts. A crash loses the count of
+ * at most {@link #SAVE_AFTER_BYTES} plus the bytes since the last {@link #update}. Thread-safe.
+ */
+public final class MonthlyTraffic {
+    public static final String EXHAUSTED_MESSAGE = "monthly_traffic_gb is exhausted until the next UTC month";
+
+    private static final Logger LOG = LoggerFactory.getLogger(MonthlyTraffic.class);
+    private static final String FILE_HEADER = "finchpost traffic 1\n";
+    private static final Pattern FILE_FORMAT =
+            Pattern.compile(FILE_HEADER + "(\\d{4}-(?:0[1-9]|1[0-2])) (\\d{1,18})\n");
+    private static final long SAVE_AFTER_BYTES = 16 << 20;
+
+    /** Service ends at this fraction of the cap. The rest covers transfers in progress and the 503 responses. */
+    private static final double SERVICE_FRACTION = 0.98;
+
+    /** The month's bytes are {@code offsetBytes} plus the meter's count. */
+    private record Period(YearMonth month, long offsetBytes) {}
+
+    private final Path file;
+    private final long capBytes;
+    private final LongSupplier meteredBytes;
+    private final Clock clock;
+    private volatile Period period;
+    private long savedBytes;
+    private boolean closed;
+
+    private MonthlyTraffic(Path file, long capBytes, LongSupplier meteredBytes, Clock clock, Period period) {
+        this.file = file;
+        this.capBytes = capBytes;
+        this.meteredBytes = meteredBytes;
+        this.clock = clock;
+        this.period = period;
+        this.savedBytes = period.offsetBytes();
+    }
+
+    /**
+     * Continues the count in {@code file}, if it exists.
+     *
+     * @param meteredBytes the node's bytes since it started
+     */
+    public static MonthlyTraffic open(Path file, @Nullable Double capGb, LongSupplier meteredBytes, Clock clock)
+            throws IOException {
+        Period period = new Period(getMonth(clock), 0);
+        if (Files.exists(file)) {
+            Matcher matcher = FILE_FORMAT.matcher(Files.readString(file, ISO_8859_1));
+            if (!matcher.matches()) {
+                throw new IOException(file + " is not a traffic count of format 1; delete it to count from zero");
+            }
+            period = new Period(YearMonth.parse(matcher.group(1)), Long.parseLong(matcher.group(2)));
+        }
+        MonthlyTraffic traffic = new MonthlyTraffic(
+                file, capGb == null ? Long.MAX_VALUE : (long) (capGb * 1e9), meteredBytes, clock, period);
+        traffic.update();
+        return traffic;
+    }
+
+    public void registerMetrics(Metrics metrics) {
+        metrics.gauge("finchpost_monthly_traffic_bytes", "Bytes sent and received in this UTC month.", () ->
+                (double) usedBytes());
+        capBytes()
+                .ifPresent(cap -> metrics.gauge(
+                        "finchpost_monthly_traffic_cap_bytes", "monthly_traffic_gb in bytes.", () -> (double) cap));
+    }
+
+    public long usedBytes() {
+        return period.offsetBytes() + meteredBytes.getAsLong();
+    }
+
+    public OptionalLong capBytes() {
+        return capBytes == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(capBytes);
+    }
+
+    /** Returns whether the node has stopped serving and sending requests for the rest of the month. */
+    public boolean isExhausted() {
+        return capBytes != Long.MAX_VALUE && usedBytes() >= capBytes * SERVICE_FRACTION;
+    }
+
+    /** Returns whether no bytes are left even for refusing requests. */
+    boolean isExceeded() {
+        return capBytes != Long.MAX_VALUE && usedBytes() >= capBytes;
+    }
+
+    /** Starts a new count if the month has changed, and saves the count if it has grown enough. May block. */
+    public synchronized void update() {
+        YearMonth month = getMonth(clock);
+        // A clock that steps back over the start of a month must not reset the count.
+        if (!month.equals(period.month()) && !month.plusMonths(1).equals(period.month())) {
+            period = new Period(month, -meteredBytes.getAsLong());
+            saveCount();
+        } else if (usedBytes() - savedBytes > Math.min(SAVE_AFTER_BYTES, capBytes / 1000)) {
+            saveCount();
+        }
+    }
+
+    /** Saves the count for the last time. */
+    public synchronized void close() {
+        if (usedBytes() != savedBytes) {
+            saveCount();
+        }
+        closed = true;
+    }
+
+    private void saveCount() {
+        if (closed) {
+            return;
+        }
+        savedBytes = usedBytes();
+        try {
+            DurableFiles.writeFile(file, (FILE_HEADER + period.month() + " " + savedBytes + "\n").getBytes(US_ASCII));
+        } catch (IOException e) {
+            LOG.warn("Cannot save the monthly traffic count to {}: {}", file, e.toString());
+        }
+    }
+
+    private static YearMonth getMonth(Clock clock) {
+        return YearMonth.from(clock.instant().atOffset(ZoneOffset.UTC));
+    }
+}

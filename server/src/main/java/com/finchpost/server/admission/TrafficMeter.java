@@ -1,0 +1,101 @@
+package com.finchpost.server.admission;
+
+import com.finchpost.server.Metrics;
+import com.finchpost.transport.ChannelCustomizer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the bytes of a node's incoming and outgoing connections below TLS, and compares the sent bytes with the uplink
+ * cap in a leaky bucket. It never delays a write: {@link AdmissionController} sheds requests instead. Thread-safe.
+ */
+public final class TrafficMeter implements ChannelCustomizer {
+    /** The backlog, as transmission time at the capped rate, at which the load level is 1. */
+    private static final long FULL_LOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final LongAdder sentBytes;
+    private final LongAdder receivedBytes;
+    private final double nanosPerByte;
+    private final LongSupplier nanoTime;
+    private final ChannelHandler countingHandler = new CountingHandler();
+
+    /** When a link of the capped rate would finish transmitting all bytes sent so far. */
+    private final AtomicLong backlogEndNanos;
+
+    public TrafficMeter(@Nullable Double uplinkMbps, Metrics metrics, LongSupplier nanoTime) {
+        this.nanosPerByte = uplinkMbps == null ? 0 : 8_000 / uplinkMbps;
+        this.nanoTime = nanoTime;
+        backlogEndNanos = new AtomicLong(nanoTime.getAsLong());
+        sentBytes = metrics.counter(
+                "finchpost_network_sent_bytes_total", "Bytes sent on all HTTP connections, TLS included.");
+        receivedBytes = metrics.counter(
+                "finchpost_network_received_bytes_total", "Bytes received on all HTTP connections, TLS included.");
+        metrics.gauge(
+                "finchpost_uplink_backlog_seconds",
+                "Bytes sent in excess of uplink_mbps, as transmission time.",
+                () -> getBacklogNanos(nanoTime.getAsLong()) / 1e9);
+    }
+
+    @Override
+    public void customize(Channel channel, InetSocketAddress remoteAddress) {
+        channel.pipeline().addLast(countingHandler);
+    }
+
+    public void recordSent(long byteCount) {
+        sentBytes.add(byteCount);
+        if (nanosPerByte > 0) {
+            long now = nanoTime.getAsLong();
+            backlogEndNanos.updateAndGet(end -> now + Math.max(0, end - now) + (long) (byteCount * nanosPerByte));
+        }
+    }
+
+    public void recordReceived(long byteCount) {
+        receivedBytes.add(byteCount);
+    }
+
+    public long sentBytes() {
+        return sentBytes.sum();
+    }
+
+    public long receivedBytes() {
+        return receivedBytes.sum();
+    }
+
+    public long totalBytes() {
+        return sentBytes() + receivedBytes();
+    }
+
+    double measureLoad(long nowNanos) {
+        return (double) getBacklogNanos(nowNanos) / FULL_LOAD_NANOS;
+    }
+
+    private long getBacklogNanos(long nowNanos) {
+        return Math.max(0, backlogEndNanos.get() - nowNanos);
+    }
+
+    @ChannelHandler.Sharable
+    private final class CountingHandler extends ChannelDuplexHandler {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            recordReceived(((ByteBuf) message).readableBytes());
+            context.fireChannelRead(message);
+        }
+
+        @Override
+        @SuppressWarnings("FutureReturnValueIgnored")
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            recordSent(((ByteBuf) message).readableBytes());
+            context.write(message, promise);
+        }
+    }
+}

@@ -1,0 +1,331 @@
+package com.finchpost.server.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.server.BodyStream;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import com.finchpost.server.admission.Rejection;
+import com.finchpost.transport.BodyBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One request from its head to the last byte of its response: routing, admission, body limits and the handler call. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class Exchange {
+    private static final byte[] NO_BODY = new byte[0];
+
+    /** The memory of responses up to this size is bounded by max_concurrent_requests alone. */
+    private static final int SMALL_RESPONSE_BYTES = 32 * 1024;
+
+    private enum State {
+        READING,
+        HANDLING,
+        WRITING,
+        AWAITING_CHUNK,
+        FINISHED
+    }
+
+    /** A routed and admitted request whose body is still arriving. */
+    private record Upload(Router.Match match, Request request, BodyBuffer body) {}
+
+    /** Maintained by {@link Connection}. */
+    int connectionIndex;
+
+    private final Connection connection;
+    private final Dispatcher dispatcher;
+    private final ResponseWriter writer;
+    private State state = State.READING;
+    private TrafficClass trafficClass = TrafficClass.CLIENT;
+    private int clientSlot;
+    private boolean headOnly;
+    private boolean admitted;
+    private boolean handlerRunning;
+    private int reservedBytes;
+    private long transferStartNanos = System.nanoTime();
+    private long transferBytes;
+    private @Nullable Upload upload;
+    private @Nullable BodyStream bodyStream;
+
+    Exchange(Connection connection, ResponseWriter writer) {
+        this.connection = connection;
+        this.dispatcher = connection.dispatcher;
+        this.writer = writer;
+        this.clientSlot = connection.peerSlot;
+    }
+
+    /**
+     * Starts the exchange.
+     *
+     * @param contentLength 0 if there is no body, -1 if its length is unknown
+     * @param forwardedValues all values of the configured forwarded_header
+     */
+    void receiveHead(
+            String method,
+            String target,
+            Request.HeaderLookup headers,
+            long contentLength,
+            List<? extends CharSequence> forwardedValues) {
+        long now = transferStartNanos;
+        connection.addExchange(this, now);
+        headOnly = method.equals("HEAD");
+        int separator = target.indexOf('?');
+        String path = separator < 0 ? target : target.substring(0, separator);
+        Router.Match match = dispatcher.router.findRoute(headOnly ? "GET" : method, path);
+        if (match != null) {
+            trafficClass = match.route().trafficClass();
+        }
+        InetAddress clientAddress = identifyClient(forwardedValues);
+        if (!tryAdmit(now)) {
+            return;
+        }
+        if (match == null) {
+            sendResponse(dispatcher.createUnroutedResponse(method, path));
+            return;
+        }
+        Request request = new Request(
+                match.route().method(),
+                path,
+                separator < 0 ? "" : target.substring(separator + 1),
+                headers,
+                NO_BODY,
+                clientAddress,
+                match.pathParameters());
+        if (contentLength == 0) {
+            callHandler(match, request);
+        } else if (contentLength > match.route().maxBodyBytes()) {
+            refuseLargeBody(match);
+        } else {
+            upload = new Upload(match, request, new BodyBuffer(match.route().maxBodyBytes()));
+        }
+    }
+
+    boolean isReadingBody() {
+        return upload != null;
+    }
+
+    /** Copies part of the request body, or discards it if the request is already answered. */
+    void receiveBody(ByteBuf data, boolean last) {
+        Upload current = upload;
+        if (current == null) {
+            return;
+        }
+        int length = data.readableBytes();
+        transferBytes += length;
+        dispatcher.getCounters(trafficClass).requestBytes().add(length);
+        if (!tryReserveMemory(length)) {
+            shedRequest(Rejection.MEMORY);
+        } else if (!current.body().tryAppend(data)) {
+            refuseLargeBody(current.match());
+        } else if (last) {
+            upload = null;
+            callHandler(
+                    current.match(), current.request().withBody(current.body().toByteArray()));
+        }
+    }
+
+    void checkTimeout(long nowNanos) {
+        if (nowNanos - transferStartNanos <= dispatcher.computeTransferTimeoutNanos(transferBytes)) {
+            return;
+        }
+        if (state == State.READING) {
+            sendResponse(Response.text(408, "request body did not arrive within request_timeout_millis\n"));
+        } else if (state == State.WRITING) {
+            // Resetting one HTTP/2 stream would not free the bytes that are already queued for the socket.
+            connection.abort();
+        }
+    }
+
+    /** Answers a waiting sync request, which would otherwise delay a drain until its own timeout. */
+    void endLongPoll() {
+        if (state == State.HANDLING && trafficClass == TrafficClass.SYNC) {
+            shedRequest(Rejection.DRAINING);
+        }
+    }
+
+    /** Releases the exchange's resources after its response is written or its stream has closed. Idempotent. */
+    void finish() {
+        if (state == State.FINISHED) {
+            return;
+        }
+        state = State.FINISHED;
+        upload = null;
+        connection.removeExchange(this);
+        if (handlerRunning) {
+            // The handler's work goes on, so cancelling requests must not evade max_concurrent_requests.
+            connection
+                    .channel
+                    .eventLoop()
+                    .schedule(this::releaseQuotas, dispatcher.requestTimeoutNanos, TimeUnit.NANOSECONDS);
+        } else {
+            releaseQuotas();
+        }
+        if (bodyStream != null) {
+            bodyStream.close();
+        }
+    }
+
+    /** Trusts only a proxy on loopback, and only the last address, which is the one that this proxy appended. */
+    private InetAddress identifyClient(List<? extends CharSequence> forwardedValues) {
+        if (!forwardedValues.isEmpty() && connection.peerAddress.isLoopbackAddress()) {
+            String value = forwardedValues.getLast().toString();
+            InetAddress address = NetUtil.createInetAddressFromIpAddressString(
+                    value.substring(value.lastIndexOf(',') + 1).strip());
+            if (address != null) {
+                clientSlot = dispatcher.admission.computeClientSlot(address);
+                return address;
+            }
+        }
+        return connection.peerAddress;
+    }
+
+    private boolean tryAdmit(long nowNanos) {
+        dispatcher.getCounters(trafficClass).requests().increment();
+        Rejection rejection = connection.isDraining() && trafficClass == TrafficClass.SYNC
+                ? Rejection.DRAINING
+                : dispatcher.admission.admitRequest(
+                        trafficClass, clientSlot, connection.eventLoopDelay.measureLoad(nowNanos), nowNanos);
+        if (rejection != null) {
+            shedRequest(rejection);
+            return false;
+        }
+        admitted = true;
+        return true;
+    }
+
+    private boolean tryReserveMemory(int byteCount) {
+        boolean reserved = dispatcher.admission.getBodyMemory(trafficClass).tryAcquire(clientSlot, byteCount);
+        reservedBytes += reserved ? byteCount : 0;
+        return reserved;
+    }
+
+    private void releaseQuotas() {
+        if (admitted) {
+            admitted = false;
+            dispatcher.admission.releaseRequest(trafficClass, clientSlot);
+            dispatcher.admission.getBodyMemory(trafficClass).release(clientSlot, reservedBytes);
+        }
+    }
+
+    private void shedRequest(Rejection rejection) {
+        dispatcher.admission.recordRejection(trafficClass, rejection);
+        sendResponse(rejection.response());
+    }
+
+    private void refuseLargeBody(Router.Match match) {
+        sendResponse(Response.text(413, "request body exceeds " + match.route().maxBodyBytes() + " bytes\n"));
+    }
+
+    private void callHandler(Router.Match match, Request request) {
+        state = State.HANDLING;
+        CompletableFuture<Response> future;
+        try {
+            future = match.handler().handle(request);
+        } catch (Exception e) {
+            future = CompletableFuture.failedFuture(e);
+        }
+        if (future.state() == Future.State.SUCCESS) {
+            completeHandler(future.resultNow());
+            return;
+        }
+        handlerRunning = true;
+        future.handleAsync(
+                (response, failure) -> {
+                    handlerRunning = false;
+                    transferStartNanos = System.nanoTime();
+                    completeHandler(
+                            failure == null ? response : dispatcher.createErrorResponse(match.route(), failure));
+                    return response;
+                },
+                connection.channel.eventLoop());
+    }
+
+    private void completeHandler(Response response) {
+        if (state != State.HANDLING) {
+            Optional.ofNullable(response.bodyStream()).ifPresent(BodyStream::close);
+            if (state == State.FINISHED) {
+                releaseQuotas();
+            }
+        } else if (response.contentLength() <= SMALL_RESPONSE_BYTES
+                || tryReserveMemory(response.contentLength())
+                // These requests may have taken effect, so a 429 would misreport their outcome.
+                || trafficClass == TrafficClass.WRITE
+                || trafficClass == TrafficClass.OPERATIONS) {
+            sendResponse(response);
+        } else {
+            shedRequest(Rejection.MEMORY);
+        }
+    }
+
+    private void sendResponse(Response response) {
+        upload = null;
+        bodyStream = response.bodyStream();
+        if (response.status() == 500) {
+            dispatcher.getCounters(trafficClass).errors().increment();
+        }
+        boolean includeBody = !headOnly && response.status() != 204;
+        startWrite(includeBody ? response.contentLength() : 0);
+        if (bodyStream != null && includeBody) {
+            writer.writeStreamHead(response).addListener(written -> continueStream(written.isSuccess()));
+        } else {
+            writer.writeResponse(response, includeBody).addListener(written -> completeWrite(written.isSuccess()));
+        }
+    }
+
+    private void startWrite(int byteCount) {
+        state = State.WRITING;
+        transferBytes = byteCount;
+        dispatcher.getCounters(trafficClass).responseBytes().add(byteCount);
+        dispatcher.admission.recordResponseBytes(trafficClass, clientSlot, byteCount);
+    }
+
+    private void completeWrite(boolean success) {
+        finish();
+        if (success) {
+            writer.onResponseWritten();
+        } else {
+            writer.abortResponse();
+        }
+    }
+
+    private void continueStream(boolean previousWriteSucceeded) {
+        if (!previousWriteSucceeded || state == State.FINISHED) {
+            completeWrite(false);
+            return;
+        }
+        state = State.AWAITING_CHUNK;
+        // Always a new task, so that an endless body cannot monopolize the event loop.
+        CompletableFuture.completedFuture(requireNonNull(bodyStream))
+                .thenCompose(BodyStream::readChunk)
+                .whenCompleteAsync(
+                        (chunk, failure) -> {
+                            if (failure != null || state == State.FINISHED) {
+                                completeWrite(false);
+                            } else {
+                                sendChunk(chunk);
+                            }
+                        },
+                        connection.channel.eventLoop());
+    }
+
+    private void sendChunk(byte[] chunk) {
+        transferStartNanos = System.nanoTime();
+        startWrite(chunk.length);
+        writer.writeChunk(chunk).addListener(written -> {
+            if (chunk.length == 0) {
+                completeWrite(written.isSuccess());
+            } else {
+                continueStream(written.isSuccess());
+            }
+        });
+    }
+}

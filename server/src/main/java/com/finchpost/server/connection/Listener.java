@@ -1,0 +1,115 @@
+package com.finchpost.server.connection;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.server.tls.ServerTls;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.CloseOnException;
+import com.finchpost.transport.EventLoops;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A listening socket and its connections. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class Listener {
+    private static final AttributeKey<Connection> CONNECTION = AttributeKey.valueOf(Connection.class.getName());
+
+    private final EventLoops eventLoops;
+    private final ChannelCustomizer customizer;
+    private final @Nullable ServerTls tls;
+    private final Dispatcher dispatcher;
+    private final ChannelGroup channels;
+    private volatile @Nullable Channel serverChannel;
+    private volatile boolean closed;
+
+    public Listener(
+            EventLoops eventLoops, ChannelCustomizer customizer, @Nullable ServerTls tls, Dispatcher dispatcher) {
+        this.eventLoops = eventLoops;
+        this.customizer = customizer;
+        this.tls = tls;
+        this.dispatcher = dispatcher;
+        this.channels = new DefaultChannelGroup(eventLoops.group().next());
+    }
+
+    public void bind(InetSocketAddress address) throws BindException {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(eventLoops.group())
+                .channel(EpollServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<SocketChannel>() {
+                    @Override
+                    protected void initChannel(SocketChannel channel) {
+                        acceptChannel(channel);
+                    }
+                })
+                // The wildcard of the socket's own family also works on a host without IPv6.
+                .bind(address.getAddress().isAnyLocalAddress() ? new InetSocketAddress(address.getPort()) : address)
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new BindException("cannot listen on " + NetUtil.toSocketAddressString(address) + ": "
+                    + bound.cause().getMessage());
+        }
+        serverChannel = bound.channel();
+    }
+
+    public InetSocketAddress address() {
+        return (InetSocketAddress)
+                requireNonNull(serverChannel, "the server is not started").localAddress();
+    }
+
+    /** Stops listening, gives requests in progress up to {@code drainTimeout}, then closes all connections. */
+    public void close(Duration drainTimeout) {
+        closed = true;
+        Channel listening = serverChannel;
+        if (listening == null || eventLoops.group().isShuttingDown()) {
+            return;
+        }
+        listening.close().awaitUninterruptibly();
+        if (drainTimeout.isPositive()) {
+            runOnConnections(Connection::startDrain);
+            channels.newCloseFuture().awaitUninterruptibly(drainTimeout.toMillis());
+        }
+        runOnConnections(Connection::abort);
+        channels.newCloseFuture().awaitUninterruptibly(1, TimeUnit.SECONDS);
+    }
+
+    private void runOnConnections(Consumer<Connection> action) {
+        channels.forEach(channel -> channel.eventLoop()
+                .execute(() -> action.accept(channel.attr(CONNECTION).get())));
+    }
+
+    private void acceptChannel(SocketChannel channel) {
+        InetSocketAddress peer = channel.remoteAddress();
+        int clientSlot = dispatcher.admission.computeClientSlot(peer.getAddress());
+        if (!dispatcher.admission.tryAdmitConnection(peer.getAddress(), clientSlot)) {
+            channel.close();
+            return;
+        }
+        Connection connection = new Connection(channel, dispatcher, peer.getAddress(), clientSlot);
+        channel.attr(CONNECTION).set(connection);
+        channels.add(channel);
+        // Checked after the insertion, because a concurrent close() may not have seen this channel.
+        if (closed) {
+            channel.close();
+            return;
+        }
+        customizer.customize(channel, peer);
+        if (tls != null) {
+            channel.pipeline().addLast(tls.createHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new ProtocolDetector(connection), CloseOnException.INSTANCE);
+    }
+}

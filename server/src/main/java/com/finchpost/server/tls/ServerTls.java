@@ -1,0 +1,116 @@
+package com.finchpost.server.tls;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.server.Metrics;
+import com.finchpost.transport.TlsSettings;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The TLS context of a pair of PEM files. A reload applies to new connections only. Thread-safe. */
+public final class ServerTls {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerTls.class);
+
+    /** Only TLS 1.2 uses the cache; TLS 1.3 resumes from stateless tickets. */
+    private static final int SESSION_CACHE_SIZE = 1024;
+
+    private record Loaded(SslContext context, Instant expiry) {}
+
+    private final Path certificateFile;
+    private final Path keyFile;
+    private volatile @Nullable Loaded loaded;
+    private String fileVersions = "";
+
+    public ServerTls(Path certificateFile, Path keyFile, Metrics metrics) {
+        this.certificateFile = certificateFile;
+        this.keyFile = keyFile;
+        metrics.gauge(
+                "finchpost_certificate_expiry_timestamp_seconds", "When the served TLS certificate expires.", () ->
+                        (double) expiry().orElse(Instant.EPOCH).getEpochSecond());
+    }
+
+    /** Reads the files. If they are invalid, the previous certificate stays in use. */
+    public synchronized void loadCertificate() throws IOException {
+        fileVersions = readFileVersions();
+        List<X509Certificate> chain = Pem.readCertificates(certificateFile);
+        PrivateKey key = Pem.readPrivateKey(keyFile);
+        if (!isKeyOfCertificate(key, chain.getFirst())) {
+            throw new IOException("the key in " + keyFile + " does not match the certificate in " + certificateFile);
+        }
+        SslContext context =
+                TlsSettings.buildContext(SslContextBuilder.forServer(key, chain).sessionCacheSize(SESSION_CACHE_SIZE));
+        Instant expiry = chain.getFirst().getNotAfter().toInstant();
+        if (expiry.isBefore(Instant.now())) {
+            LOG.warn("The certificate in {} expired at {}; clients will refuse it", certificateFile, expiry);
+        }
+        loaded = new Loaded(context, expiry);
+    }
+
+    /** Loads the files again if either has changed since the last attempt, and logs the outcome. */
+    public synchronized void reloadIfChanged() {
+        if (fileVersions.equals(readFileVersions())) {
+            return;
+        }
+        try {
+            loadCertificate();
+            LOG.info("Reloaded the certificate in {}", certificateFile);
+        } catch (IOException | IllegalArgumentException e) {
+            LOG.warn("Keeping the previous certificate: {}", e.toString());
+        }
+    }
+
+    public Optional<Instant> expiry() {
+        return Optional.ofNullable(loaded).map(Loaded::expiry);
+    }
+
+    public SslHandler createHandler(ByteBufAllocator allocator) {
+        SslHandler handler =
+                requireNonNull(loaded, "no certificate is loaded").context().newHandler(allocator);
+        // The connection's request timeout covers the handshake.
+        handler.setHandshakeTimeoutMillis(0);
+        return handler;
+    }
+
+    private String readFileVersions() {
+        return readFileVersion(certificateFile) + "," + readFileVersion(keyFile);
+    }
+
+    private static String readFileVersion(Path file) {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+            return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+        } catch (IOException e) {
+            return "unreadable";
+        }
+    }
+
+    /** The two files are replaced one after the other, so a reload can see a new key with an old certificate. */
+    private static boolean isKeyOfCertificate(PrivateKey key, X509Certificate certificate) {
+        try {
+            Signature signature =
+                    Signature.getInstance(key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            return signature.verify(signed);
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
+    }
+}

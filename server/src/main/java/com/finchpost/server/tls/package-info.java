@@ -1,0 +1,2 @@
+/** Server certificates: PEM files, ACME and a private certificate authority. */
+package com.finchpost.server.tls;
