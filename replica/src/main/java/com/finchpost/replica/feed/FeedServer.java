@@ -1,0 +1,172 @@
+package com.finchpost.replica.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves a {@link FeedLog} and the newest root. Subscribers see a change only once it is announced. Thread-safe. */
+public final class FeedServer {
+    public static final String SENT_BYTES_METRIC = "finchpost_feed_sent_bytes_total";
+    public static final String STREAM_BYTES_METRIC = "finchpost_feed_stream_bytes_total";
+
+    /** The epoch comes first, because a recovery voids the forged version numbers of earlier epochs. */
+    public static final Comparator<VersionHeader> VERSION_ORDER =
+            Comparator.comparingLong(VersionHeader::keyEpoch).thenComparingLong(VersionHeader::version);
+
+    /** How long a partial change waits for the rest of its version, so that both share one announcement. */
+    private static final long COALESCING_DELAY_MILLIS = 150;
+
+    /** A subscriber has one long poll per path, so it cannot occupy the server's request slots. */
+    private record PollKey(FeedCredential credential, String path) {}
+
+    private record Poll(BooleanSupplier condition, CompletableFuture<Boolean> completion) {}
+
+    private final FeedLog log;
+    private final FeedPolicy policy;
+    private final ScheduledExecutorService scheduler;
+    private final LongAdder announcementBytes;
+    private final LongAdder payloadBytes;
+    private final Map<PollKey, Poll> polls = new HashMap<>();
+    private long keyEpoch;
+    private @Nullable SignedRoot root;
+    private @Nullable Future<?> delayedAnnouncement;
+
+    /** The first sequence is random, so that a poll from before a restart is answered at once. */
+    private Announcement announcement =
+            new Announcement(ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), 0, null, Map.of());
+
+    private volatile Response announcementResponse = Response.binary(announcement.encode());
+
+    FeedServer(FeedLog log, FeedPolicy policy, NodeRuntime runtime, Metrics metrics) {
+        this.log = log;
+        this.policy = policy;
+        this.scheduler = runtime.scheduler();
+        String help = "Body bytes of feed responses.";
+        announcementBytes = metrics.counter(SENT_BYTES_METRIC, help, "kind", "announcement");
+        payloadBytes = metrics.counter(SENT_BYTES_METRIC, help, "kind", "payload");
+        metrics.counter(STREAM_BYTES_METRIC, "Compressed bytes of one copy of the followed topics.", log::getAppendedBytes);
+    }
+
+    /** Creates the feed of a mirror. */
+    public static FeedServer create(FeedLog log, SubscriberTable subscribers, NodeRuntime runtime, Metrics metrics) {
+        return new FeedServer(log, subscribers, runtime, metrics);
+    }
+
+    public void registerRoutes(Router router) {
+        router.get(Announcement.PATH, TrafficClass.SYNC, this::handleAnnouncementRequest);
+        router.get(PayloadQuery.PATH, TrafficClass.SYNC, this::handlePayloadRequest);
+    }
+
+    /** Sets the key epoch of the log's newest manifest. */
+    public synchronized void setKeyEpoch(long keyEpoch) {
+        this.keyEpoch = keyEpoch;
+    }
+
+    public synchronized @Nullable SignedRoot getRoot() {
+        return root;
+    }
+
+    public synchronized boolean isNewerRoot(SignedRoot candidate) {
+        return root == null || VERSION_ORDER.compare(candidate.header(), root.header()) > 0;
+    }
+
+    /** Relays a verified root, unless a newer one is known. */
+    public synchronized void offerRoot(SignedRoot verifiedRoot) {
+        if (isNewerRoot(verifiedRoot)) {
+            root = verifiedRoot;
+            scheduleAnnouncement();
+        }
+    }
+
+    /** Announces the current state after the coalescing delay at the latest. */
+    public synchronized void scheduleAnnouncement() {
+        if (delayedAnnouncement == null) {
+            delayedAnnouncement = scheduler.schedule(this::announceState, COALESCING_DELAY_MILLIS, MILLISECONDS);
+        }
+    }
+
+    /** Announces the current state, if it differs from the last announcement. */
+    public void announceState() {
+        List<Poll> satisfiedPolls = new ArrayList<>();
+        synchronized (this) {
+            if (delayedAnnouncement != null) {
+                delayedAnnouncement.cancel(false);
+                delayedAnnouncement = null;
+            }
+            Map<Integer, VersionRange> ranges = log.getRanges();
+            if (announcement.equals(new Announcement(announcement.sequence(), keyEpoch, root, ranges))) {
+                return;
+            }
+            announcement = new Announcement(announcement.sequence() + 1, keyEpoch, root, ranges);
+            announcementResponse = Response.binary(announcement.encode());
+            polls.values().stream().filter(poll -> poll.condition().getAsBoolean()).forEach(satisfiedPolls::add);
+        }
+        satisfiedPolls.forEach(poll -> poll.completion().complete(true));
+    }
+
+    private CompletableFuture<Response> handleAnnouncementRequest(Request request) {
+        FeedCredential credential = FeedCredential.parseRequest(request);
+        long knownSequence = request.longParameter("after", 0);
+        policy.admitSubscriber(credential);
+        return awaitCondition(new PollKey(credential, Announcement.PATH), () -> announcement.sequence() != knownSequence)
+                .thenApply(_ -> countResponse(announcementResponse, announcementBytes));
+    }
+
+    private CompletableFuture<Response> handlePayloadRequest(Request request) {
+        FeedCredential credential = FeedCredential.parseRequest(request);
+        PayloadQuery query = PayloadQuery.parseRequest(request);
+        policy.admitSubscriber(credential);
+        return awaitCondition(
+                        new PollKey(credential, PayloadQuery.PATH),
+                        () -> !query.longPoll() || !log.readBatch(query.firstVersions(), 0).isEmpty())
+                .thenCompose(_ -> policy.readBatch(credential, query.firstVersions()))
+                .thenApply(batch -> countResponse(Response.binary(Payload.encodeBatch(batch)), payloadBytes));
+    }
+
+    /** Completes with true when {@code condition} holds, or with false on a timeout or a newer poll of the same key. */
+    private CompletableFuture<Boolean> awaitCondition(PollKey key, BooleanSupplier condition) {
+        Poll poll = new Poll(condition, new CompletableFuture<>());
+        Poll replaced;
+        synchronized (this) {
+            if (condition.getAsBoolean()) {
+                return CompletableFuture.completedFuture(true);
+            }
+            replaced = polls.put(key, poll);
+        }
+        if (replaced != null) {
+            replaced.completion().complete(false);
+        }
+        Future<?> timeout =
+                scheduler.schedule(() -> poll.completion().complete(false), Announcement.POLL_TIMEOUT_MILLIS, MILLISECONDS);
+        return poll.completion().whenComplete((_, _) -> {
+            timeout.cancel(false);
+            synchronized (this) {
+                polls.remove(key, poll);
+            }
+        });
+    }
+
+    private static Response countResponse(Response response, LongAdder counter) {
+        counter.add(response.contentLength());
+        return response;
+    }
+}

@@ -1,0 +1,78 @@
+package com.finchpost.replica.feed;
+
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.version.PayloadDigest;
+import com.finchpost.protocol.version.ShardDelta;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Router;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** The feed of one origin node. Its egress depends on the edit rate and not on the number of mirrors. Thread-safe. */
+public final class OriginFeed {
+    public static final String EDIT_BYTES_METRIC = "finchpost_feed_edit_bytes_total";
+
+    private static final int RETAINED_VERSIONS = 120;
+    private static final long RETAINED_BYTES = 256L * 1024 * 1024;
+
+    private final FeedLog log;
+    private final OriginPolicy policy;
+    private final FeedServer server;
+    private final LongAdder editBytes;
+    private @Nullable VersionManifest newestManifest;
+
+    public OriginFeed(String networkId, String ownNodeId, NodeRuntime runtime, Metrics metrics) {
+        this(networkId, ownNodeId, RETAINED_VERSIONS, runtime, metrics);
+    }
+
+    public OriginFeed(String networkId, String ownNodeId, int retainedVersions, NodeRuntime runtime, Metrics metrics) {
+        log = new FeedLog(retainedVersions, RETAINED_BYTES);
+        policy = new OriginPolicy(networkId, ownNodeId, log, runtime.scheduler());
+        server = new FeedServer(log, policy, runtime, metrics);
+        editBytes = metrics.counter(EDIT_BYTES_METRIC, "Uncompressed bytes of all shard deltas.");
+    }
+
+    public void register(Router router) {
+        server.registerRoutes(router);
+    }
+
+    /** Sets the mirrors that may subscribe, and derives the slot schedule. */
+    public void setDirectory(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {
+        policy.setDirectory(mirrors, origins);
+    }
+
+    /**
+     * Compresses and announces a version. A version that does not follow the previous one discards the retained ones.
+     *
+     * @param deltas one per shard, in shard order
+     */
+    public synchronized void offerVersion(VersionManifest manifest, VersionSummary summary, List<ShardDelta> deltas) {
+        long version = manifest.getVersion();
+        List<Payload> payloads = new ArrayList<>();
+        payloads.add(Payload.ofSummary(manifest, summary));
+        for (int shard = 0; shard < deltas.size(); shard++) {
+            payloads.add(Payload.ofDelta(Topics.ofShard(shard), version, deltas.get(shard)));
+        }
+        if (newestManifest == null || newestManifest.getVersion() + 1 != version || newestManifest.shardDeltas().size() != deltas.size()) {
+            log.removeAllTopics();
+            payloads.forEach(payload -> log.resetTopic(payload.topic(), version));
+        }
+        newestManifest = manifest;
+        server.setKeyEpoch(manifest.header().keyEpoch());
+        payloads.forEach(log::appendPayload);
+        editBytes.add(manifest.shardDeltas().stream().mapToLong(PayloadDigest::length).sum());
+        policy.recordVersion(manifest.header(), Payload.sumLengths(payloads));
+        server.announceState();
+    }
+
+    /** Releases a root. It shares its announcement with a version that is offered directly afterwards. */
+    public void offerRoot(SignedRoot root) {
+        server.offerRoot(root);
+    }
+}

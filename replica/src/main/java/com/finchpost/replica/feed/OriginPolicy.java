@@ -1,0 +1,109 @@
+package com.finchpost.replica.feed;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.server.HttpException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
+
+/**
+ * Bounds an origin node's feed egress. The holder of a {@link SlotSchedule} slot gets each payload of its term once and
+ * at once. Every other download waits in the {@link FallbackQueue}. Thread-safe.
+ */
+final class OriginPolicy implements FeedPolicy {
+    /** Copies of the stream that the fallback queues of all origin nodes may send together. */
+    static final double FALLBACK_COPIES = 2.5;
+
+    /** How many versions before the newest a slot's new holder gets without queueing. */
+    private static final int SLOT_BACKLOG_VERSIONS = 2;
+
+    /** Covers the delay with which a mirror learns the cluster time from manifests. */
+    private static final long TERM_GRACE_MILLIS = 2_000;
+
+    private static final int MAX_CACHED_CREDENTIALS = 50_000;
+
+    private record Grant(String mirrorId, int topic) {}
+
+    private final String ownNodeId;
+    private final FeedLog log;
+    private final MirrorAuthenticator authenticator;
+    private final FallbackQueue fallbackQueue;
+
+    /** The lowest version that each slot holder can still get without queueing. */
+    private final Map<Grant, Long> nextVersions = new HashMap<>();
+
+    private SlotSchedule schedule = new SlotSchedule(List.of(), List.of());
+    private int originCount = 1;
+    private long newestVersion;
+    private long newestTimestampMillis;
+    private long newestOfferNanos;
+
+    OriginPolicy(String networkId, String ownNodeId, FeedLog log, ScheduledExecutorService scheduler) {
+        this.ownNodeId = ownNodeId;
+        this.log = log;
+        this.authenticator = new MirrorAuthenticator(networkId, FeedCredential.ORIGIN_AUDIENCE, MAX_CACHED_CREDENTIALS);
+        this.fallbackQueue = new FallbackQueue(log, scheduler);
+    }
+
+    void setDirectory(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {
+        authenticator.setMirrors(mirrors);
+        SlotSchedule newSchedule = new SlotSchedule(mirrors, origins);
+        synchronized (this) {
+            schedule = newSchedule;
+            originCount = Math.max(1, origins.size());
+        }
+    }
+
+    void recordVersion(VersionHeader header, long byteCount) {
+        double copies;
+        synchronized (this) {
+            newestVersion = header.version();
+            newestTimestampMillis = header.timestampMillis();
+            newestOfferNanos = System.nanoTime();
+            nextVersions.keySet().removeIf(grant -> !isScheduled(grant));
+            copies = FALLBACK_COPIES / originCount;
+        }
+        fallbackQueue.addBudget(copies * byteCount, copies * log.getRetainedBytes());
+    }
+
+    @Override
+    public void admitSubscriber(FeedCredential credential) {
+        if (authenticator.findSigner(credential) == null) {
+            throw new HttpException(403, "the directory does not list mirror " + credential.mirrorId() + " with this key");
+        }
+    }
+
+    @Override
+    public CompletableFuture<List<Payload>> readBatch(FeedCredential credential, Map<Integer, Long> firstVersions) {
+        List<Payload> batch = readGrantedBatch(credential.mirrorId(), firstVersions);
+        return batch.isEmpty()
+                ? fallbackQueue.enqueueRequest(credential.mirrorId(), firstVersions)
+                : CompletableFuture.completedFuture(batch);
+    }
+
+    private synchronized List<Payload> readGrantedBatch(String mirrorId, Map<Integer, Long> firstVersions) {
+        Map<Integer, Long> granted = new HashMap<>();
+        firstVersions.forEach((topic, version) -> {
+            Grant grant = new Grant(mirrorId, topic);
+            if (isScheduled(grant) && version >= nextVersions.getOrDefault(grant, newestVersion - SLOT_BACKLOG_VERSIONS)) {
+                granted.put(topic, version);
+            }
+        });
+        List<Payload> batch = log.readBatch(granted, Payload.MAX_BATCH_BYTES);
+        batch.forEach(payload -> nextVersions.put(new Grant(mirrorId, payload.topic()), payload.version() + 1));
+        return batch;
+    }
+
+    private boolean isScheduled(Grant grant) {
+        long nowMillis = newestTimestampMillis + NANOSECONDS.toMillis(System.nanoTime() - newestOfferNanos);
+        return Stream.of(nowMillis, nowMillis - TERM_GRACE_MILLIS)
+                .flatMap(timeMillis -> schedule.getSlots(grant.topic(), timeMillis).stream())
+                .anyMatch(slot -> slot.mirrorId().equals(grant.mirrorId()) && slot.origin().id().equals(ownNodeId));
+    }
+}
