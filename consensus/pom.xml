@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
       <artifactId>finchpost-protocol</artifactId>
     </dependency>
     <dependency>

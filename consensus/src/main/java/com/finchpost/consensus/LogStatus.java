@@ -1,5 +1,6 @@
 package com.finchpost.consensus;
 
+import com.finchpost.consensus.LogStatus.GateState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,13 @@ public record LogStatus(
         GateState gateState,
         @Nullable String waitReason) {
 
-    /** How far the node is from voting without restriction. */
+    /** How far the node is from voting without restriction and being caught up. */
     public enum GateState {
         /** The node needs a peer's checkpoint. */
         AWAITING_CHECKPOINT,
         /** The node cannot prove its disk current, and too few peers have reported their logs. */
         AWAITING_PEERS,
-        /** The node's log lacks entries that it may have acknowledged before it started. */
+        /** The node has yet to receive or apply entries that were committed before it started. */
         CATCHING_UP,
         OPEN
     }

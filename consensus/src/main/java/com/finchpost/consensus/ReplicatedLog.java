@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One node of a Raft group. Thread-safe. See docs/consensus.md. */
-@SuppressWarnings("DoNotCallSuggester")
 public interface ReplicatedLog extends AutoCloseable {
     /** The size limit of an entry, a reply and a peer request. */
     int MAX_ENTRY_BYTES = 16 << 20;
@@ -18,12 +17,14 @@ public interface ReplicatedLog extends AutoCloseable {
      * @throws IOException if {@code config.directory()} already belongs to a history
      */
     static void format(LogConfig config) throws IOException {
-        throw new UnsupportedOperationException("not implemented yet");
+        try (LogDirectory directory = new LogDirectory(config)) {
+            directory.format();
+        }
     }
 
     /** Binds the peer port and returns without waiting for peers. */
     static ReplicatedLog start(LogConfig config, StateMachine stateMachine) throws IOException {
-        throw new UnsupportedOperationException("not implemented yet");
+        return RaftNode.open(config, stateMachine);
     }
 
     /**

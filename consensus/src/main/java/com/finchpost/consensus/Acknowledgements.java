@@ -1,0 +1,62 @@
+package com.finchpost.consensus;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/**
+ * Limits how long a vote or an acknowledgement can wait for the rest of its majority.
+ *
+ * <p>Its sender may lose its disk meanwhile and pass the {@link VoteGate} without reaching this node. The gate waits
+ * longer than {@link #LIFETIME} in that case, so that any majority which counts the lost reply is complete, and
+ * therefore visible, before the survey. Thread-safe.
+ */
+final class Acknowledgements {
+    static final Duration LIFETIME = Duration.ofSeconds(3);
+
+    private record Confirmation(long sentNanos, LongConsumer matchIndexLimiter) {}
+
+    private final LongSupplier nanoClock;
+    private final Map<String, Confirmation> confirmations = new HashMap<>();
+    private long electionTerm;
+    private long electionStartNanos;
+
+    Acknowledgements(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+    }
+
+    boolean isExpired(long sentNanos) {
+        return nanoClock.getAsLong() - sentNanos > LIFETIME.toNanos();
+    }
+
+    /** Returns when the first vote request of the newest term was sent. */
+    synchronized long getElectionStartNanos(long term) {
+        if (term > electionTerm) {
+            electionTerm = term;
+            electionStartNanos = nanoClock.getAsLong();
+        }
+        return electionStartNanos;
+    }
+
+    /**
+     * Registers a follower's reply to a request sent at {@code sentNanos}, after lowering the match index of every
+     * follower whose last reply has expired to {@code commitIndex}.
+     *
+     * @return whether the reply may be counted
+     */
+    synchronized boolean confirmReply(
+            String followerId, long sentNanos, long commitIndex, LongConsumer matchIndexLimiter) {
+        if (isExpired(sentNanos)) {
+            return false;
+        }
+        for (Confirmation confirmation : confirmations.values()) {
+            if (isExpired(confirmation.sentNanos())) {
+                confirmation.matchIndexLimiter().accept(commitIndex);
+            }
+        }
+        confirmations.put(followerId, new Confirmation(sentNanos, matchIndexLimiter));
+        return true;
+    }
+}

@@ -1,0 +1,79 @@
+package com.finchpost.consensus;
+
+import com.finchpost.files.DurableFiles;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the fsyncs that Ratis omits after it creates, renames, truncates or deletes a file. Thread-safe. */
+final class DirectorySync {
+    private final Path directory;
+    private final AtomicLong syncedTerm = new AtomicLong();
+    private final AtomicBoolean truncated = new AtomicBoolean();
+    private volatile @Nullable Path syncedOpenSegment;
+
+    DirectorySync(Path directory) {
+        this.directory = directory;
+    }
+
+    static void syncTree(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                DurableFiles.syncPath(path);
+            }
+        }
+    }
+
+    /** Makes the replacement of the term file and of the membership file durable. */
+    void syncRenames() throws IOException {
+        DurableFiles.syncPath(directory);
+    }
+
+    /** Call after Ratis has stored {@code term}. */
+    void syncTerm(long term) throws IOException {
+        if (term > syncedTerm.get()) {
+            syncRenames();
+            syncedTerm.accumulateAndGet(term, Math::max);
+        }
+    }
+
+    /** Call on the log writer's thread before each flush. Fsyncs only when another segment has been opened. */
+    void syncOpenSegment() throws IOException {
+        Path known = syncedOpenSegment;
+        if (known == null || truncated.get() || !Files.exists(known)) {
+            DurableFiles.syncPath(directory);
+            syncedOpenSegment = listFiles("log_inprogress_").stream().findAny().orElse(null);
+        }
+    }
+
+    void noteTruncation() {
+        truncated.set(true);
+    }
+
+    /** Call after an append has been flushed, before the next append begins. */
+    void syncTruncation() throws IOException {
+        if (truncated.getAndSet(false)) {
+            for (Path segment : listFiles("log_")) {
+                try {
+                    DurableFiles.syncPath(segment);
+                } catch (NoSuchFileException _) {
+                    // Purged since it was listed.
+                }
+            }
+            DurableFiles.syncPath(directory);
+        }
+    }
+
+    private List<Path> listFiles(String prefix) throws IOException {
+        return MoreFiles.listFiles(directory).stream()
+                .filter(file -> file.getFileName().toString().startsWith(prefix))
+                .toList();
+    }
+}

@@ -1,0 +1,95 @@
+package com.finchpost.consensus;
+
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.exceptions.RaftException;
+import org.apache.ratis.server.RaftServer.Division;
+import org.apache.ratis.server.raftlog.RaftLog;
+
+/** Holds back each vote and acknowledgement until what it states would survive a power loss. */
+final class DurableReplies implements RaftHandler {
+    private final RaftHandler delegate;
+    private final Division division;
+    private final DirectorySync directorySync;
+    private final Consumer<Throwable> fatalErrorHandler;
+    /** Serialises appends: the flush index means nothing while another append's truncation is queued. */
+    private final Object appendLock = new Object();
+
+    DurableReplies(
+            RaftHandler delegate,
+            Division division,
+            DirectorySync directorySync,
+            Consumer<Throwable> fatalErrorHandler) {
+        this.delegate = delegate;
+        this.division = division;
+        this.directorySync = directorySync;
+        this.fatalErrorHandler = fatalErrorHandler;
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        try {
+            RequestVoteReplyProto reply = delegate.requestVote(request);
+            if (!request.getPreVote()) {
+                directorySync.syncRenames();
+            }
+            return reply;
+        } catch (IOException e) {
+            reportDiskFailure(e);
+            throw e;
+        }
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        try {
+            if (request.getEntriesCount() == 0) {
+                return appendAndFlush(request);
+            }
+            synchronized (appendLock) {
+                AppendEntriesReplyProto reply = appendAndFlush(request);
+                directorySync.syncTruncation();
+                return reply;
+            }
+        } catch (IOException e) {
+            reportDiskFailure(e);
+            throw e;
+        }
+    }
+
+    private AppendEntriesReplyProto appendAndFlush(AppendEntriesRequestProto request) throws IOException {
+        AppendEntriesReplyProto reply = delegate.appendEntries(request);
+        if (reply.getResult() == AppendResult.SUCCESS) {
+            awaitFlush(RatisTypes.getAcknowledgedPosition(request).index());
+            directorySync.syncTerm(request.getLeaderTerm());
+        }
+        return reply;
+    }
+
+    /** Ratis replies before the flush for a resent entry, and for the first entries after a truncation. */
+    private void awaitFlush(long index) throws IOException {
+        RaftLog log = division.getRaftLog();
+        long deadline = System.nanoTime() + PeerRaftSender.BATCH_TIMEOUT.toNanos();
+        while (log.getFlushIndex() < index) {
+            if (!log.isOpened() || System.nanoTime() - deadline > 0) {
+                throw new RaftException("log index " + index + " was not flushed");
+            }
+            LockSupport.parkNanos(200_000);
+        }
+    }
+
+    /** After a failed write of the term file Ratis keeps the term and vote in memory only (RATIS-2645). */
+    private void reportDiskFailure(IOException failure) {
+        Throwable cause = Throwables.getRootCause(failure);
+        if (cause instanceof IOException && !(cause instanceof RaftException)) {
+            fatalErrorHandler.accept(failure);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package com.finchpost.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+
+/**
+ * Presents a {@link StateMachine} to Ratis. The state at start-up counts as a snapshot, so the initial state occupies
+ * index 0 and the log begins at index 1 (which also avoids RATIS-2906, where entry 0 completes before its flush).
+ */
+final class StateMachineAdapter extends BaseStateMachine {
+    /** The first byte of an entry is its type. A barrier changes nothing; its reply is its index. */
+    static final ByteString BARRIER = ByteString.copyFrom(new byte[] {0});
+
+    static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
+
+    private final ExclusiveState state;
+    private final DirectorySync directorySync;
+    private final int compactionInterval;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private volatile LogPosition snapshot;
+    private long lastCompactionIndex;
+
+    StateMachineAdapter(
+            ExclusiveState state,
+            LogPosition applied,
+            DirectorySync directorySync,
+            int compactionInterval,
+            Consumer<Throwable> fatalErrorHandler) {
+        this.state = state;
+        this.directorySync = directorySync;
+        this.compactionInterval = compactionInterval;
+        this.fatalErrorHandler = fatalErrorHandler;
+        snapshot = applied;
+        lastCompactionIndex = applied.index();
+        setLastAppliedTermIndex(TermIndex.valueOf(applied.term(), applied.index()));
+    }
+
+    /** Synchronous, so nothing can overtake an entry that is being applied (RATIS-2872). */
+    @Override
+    public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+        LogEntryProto entry = transaction.getLogEntry();
+        try {
+            byte[] reply = applyEntry(
+                    RatisTypes.toPosition(entry),
+                    entry.getStateMachineLogEntry().getLogData());
+            updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
+        } catch (RuntimeException | Error e) {
+            fatalErrorHandler.accept(e);
+            throw e;
+        }
+    }
+
+    private byte[] applyEntry(LogPosition position, ByteString data) {
+        if (data.equals(BARRIER)) {
+            return Longs.toByteArray(position.index());
+        }
+        checkState(data.startsWith(DATA_PREFIX), "entry %s has an unknown type", position);
+        return state.apply(position, data.substring(1).toByteArray());
+    }
+
+    @Override
+    public SnapshotInfo getLatestSnapshot() {
+        LogPosition position = snapshot;
+        return new FileListSnapshotInfo(List.of(), position.term(), position.index());
+    }
+
+    /** Ratis repeats this call after every entry until the snapshot is recent, so it keeps its own interval. */
+    @Override
+    public long takeSnapshot() throws IOException {
+        long appliedIndex = getLastAppliedTermIndex().getIndex();
+        if (appliedIndex - lastCompactionIndex < compactionInterval || state.isCompactionSuspended()) {
+            return RaftLog.INVALID_LOG_INDEX;
+        }
+        lastCompactionIndex = appliedIndex;
+        try {
+            LogPosition durable = state.makeDurable();
+            // The membership file must be durable before the entry that it copies is purged.
+            directorySync.syncRenames();
+            if (snapshot.isBefore(durable)) {
+                snapshot = durable;
+                return durable.index();
+            }
+            return RaftLog.INVALID_LOG_INDEX;
+        } catch (IOException | RuntimeException e) {
+            fatalErrorHandler.accept(e);
+            throw e;
+        }
+    }
+
+    /** Called by the log writer before each flush, on leaders and followers. */
+    @Override
+    public CompletableFuture<Void> flush(long index) {
+        try {
+            directorySync.syncOpenSegment();
+            return CompletableFuture.completedFuture(null);
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Void> truncate(long index) {
+        directorySync.noteTruncation();
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+        fatalErrorHandler.accept(cause);
+    }
+}
