@@ -81,7 +81,10 @@ public record MirrorConfig(
         this.allowPrivateAddresses = requireNonNullElse(allowPrivateAddresses, false);
         this.sync = requireNonNullElse(sync, SyncConfig.DEFAULT);
         checkArgument(!this.origins.isEmpty() || !this.mirrors.isEmpty(), "origins and mirrors are both empty");
-        checkArgument(diskQuotaBytes == null || diskQuotaBytes > 0, "disk_quota_bytes is %s; expected at least 1", diskQuotaBytes);
+        checkArgument(
+                diskQuotaBytes == null || diskQuotaBytes > 0,
+                "disk_quota_bytes is %s; expected at least 1",
+                diskQuotaBytes);
         checkArgument(this.cacheBytes >= 0, "cache_bytes is %s; expected at least 0", cacheBytes);
     }
 
@@ -89,13 +92,16 @@ public record MirrorConfig(
     public static MirrorConfig readFile(Path file) throws IOException {
         MirrorConfig config = JsonFiles.readFile(file, MirrorConfig.class);
         return config.toBuilder()
-                .dataDirectory(file.toAbsolutePath().resolveSibling(config.dataDirectory).normalize())
+                .dataDirectory(file.toAbsolutePath()
+                        .resolveSibling(config.dataDirectory)
+                        .normalize())
                 .build();
     }
 
     /** Starts a configuration that listens on a free loopback port. */
     public static Builder builder(String id, String region, Path dataDirectory, TrustRoot trustRoot) {
-        return new Builder(id, region, dataDirectory.toString(), trustRoot.getEncoded().toUtf8());
+        return new Builder(
+                id, region, dataDirectory.toString(), trustRoot.getEncoded().toUtf8());
     }
 
     public Builder toBuilder() {
@@ -157,51 +163,67 @@ public record MirrorConfig(
             return this;
         }
 
-public Builder url(@Nullable String url) {
-this.url = url;
-return this;
-}
+        public Builder url(@Nullable String url) {
+            this.url = url;
+            return this;
+        }
 
-public Builder origins(List<NodeAddress> origins) {
-this.origins = origins;
-return this;
-}
+        public Builder origins(List<NodeAddress> origins) {
+            this.origins = origins;
+            return this;
+        }
 
-public Builder mirrors(List<NodeAddress> mirrors) {
-this.mirrors = mirrors;
-return this;
-}
+        public Builder mirrors(List<NodeAddress> mirrors) {
+            this.mirrors = mirrors;
+            return this;
+        }
 
-public Builder server(ServerConfig server) {
-this.server = server;
-return this;
-}
+        public Builder server(ServerConfig server) {
+            this.server = server;
+            return this;
+        }
 
-public Builder diskQuotaBytes(@Nullable Long diskQuotaBytes) {
-this.diskQuotaBytes = diskQuotaBytes;
-return this;
-}
+        public Builder diskQuotaBytes(@Nullable Long diskQuotaBytes) {
+            this.diskQuotaBytes = diskQuotaBytes;
+            return this;
+        }
 
-public Builder cacheBytes(long cacheBytes) {
-this.cacheBytes = cacheBytes;
-return this;
-}
+        public Builder cacheBytes(long cacheBytes) {
+            this.cacheBytes = cacheBytes;
+            return this;
+        }
 
-public Builder caCertificate(@Nullable String caCertificate) {
-this.caCertificate = caCertificate;
-return this;
-}
+        public Builder caCertificate(@Nullable String caCertificate) {
+            this.caCertificate = caCertificate;
+            return this;
+        }
 
-public Builder allowPrivateAddresses(boolean allowPrivateAddresses) {
-this.allowPrivateAddresses = allowPrivateAddresses;
-return this;
-}
+        public Builder allowPrivateAddresses(boolean allowPrivateAddresses) {
+            this.allowPrivateAddresses = allowPrivateAddresses;
+            return this;
+        }
 
-public Builder sync(SyncConfig sync) {
-this.sync = sync;
-return this;
-}
+        public Builder sync(SyncConfig sync) {
+            this.sync = sync;
+            return this;
+        }
 
-public MirrorConfig build() { return new MirrorConfig(FORMAT, id, region, url, dataDirectory, trustRoot, origins, mirrors, server, diskQuotaBytes, cacheBytes, caCertificate, allowPrivateAddresses, sync); }
-}
+        public MirrorConfig build() {
+            return new MirrorConfig(
+                    FORMAT,
+                    id,
+                    region,
+                    url,
+                    dataDirectory,
+                    trustRoot,
+                    origins,
+                    mirrors,
+                    server,
+                    diskQuotaBytes,
+                    cacheBytes,
+                    caCertificate,
+                    allowPrivateAddresses,
+                    sync);
+        }
+    }
 }

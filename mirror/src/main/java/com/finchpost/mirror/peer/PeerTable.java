@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeerTable {
     private record State(
-            long revision, List<DirectoryEntry> mirrors, List<DirectoryEntry> origins, @Nullable DirectoryEntry ownEntry) {}
+            long revision,
+            List<DirectoryEntry> mirrors,
+            List<DirectoryEntry> origins,
+            @Nullable DirectoryEntry ownEntry) {}
 
     private final String ownId;
     private final String ownRegion;
@@ -28,7 +31,10 @@ public final class PeerTable {
                 state.revision() + 1,
                 mirrors.stream().filter(mirror -> !mirror.id().equals(ownId)).toList(),
                 List.copyOf(origins),
-                mirrors.stream().filter(mirror -> mirror.id().equals(ownId)).findFirst().orElse(null));
+                mirrors.stream()
+                        .filter(mirror -> mirror.id().equals(ownId))
+                        .findFirst()
+                        .orElse(null));
     }
 
     public String getOwnId() {

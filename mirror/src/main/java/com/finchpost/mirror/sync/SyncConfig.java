@@ -19,7 +19,8 @@ public record SyncConfig(Integer retentionVersions, Integer pushUpstreams) {
     public SyncConfig(@Nullable Integer retentionVersions, @Nullable Integer pushUpstreams) {
         this.retentionVersions = requireNonNullElse(retentionVersions, 120);
         this.pushUpstreams = requireNonNullElse(pushUpstreams, 0);
-        checkArgument(this.retentionVersions >= 4, "sync.retention_versions is %s; expected at least 4", retentionVersions);
+        checkArgument(
+                this.retentionVersions >= 4, "sync.retention_versions is %s; expected at least 4", retentionVersions);
         checkArgument(this.pushUpstreams >= 0, "sync.push_upstreams is %s; expected at least 0", pushUpstreams);
     }
 }

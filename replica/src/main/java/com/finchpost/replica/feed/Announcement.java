@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param root the newest released root that the node knows
  * @param ranges the retained versions of each topic that the node follows
  */
-public record Announcement(long sequence, long keyEpoch, @Nullable SignedRoot root, Map<Integer, VersionRange> ranges) {
+public record Announcement(
+        long sequence, long keyEpoch, @Nullable SignedRoot root, Map<Integer, VersionRange> ranges) {
     public static final String PATH = "/v1/feed/announcement";
     public static final int MAX_ENCODED_BYTES = 16 * 1024;
 
@@ -44,7 +45,8 @@ public record Announcement(long sequence, long keyEpoch, @Nullable SignedRoot ro
             ranges.put(topic, new VersionRange(last - reader.readVarint(Integer.MAX_VALUE) + 1, last));
         }
         reader.expectEnd();
-        return new Announcement(sequence, keyEpoch, root.length() == 0 ? null : SignedRoot.decode(root.array()), ranges);
+        return new Announcement(
+                sequence, keyEpoch, root.length() == 0 ? null : SignedRoot.decode(root.array()), ranges);
     }
 
     public byte[] encode() {

@@ -27,7 +27,11 @@ final class FallbackQueue {
     private static final double USAGE_DECAY_PER_VERSION = 0.999;
 
     private record Waiter(
-            String mirrorId, double usage, int tieBreaker, Map<Integer, Long> firstVersions, CompletableFuture<List<Payload>> batch) {}
+            String mirrorId,
+            double usage,
+            int tieBreaker,
+            Map<Integer, Long> firstVersions,
+            CompletableFuture<List<Payload>> batch) {}
 
     private final FeedLog log;
     private final ScheduledExecutorService scheduler;
@@ -87,7 +91,8 @@ final class FallbackQueue {
             if (budgetBytes <= 0) {
                 return;
             }
-            var queue = new PriorityQueue<>(Comparator.comparingDouble(Waiter::usage).thenComparingInt(Waiter::tieBreaker));
+            var queue = new PriorityQueue<>(
+                    Comparator.comparingDouble(Waiter::usage).thenComparingInt(Waiter::tieBreaker));
             queue.addAll(waitersByMirror.values());
             while (budgetBytes > 0 && !queue.isEmpty()) {
                 Waiter waiter = queue.remove();

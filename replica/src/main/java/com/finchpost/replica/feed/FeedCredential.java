@@ -25,7 +25,8 @@ public record FeedCredential(String mirrorId, String signature) {
 
     public static FeedCredential sign(String networkId, String mirrorId, String audience, SigningKey key) {
         byte[] signature = key.signMessage(formatMessage(networkId, mirrorId, audience));
-        return new FeedCredential(mirrorId, Base64.getUrlEncoder().withoutPadding().encodeToString(signature));
+        return new FeedCredential(
+                mirrorId, Base64.getUrlEncoder().withoutPadding().encodeToString(signature));
     }
 
     static FeedCredential parseRequest(Request request) {
@@ -43,14 +44,17 @@ public record FeedCredential(String mirrorId, String signature) {
     boolean isSignedBy(String verifierKey, String networkId, String audience) {
         try {
             return VerifierKey.parse(verifierKey)
-                    .verifySignature(formatMessage(networkId, mirrorId, audience), Base64.getUrlDecoder().decode(signature));
+                    .verifySignature(
+                            formatMessage(networkId, mirrorId, audience),
+                            Base64.getUrlDecoder().decode(signature));
         } catch (VerificationException e) {
             return false;
         }
     }
 
     private static byte[] formatMessage(String networkId, String mirrorId, String audience) {
-        return String.join("\n", "finchpost feed 1", networkId, mirrorId, audience, "").getBytes(US_ASCII);
+        return String.join("\n", "finchpost feed 1", networkId, mirrorId, audience, "")
+                .getBytes(US_ASCII);
     }
 
     @Override

@@ -63,7 +63,8 @@ public final class FeedServer {
         String help = "Body bytes of feed responses.";
         announcementBytes = metrics.counter(SENT_BYTES_METRIC, help, "kind", "announcement");
         payloadBytes = metrics.counter(SENT_BYTES_METRIC, help, "kind", "payload");
-        metrics.counter(STREAM_BYTES_METRIC, "Compressed bytes of one copy of the followed topics.", log::getAppendedBytes);
+        metrics.counter(
+                STREAM_BYTES_METRIC, "Compressed bytes of one copy of the followed topics.", log::getAppendedBytes);
     }
 
     /** Creates the feed of a mirror. */
@@ -118,7 +119,9 @@ public final class FeedServer {
             }
             announcement = new Announcement(announcement.sequence() + 1, keyEpoch, root, ranges);
             announcementResponse = Response.binary(announcement.encode());
-            polls.values().stream().filter(poll -> poll.condition().getAsBoolean()).forEach(satisfiedPolls::add);
+            polls.values().stream()
+                    .filter(poll -> poll.condition().getAsBoolean())
+                    .forEach(satisfiedPolls::add);
         }
         satisfiedPolls.forEach(poll -> poll.completion().complete(true));
     }
@@ -127,7 +130,8 @@ public final class FeedServer {
         FeedCredential credential = FeedCredential.parseRequest(request);
         long knownSequence = request.longParameter("after", 0);
         policy.admitSubscriber(credential);
-        return awaitCondition(new PollKey(credential, Announcement.PATH), () -> announcement.sequence() != knownSequence)
+        return awaitCondition(
+                        new PollKey(credential, Announcement.PATH), () -> announcement.sequence() != knownSequence)
                 .thenApply(_ -> countResponse(announcementResponse, announcementBytes));
     }
 
@@ -137,7 +141,8 @@ public final class FeedServer {
         policy.admitSubscriber(credential);
         return awaitCondition(
                         new PollKey(credential, PayloadQuery.PATH),
-                        () -> !query.longPoll() || !log.readBatch(query.firstVersions(), 0).isEmpty())
+                        () -> !query.longPoll()
+                                || !log.readBatch(query.firstVersions(), 0).isEmpty())
                 .thenCompose(_ -> policy.readBatch(credential, query.firstVersions()))
                 .thenApply(batch -> countResponse(Response.binary(Payload.encodeBatch(batch)), payloadBytes));
     }
@@ -155,8 +160,8 @@ public final class FeedServer {
         if (replaced != null) {
             replaced.completion().complete(false);
         }
-        Future<?> timeout =
-                scheduler.schedule(() -> poll.completion().complete(false), Announcement.POLL_TIMEOUT_MILLIS, MILLISECONDS);
+        Future<?> timeout = scheduler.schedule(
+                () -> poll.completion().complete(false), Announcement.POLL_TIMEOUT_MILLIS, MILLISECONDS);
         return poll.completion().whenComplete((_, _) -> {
             timeout.cancel(false);
             synchronized (this) {

@@ -24,7 +24,8 @@ final class MirrorAuthenticator {
     }
 
     void setMirrors(List<DirectoryEntry> mirrors) {
-        mirrorsById = mirrors.stream().collect(toUnmodifiableMap(DirectoryEntry::id, entry -> entry, (first, _) -> first));
+        mirrorsById =
+                mirrors.stream().collect(toUnmodifiableMap(DirectoryEntry::id, entry -> entry, (first, _) -> first));
     }
 
     /** Returns the directory entry whose key signed {@code credential}, or null if there is none. */

@@ -59,14 +59,17 @@ public final class OriginFeed {
         for (int shard = 0; shard < deltas.size(); shard++) {
             payloads.add(Payload.ofDelta(Topics.ofShard(shard), version, deltas.get(shard)));
         }
-        if (newestManifest == null || newestManifest.getVersion() + 1 != version || newestManifest.shardDeltas().size() != deltas.size()) {
+        if (newestManifest == null
+                || newestManifest.getVersion() + 1 != version
+                || newestManifest.shardDeltas().size() != deltas.size()) {
             log.removeAllTopics();
             payloads.forEach(payload -> log.resetTopic(payload.topic(), version));
         }
         newestManifest = manifest;
         server.setKeyEpoch(manifest.header().keyEpoch());
         payloads.forEach(log::appendPayload);
-        editBytes.add(manifest.shardDeltas().stream().mapToLong(PayloadDigest::length).sum());
+        editBytes.add(
+                manifest.shardDeltas().stream().mapToLong(PayloadDigest::length).sum());
         policy.recordVersion(manifest.header(), Payload.sumLengths(payloads));
         server.announceState();
     }

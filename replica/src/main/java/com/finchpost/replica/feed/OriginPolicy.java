@@ -75,7 +75,8 @@ final class OriginPolicy implements FeedPolicy {
     @Override
     public void admitSubscriber(FeedCredential credential) {
         if (authenticator.findSigner(credential) == null) {
-            throw new HttpException(403, "the directory does not list mirror " + credential.mirrorId() + " with this key");
+            throw new HttpException(
+                    403, "the directory does not list mirror " + credential.mirrorId() + " with this key");
         }
     }
 
@@ -91,7 +92,8 @@ final class OriginPolicy implements FeedPolicy {
         Map<Integer, Long> granted = new HashMap<>();
         firstVersions.forEach((topic, version) -> {
             Grant grant = new Grant(mirrorId, topic);
-            if (isScheduled(grant) && version >= nextVersions.getOrDefault(grant, newestVersion - SLOT_BACKLOG_VERSIONS)) {
+            if (isScheduled(grant)
+                    && version >= nextVersions.getOrDefault(grant, newestVersion - SLOT_BACKLOG_VERSIONS)) {
                 granted.put(topic, version);
             }
         });
@@ -104,6 +106,7 @@ final class OriginPolicy implements FeedPolicy {
         long nowMillis = newestTimestampMillis + NANOSECONDS.toMillis(System.nanoTime() - newestOfferNanos);
         return Stream.of(nowMillis, nowMillis - TERM_GRACE_MILLIS)
                 .flatMap(timeMillis -> schedule.getSlots(grant.topic(), timeMillis).stream())
-                .anyMatch(slot -> slot.mirrorId().equals(grant.mirrorId()) && slot.origin().id().equals(ownNodeId));
+                .anyMatch(slot -> slot.mirrorId().equals(grant.mirrorId())
+                        && slot.origin().id().equals(ownNodeId));
     }
 }

@@ -79,7 +79,8 @@ public record Payload(int topic, long version, Bytes content) {
 
     /** Returns the manifest of a global payload, without verifying its signature. */
     public VersionManifest decodeManifest() throws VerificationException {
-        return VersionManifest.decode(new ByteReader(content.array()).readU16Prefixed().array());
+        return VersionManifest.decode(
+                new ByteReader(content.array()).readU16Prefixed().array());
     }
 
     /** Returns the uncompressed summary or shard delta, if it has the digest that its manifest names. */

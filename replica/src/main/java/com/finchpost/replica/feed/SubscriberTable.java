@@ -68,7 +68,9 @@ public final class SubscriberTable implements FeedPolicy {
 
     /** Returns a pseudorandom number in [0, 1) that both ends of a link compute alike. Lower is preferred. */
     public static double computeLinkRank(String subscriberId, String upstreamId) {
-        long hash = Hashing.farmHashFingerprint64().hashString(subscriberId + " " + upstreamId, US_ASCII).asLong();
+        long hash = Hashing.farmHashFingerprint64()
+                .hashString(subscriberId + " " + upstreamId, US_ASCII)
+                .asLong();
         return (hash >>> 11) * 0x1p-53;
     }
 
@@ -93,20 +95,25 @@ public final class SubscriberTable implements FeedPolicy {
                 removeIdleSubscribers();
             }
             while (subscribers.size() > capacity) {
-                subscribers.values().remove(Collections.max(subscribers.values(), Comparator.comparingDouble(entry -> entry.rank)));
+                subscribers
+                        .values()
+                        .remove(Collections.max(subscribers.values(), Comparator.comparingDouble(entry -> entry.rank)));
             }
             getSubscriber(credential);
         }
     }
 
     @Override
-    public synchronized CompletableFuture<List<Payload>> readBatch(FeedCredential credential, Map<Integer, Long> firstVersions) {
+    public synchronized CompletableFuture<List<Payload>> readBatch(
+            FeedCredential credential, Map<Integer, Long> firstVersions) {
         Subscriber subscriber = getSubscriber(credential);
         long appendedBytes = log.getAppendedBytes();
         // The allowance for evicted versions expires with them.
-        subscriber.chargedBytes = Math.max(subscriber.chargedBytes, ALLOWED_COPIES * (appendedBytes - log.getRetainedBytes()));
+        subscriber.chargedBytes =
+                Math.max(subscriber.chargedBytes, ALLOWED_COPIES * (appendedBytes - log.getRetainedBytes()));
         if (subscriber.chargedBytes > ALLOWED_COPIES * appendedBytes) {
-            throw new HttpException(429, "the subscriber downloaded more than " + ALLOWED_COPIES + " copies of the feed");
+            throw new HttpException(
+                    429, "the subscriber downloaded more than " + ALLOWED_COPIES + " copies of the feed");
         }
         List<Payload> batch = log.readBatch(firstVersions, Payload.MAX_BATCH_BYTES);
         subscriber.chargedBytes += Payload.sumLengths(batch);
