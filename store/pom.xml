@@ -15,6 +15,15 @@
       <artifactId>finchpost-protocol</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>org.rocksdb</groupId>
       <artifactId>rocksdbjni</artifactId>
       <version>11.8.1</version>

@@ -1,0 +1,164 @@
+package com.finchpost.store;
+
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.engine.Directories;
+import com.finchpost.store.engine.Engine;
+import com.finchpost.store.engine.EngineBatch;
+import com.finchpost.store.engine.EngineSnapshot;
+import com.finchpost.store.engine.SystemEntries;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+
+/**
+ * A data tree, a directory tree and a metadata key space on disk, changed atomically by one transaction at a time and
+ * read through snapshots. Thread-safe. The store is a plain record set that knows its own bucket hashes; versions are
+ * its callers' concern. See docs/storage.md.
+ */
+public final class MerkleStore implements AutoCloseable {
+    /** The open engine with its latest snapshot, of which the store holds one reference. */
+    private record State(Engine engine, PurgeScheduler purgeScheduler, StoreSnapshot snapshot) {}
+
+    private final Path directory;
+    private final StoreOptions options;
+
+    /** A semaphore, because a transaction may end on another thread than it began on. */
+    private final Semaphore writerPermit = new Semaphore(1, true);
+
+    /** Replaced only by the holder of {@link #writerPermit}. */
+    private volatile State state;
+
+    private boolean closed;
+
+    private MerkleStore(Path directory, StoreOptions options) {
+        this.directory = directory;
+        this.options = options;
+        state = loadState(directory, options);
+    }
+
+    /** Opens the store in {@code directory}, or creates an empty one. */
+    public static MerkleStore open(Path directory, StoreOptions options) {
+        Directories.deleteRecursively(getDeletionPath(directory));
+        return new MerkleStore(directory, options);
+    }
+
+    /** Deletes a store that is not open. A crash leaves either the whole store or none. */
+    public static void destroy(Path directory) {
+        Path deletionPath = getDeletionPath(directory);
+        Directories.deleteRecursively(deletionPath);
+        if (Files.exists(directory)) {
+            Directories.renameDirectory(directory, deletionPath);
+            Directories.deleteRecursively(deletionPath);
+        }
+    }
+
+    /** Returns the state after the latest commit. Never blocks. The caller closes it. */
+    public StoreSnapshot openSnapshot() {
+        while (true) {
+            StoreSnapshot snapshot = state.snapshot();
+            if (snapshot.tryRetain()) {
+                return snapshot;
+            }
+        }
+    }
+
+    /** Starts a transaction, after waiting for the previous one to close. */
+    public WriteTransaction beginTransaction() {
+        writerPermit.acquireUninterruptibly();
+        return new WriteTransaction(this, openSnapshot());
+    }
+
+    /** Makes all earlier commits survive power loss. */
+    public void sync() {
+        state.engine().syncLog();
+    }
+
+    /** Writes a durable copy that {@link #open} accepts, using hard links. The directory must not exist yet. */
+    public void createCheckpoint(Path checkpointDirectory) {
+        state.engine().createCheckpoint(checkpointDirectory);
+    }
+
+    /** Returns the size of all files, including the write-ahead log and unfinished compaction output. */
+    public long getDiskUsageBytes() {
+        return state.engine().getDiskUsageBytes();
+    }
+
+    /** Estimates the disk bytes of the data buckets {@code [fromBucket, toBucket)}. */
+    public long estimateDiskBytes(int fromBucket, int toBucket) {
+        return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket);
+    }
+
+    /**
+     * Makes the store usable after a {@link StoreCorruptionException} by emptying the affected buckets, or at worst both
+     * trees and the metadata. Reads every file. Snapshots opened earlier throw {@link StoreException} from then on. Does
+     * nothing if no corruption was detected since the last call. The caller must not hold a transaction.
+     */
+    public void discardCorruptData() {
+        writerPermit.acquireUninterruptibly();
+        try {
+            synchronized (this) {
+                Engine engine = state.engine();
+                if (!closed && engine.isCorruptionDetected()) {
+                    engine.close();
+                    CorruptionRecovery.discardCorruptData(directory, options, engine.listCorruptKeys());
+                    replaceState(loadState(directory, options));
+                }
+            }
+        } finally {
+            releaseWriter();
+        }
+    }
+
+    /** Waits for disk operations in progress. Later ones throw {@link StoreException}, also on open snapshots. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        state.engine().close();
+    }
+
+    void commitBatch(
+            Durability durability, TopTree dataHashes, TopTree directoryHashes, Consumer<EngineBatch> builder) {
+        Engine engine = state.engine();
+        engine.writeBatch(durability, builder);
+        replaceState(new State(
+                engine,
+                state.purgeScheduler(),
+                new StoreSnapshot(engine, engine.openSnapshot(), dataHashes, directoryHashes)));
+    }
+
+    void startPurgeIfDue(long clearedBytes) {
+        state.purgeScheduler().startPurgeIfDue(clearedBytes);
+    }
+
+    void releaseWriter() {
+        writerPermit.release();
+    }
+
+    private void replaceState(State next) {
+        StoreSnapshot previous = state.snapshot();
+        state = next;
+        previous.close();
+    }
+
+    private static State loadState(Path directory, StoreOptions options) {
+        Engine engine = Engine.open(directory, options.writeBufferBytes());
+        try {
+            SystemEntries.checkFormat(engine, options.bucketBits());
+            EngineSnapshot snapshot = engine.openSnapshot();
+            TopTree dataHashes = StoredTree.loadTopTree(snapshot, TreeId.DATA, options.bucketBits());
+            TopTree directoryHashes = StoredTree.loadTopTree(snapshot, TreeId.DIRECTORY, 0);
+            return new State(
+                    engine,
+                    new PurgeScheduler(engine, options.purgeInterval()),
+                    new StoreSnapshot(engine, snapshot, dataHashes, directoryHashes));
+        } catch (RuntimeException e) {
+            engine.close();
+            throw e;
+        }
+    }
+
+    private static Path getDeletionPath(Path directory) {
+        return directory.resolveSibling(directory.getFileName() + ".deleting");
+    }
+}

@@ -1,0 +1,90 @@
+package com.finchpost.store;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.ProofNode;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.trie.TrieLeaf;
+import com.finchpost.store.trie.TrieNode;
+import com.finchpost.store.trie.TrieProver;
+import com.finchpost.store.trie.TrieSearch;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Reads at one state of a store. Methods that reach the disk may throw {@link StoreException}. */
+public interface StoreReader {
+    /** Returns the hash of this store's own records in a bucket. Reads nothing from disk. */
+    Hash getBucketHash(TreeId tree, int bucketIndex);
+
+    int getBucketBits(TreeId tree);
+
+    /** Returns a bucket's trie, or null if it is empty. The trie loads lazily, and only while this reader is open. */
+    @Nullable
+    TrieNode getTrie(TreeId tree, int bucketIndex);
+
+    /** Returns the value of a leaf from {@link #getTrie}. */
+    Bytes readValue(TreeId tree, TrieLeaf leaf);
+
+    @Nullable
+    Bytes getMetadata(Bytes key);
+
+    /** Returns the first {@code limit} entries whose keys start with {@code prefix} and are at least {@code fromKey}. */
+    NavigableMap<Bytes, Bytes> scanMetadata(Bytes prefix, Bytes fromKey, int limit);
+
+    /** Returns a record's leaf without reading its value. */
+    default @Nullable TrieLeaf findLeaf(TreeId tree, RecordKey key) {
+        TrieNode root = getTrie(tree, key.partitionHash().getBucketIndex(getBucketBits(tree)));
+        if (root == null) {
+            return null;
+        }
+        TrieLeaf closest = TrieSearch.findClosestLeaf(root, key);
+        return closest.key().equals(key) ? closest : null;
+    }
+
+    default @Nullable Bytes getValue(TreeId tree, RecordKey key) {
+        TrieLeaf leaf = findLeaf(tree, key);
+        return leaf == null ? null : readValue(tree, leaf);
+    }
+
+    default boolean hasPartition(TreeId tree, Hash partitionHash) {
+        TrieNode root = getTrie(tree, partitionHash.getBucketIndex(getBucketBits(tree)));
+        return root != null && TrieSearch.findPartition(root, partitionHash) != null;
+    }
+
+    /** Returns the minimal proof of {@code ranges}, which must all lie in the given bucket. */
+    default ProofNode prove(TreeId tree, int bucketIndex, List<KeyRange> ranges) {
+        return TrieProver.proveRanges(getTrie(tree, bucketIndex), ranges, leaf -> readValue(tree, leaf));
+    }
+
+    /** Returns the smallest key whose partition hash is at least {@code fromPartitionHash}. */
+    default @Nullable RecordKey findFirstKey(TreeId tree, Hash fromPartitionHash) {
+        int bucketBits = getBucketBits(tree);
+        for (int bucketIndex = fromPartitionHash.getBucketIndex(bucketBits);
+                bucketIndex < (1 << bucketBits);
+                bucketIndex++) {
+            TrieNode root = getTrie(tree, bucketIndex);
+            if (root != null) {
+                int rank = TrieSearch.findRank(root, new RecordKey(fromPartitionHash, Bytes.EMPTY));
+                if (rank < root.leafCount()) {
+                    return TrieSearch.getLeaf(root, rank).key();
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns all records of a bucket that is known to fit in memory, such as the directory's. */
+    default NavigableMap<RecordKey, Bytes> readRecords(TreeId tree, int bucketIndex) {
+        NavigableMap<RecordKey, Bytes> records = new TreeMap<>();
+        TrieNode root = getTrie(tree, bucketIndex);
+        for (int rank = 0; root != null && rank < root.leafCount(); rank++) {
+            TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
+            records.put(leaf.key(), readValue(tree, leaf));
+        }
+        return records;
+    }
+}

@@ -1,0 +1,85 @@
+package com.finchpost.store;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeHashes;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.engine.Column;
+import com.finchpost.store.engine.Engine;
+import com.finchpost.store.engine.EngineSnapshot;
+import com.finchpost.store.engine.KeySpace;
+import com.finchpost.store.trie.PageDecoder;
+import com.finchpost.store.trie.PageSource;
+import com.finchpost.store.trie.TrieLeaf;
+import com.finchpost.store.trie.TrieNode;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** One tree in one engine snapshot. Every page and value read is compared with the hash that refers to it. */
+record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snapshot) {
+    static TopTree loadTopTree(EngineSnapshot snapshot, TreeId id, int bucketBits) {
+        KeySpace keySpace = KeySpace.BUCKET_HASHES;
+        TopTree.Builder builder = new TopTree.Builder(TopTree.createEmpty(bucketBits));
+        snapshot.scanRange(
+                keySpace.getColumn(),
+                keySpace.encodeBucketKey(id, bucketBits, 0),
+                keySpace.encodeBucketKey(id, bucketBits, 1 << bucketBits),
+                (key, value) -> {
+                    builder.putBucketHash(keySpace.decodeBucketIndex(id, bucketBits, key), Hash.read(value, 0));
+                    return true;
+                });
+        return builder.build();
+    }
+
+    byte[] encodeBucketKey(KeySpace keySpace, int bucketIndex) {
+        return keySpace.encodeBucketKey(id, topTree.bucketBits(), bucketIndex);
+    }
+
+    @Nullable
+    TrieNode loadTrie(int bucketIndex, Hash bucketHash) {
+        if (bucketHash.equals(TreeHashes.EMPTY_BUCKET)) {
+            return null;
+        }
+        byte[] rootPageKey = encodeBucketKey(KeySpace.PAGES, bucketIndex);
+        PageSource source = new PageSource() {
+            @Override
+            public byte @Nullable [] readRootPage() {
+                return snapshot.get(Column.PAGES, rootPageKey);
+            }
+
+            @Override
+            public byte @Nullable [] readChildPage(Hash subtreeHash) {
+                return snapshot.get(Column.PAGES, KeySpace.encodeChildPageKey(rootPageKey, subtreeHash));
+            }
+
+            @Override
+            public RuntimeException reportCorruption(String cause) {
+                return engine.reportCorruptEntry(rootPageKey, id + " bucket " + bucketIndex + ": " + cause);
+            }
+        };
+        return PageDecoder.loadTrie(source, bucketHash);
+    }
+
+    Bytes readValue(TrieLeaf leaf) {
+        Bytes inlineValue = leaf.inlineValue();
+        if (inlineValue != null) {
+            return inlineValue;
+        }
+        byte[] key = KeySpace.encodeValueKey(id, leaf.key());
+        byte[] value = snapshot.get(Column.VALUES, key);
+        if (value == null || !TreeHashes.hashValue(Bytes.wrap(value)).equals(leaf.valueHash())) {
+            throw engine.reportCorruptEntry(
+                    key, id + " value with hash " + leaf.valueHash() + " is missing or differs");
+        }
+        return Bytes.wrap(value);
+    }
+
+    long estimateDiskBytes(int fromBucket, int toBucket) {
+        return Arrays.stream(KeySpace.values())
+                .mapToLong(keySpace -> engine.estimateBytes(
+                        keySpace.getColumn(),
+                        encodeBucketKey(keySpace, fromBucket),
+                        encodeBucketKey(keySpace, toBucket)))
+                .sum();
+    }
+}

@@ -1,0 +1,207 @@
+package com.finchpost.store;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TopTreeView;
+import com.finchpost.protocol.tree.TreeHashes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * The complete binary tree over all bucket hashes. Immutable; an update copies only the changed paths, so retained
+ * versions share everything else, and so do subtrees of empty buckets.
+ *
+ * <p>Bucket hashes are packed in groups of eight. The two levels inside a group are recomputed when read (four hashes
+ * per proof), because they are three quarters of all inner nodes.
+ */
+public final class TopTree implements TopTreeView {
+    private static final int GROUP_BITS = 3;
+
+    private sealed interface Node {
+        Hash hash();
+    }
+
+    private record Inner(Hash hash, Node left, Node right) implements Node {
+        Inner(Node left, Node right) {
+            this(TreeHashes.hashTopNode(left.hash(), right.hash()), left, right);
+        }
+    }
+
+    private static final class Group implements Node {
+        private final byte[] bucketHashes;
+        private final Hash hash;
+
+        Group(byte[] bucketHashes) {
+            this.bucketHashes = bucketHashes;
+            this.hash = computeHash(0, bucketHashes.length / Hash.BYTES);
+        }
+
+        @Override
+        public Hash hash() {
+            return hash;
+        }
+
+        Hash computeHash(int firstBucket, int bucketCount) {
+            int half = bucketCount / 2;
+            return half == 0
+                    ? Hash.read(bucketHashes, getOffset(firstBucket))
+                    : TreeHashes.hashTopNode(computeHash(firstBucket, half), computeHash(firstBucket + half, half));
+        }
+
+        int getOffset(int bucketIndex) {
+            return (bucketIndex * Hash.BYTES) & (bucketHashes.length - 1);
+        }
+    }
+
+    private final int bucketBits;
+    private final Node root;
+
+    private TopTree(int bucketBits, Node root) {
+        this.bucketBits = bucketBits;
+        this.root = root;
+    }
+
+    /** Returns the tree in which every bucket is empty. */
+    public static TopTree createEmpty(int bucketBits) {
+        int groupBits = Math.min(bucketBits, GROUP_BITS);
+        byte[] emptyHashes = new byte[Hash.BYTES << groupBits];
+        for (int offset = 0; offset < emptyHashes.length; offset += Hash.BYTES) {
+            TreeHashes.EMPTY_BUCKET.write(emptyHashes, offset);
+        }
+        Node node = new Group(emptyHashes);
+        for (int height = groupBits; height < bucketBits; height++) {
+            node = new Inner(node, node);
+        }
+        return new TopTree(bucketBits, node);
+    }
+
+    /** Calls {@code bucketHashes} once for each bucket, in ascending order. */
+    public static TopTree build(int bucketBits, IntFunction<Hash> bucketHashes) {
+        Builder builder = new Builder(createEmpty(bucketBits));
+        for (int bucketIndex = 0; bucketIndex < (1 << bucketBits); bucketIndex++) {
+            Hash hash = bucketHashes.apply(bucketIndex);
+            if (!hash.equals(TreeHashes.EMPTY_BUCKET)) {
+                builder.putBucketHash(bucketIndex, hash);
+            }
+        }
+        return builder.build();
+    }
+
+    public int bucketBits() {
+        return bucketBits;
+    }
+
+    public int getBucketCount() {
+        return 1 << bucketBits;
+    }
+
+    public Hash rootHash() {
+        return root.hash();
+    }
+
+    public Hash getBucketHash(int bucketIndex) {
+        return getNodeHash(bucketBits, bucketIndex);
+    }
+
+    @Override
+    public Hash getNodeHash(int depth, int index) {
+        Objects.checkIndex(depth, bucketBits + 1);
+        Objects.checkIndex(index, 1 << depth);
+        Node node = root;
+        for (int bit = depth - 1; bit >= 0; bit--) {
+            if (!(node instanceof Inner inner)) {
+                int height = bucketBits - depth;
+                return ((Group) node).computeHash(index << height, 1 << height);
+            }
+            node = ((index >>> bit) & 1) == 0 ? inner.left() : inner.right();
+        }
+        return node.hash();
+    }
+
+    /** Returns this tree with the given hashes, by bucket index. */
+    public TopTree withBucketHashes(Map<Integer, Hash> changes) {
+        changes.keySet().forEach(bucketIndex -> Objects.checkIndex(bucketIndex, getBucketCount()));
+        return new TopTree(bucketBits, updateNode(root, 0, getBucketCount(), new TreeMap<>(changes)));
+    }
+
+    /** Returns, in order, the buckets in {@code [fromBucket, toBucket)} whose hashes differ. Skips equal subtrees. */
+    public int[] findDifferingBuckets(TopTree other, int fromBucket, int toBucket) {
+        checkArgument(
+                other.bucketBits == bucketBits, "other has bucket_bits %s, expected %s", other.bucketBits, bucketBits);
+        IntStream.Builder differing = IntStream.builder();
+        new Comparison(fromBucket, toBucket, differing).compareNodes(root, other.root, 0, getBucketCount());
+        return differing.build().toArray();
+    }
+
+    private static Node updateNode(Node node, int firstBucket, int bucketCount, NavigableMap<Integer, Hash> changes) {
+        Integer firstChange = changes.ceilingKey(firstBucket);
+        if (firstChange == null || firstChange >= firstBucket + bucketCount) {
+            return node;
+        }
+        int half = bucketCount / 2;
+        return switch (node) {
+            case Inner inner ->
+                new Inner(
+                        updateNode(inner.left(), firstBucket, half, changes),
+                        updateNode(inner.right(), firstBucket + half, half, changes));
+            case Group group -> {
+                byte[] bucketHashes = group.bucketHashes.clone();
+                changes.subMap(firstBucket, firstBucket + bucketCount)
+                        .forEach((bucketIndex, hash) -> hash.write(bucketHashes, group.getOffset(bucketIndex)));
+                yield new Group(bucketHashes);
+            }
+        };
+    }
+
+    private record Comparison(int fromBucket, int toBucket, IntConsumer differingBucketSink) {
+        void compareNodes(Node first, Node second, int firstBucket, int bucketCount) {
+            int start = Math.max(firstBucket, fromBucket);
+            int end = Math.min(firstBucket + bucketCount, toBucket);
+            if (start >= end || first.hash().equals(second.hash())) {
+                return;
+            }
+            if (first instanceof Inner firstInner && second instanceof Inner secondInner) {
+                int half = bucketCount / 2;
+                compareNodes(firstInner.left(), secondInner.left(), firstBucket, half);
+                compareNodes(firstInner.right(), secondInner.right(), firstBucket + half, half);
+                return;
+            }
+            for (int bucketIndex = start; bucketIndex < end; bucketIndex++) {
+                if (!((Group) first).computeHash(bucketIndex, 1).equals(((Group) second).computeHash(bucketIndex, 1))) {
+                    differingBucketSink.accept(bucketIndex);
+                }
+            }
+        }
+    }
+
+    /** Applies any number of changes in batches, so that they never need more memory than the tree itself. */
+    static final class Builder {
+        private static final int BATCH_SIZE = 1024;
+
+        private final Map<Integer, Hash> batch = new HashMap<>();
+        private TopTree tree;
+
+        Builder(TopTree initialTree) {
+            tree = initialTree;
+        }
+
+        void putBucketHash(int bucketIndex, Hash hash) {
+            batch.put(bucketIndex, hash);
+            if (batch.size() == BATCH_SIZE) {
+                tree = build();
+                batch.clear();
+            }
+        }
+
+        TopTree build() {
+            return tree.withBucketHashes(batch);
+        }
+    }
+}

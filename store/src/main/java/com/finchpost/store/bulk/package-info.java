@@ -1,0 +1,2 @@
+/** Builds a new store from unsorted JSON Lines by external sorting. */
+package com.finchpost.store.bulk;

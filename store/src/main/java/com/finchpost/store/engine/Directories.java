@@ -1,0 +1,41 @@
+package com.finchpost.store.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.store.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/** Directory operations that fail with {@link StoreException}, like every other operation of the store. */
+public final class Directories {
+    private Directories() {}
+
+    static void createDirectory(Path directory) {
+        try {
+            DurableFiles.createDirectories(directory);
+        } catch (IOException e) {
+            throw new StoreException("Cannot create " + directory + ": " + e, e);
+        }
+    }
+
+    /** Atomically and durably renames {@code source} to its sibling {@code target}. */
+    public static void renameDirectory(Path source, Path target) {
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncPath(requireNonNull(target.toAbsolutePath().getParent()));
+        } catch (IOException e) {
+            throw new StoreException("Cannot rename " + source + " to " + target + ": " + e, e);
+        }
+    }
+
+    public static void deleteRecursively(Path directory) {
+        try {
+            DurableFiles.deleteRecursively(directory);
+        } catch (IOException e) {
+            throw new StoreException("Cannot delete " + directory + ": " + e, e);
+        }
+    }
+}

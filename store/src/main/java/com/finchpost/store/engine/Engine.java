@@ -1,0 +1,243 @@
+package com.finchpost.store.engine;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.store.Durability;
+import com.finchpost.store.StoreCorruptionException;
+import com.finchpost.store.StoreException;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.Range;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WriteBatch;
+
+/**
+ * One RocksDB database. Thread-safe. Every native call holds a read lock that {@link #close} excludes, so a use after
+ * closing throws {@link StoreException} instead of dereferencing freed memory.
+ */
+public final class Engine implements AutoCloseable {
+    /** Target size of a table file, and so the amount of data that one corrupt block invalidates. */
+    public static final long TABLE_FILE_BYTES = 16L << 20;
+
+    interface NativeCall<T extends @Nullable Object> {
+        T call(RocksDB database) throws RocksDBException;
+    }
+
+    interface NativeAction {
+        void run(RocksDB database) throws RocksDBException;
+    }
+
+    final Path directory;
+    final EngineOptions options;
+    private final RocksDB rocksDb;
+    private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
+    private final Set<EngineSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
+    private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
+    private final Set<Bytes> corruptKeys = ConcurrentHashMap.newKeySet();
+    private volatile boolean corruptionDetected;
+    private final AtomicBoolean closed = new AtomicBoolean();
+
+    /** Opens the database in {@code directory}, creating both if necessary. */
+    public static Engine open(Path directory, long writeBufferBytes) {
+        return new Engine(directory, writeBufferBytes, /* compactionEnabled= */ true);
+    }
+
+    /** Like {@link #open}, but existing table files are never read or replaced in the background. */
+    public static Engine openWithoutCompaction(Path directory, long writeBufferBytes) {
+        return new Engine(directory, writeBufferBytes, /* compactionEnabled= */ false);
+    }
+
+    private Engine(Path directory, long writeBufferBytes, boolean compactionEnabled) {
+        this.directory = directory;
+        Directories.createDirectory(directory);
+        options = new EngineOptions(writeBufferBytes, compactionEnabled);
+        List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Column.values())
+                .map(column -> new ColumnFamilyDescriptor(
+                        column.familyName.getBytes(US_ASCII), options.getColumnOptions(column)))
+                .toList();
+        List<ColumnFamilyHandle> openedHandles = new ArrayList<>();
+        try {
+            rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, openedHandles);
+        } catch (RocksDBException e) {
+            options.close();
+            throw translateException(e);
+        }
+        Iterator<ColumnFamilyHandle> handleIterator = openedHandles.iterator();
+        for (Column column : Column.values()) {
+            handles.put(column, handleIterator.next());
+        }
+    }
+
+    public EngineSnapshot openSnapshot() {
+        return call(database -> {
+            EngineSnapshot snapshot = new EngineSnapshot(this, database.getSnapshot());
+            openSnapshots.add(snapshot);
+            return snapshot;
+        });
+    }
+
+    void releaseSnapshot(EngineSnapshot snapshot) {
+        closeLock.readLock().lock();
+        try {
+            if (openSnapshots.remove(snapshot)) {
+                snapshot.freeNativeObjects(rocksDb);
+            }
+        } finally {
+            closeLock.readLock().unlock();
+        }
+    }
+
+    /** Atomically applies the operations that {@code builder} adds, in their order. */
+    public void writeBatch(Durability durability, Consumer<EngineBatch> builder) {
+        run(database -> {
+            try (WriteBatch batch = new WriteBatch()) {
+                builder.accept(new EngineBatch(this, batch));
+                database.write(
+                        durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE,
+                        batch);
+            }
+        });
+    }
+
+    public void syncLog() {
+        run(RocksDB::syncWal);
+    }
+
+    public void createCheckpoint(Path checkpointDirectory) {
+        run(database -> {
+            try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                checkpoint.createCheckpoint(checkpointDirectory.toString());
+            }
+        });
+    }
+
+    /** Rewrites every file, dropping all entries that neither the current state nor an open snapshot contains. */
+    public void compactAllColumns() {
+        run(database -> {
+            try (FlushOptions flush = new FlushOptions().setWaitForFlush(true);
+                    CompactRangeOptions compaction = new CompactRangeOptions()
+                            .setExclusiveManualCompaction(false)
+                            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+                database.flush(flush, List.copyOf(handles.values()));
+                for (ColumnFamilyHandle handle : handles.values()) {
+                    database.compactRange(handle, null, null, compaction);
+                }
+            }
+        });
+    }
+
+    /** Approximate bytes in table files and memtables from {@code fromKey} up to, but excluding, {@code toKey}. */
+    public long estimateBytes(Column column, byte[] fromKey, byte[] toKey) {
+        return call(database -> {
+            try (Slice from = new Slice(fromKey);
+                    Slice to = new Slice(toKey)) {
+                return database.getApproximateSizes(
+                                getHandle(column),
+                                List.of(new Range(from, to)),
+                                SizeApproximationFlag.INCLUDE_FILES,
+                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+            }
+        });
+    }
+
+    public long getDiskUsageBytes() {
+        // File.length returns 0 for a file that a compaction has just deleted, where Files.size would throw.
+        File[] files = directory.toFile().listFiles();
+        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+    }
+
+    public boolean isClosed() {
+        return closed.get();
+    }
+
+    ColumnFamilyHandle getHandle(Column column) {
+        return Objects.requireNonNull(handles.get(column));
+    }
+
+    <T extends @Nullable Object> T call(NativeCall<T> nativeCall) {
+        closeLock.readLock().lock();
+        try {
+            if (closed.get()) {
+                throw new StoreException("Store " + directory + " is closed");
+            }
+            return nativeCall.call(rocksDb);
+        } catch (RocksDBException e) {
+            throw translateException(e);
+        } finally {
+            closeLock.readLock().unlock();
+        }
+    }
+
+    void run(NativeAction action) {
+        call(database -> {
+            action.run(database);
+            return true;
+        });
+    }
+
+    /** Records an entry that the caller found missing or wrong although no checksum failed. */
+    public StoreCorruptionException reportCorruptEntry(byte[] key, String cause) {
+        corruptKeys.add(Bytes.wrap(key));
+        corruptionDetected = true;
+        return new StoreCorruptionException("Store " + directory + " is corrupt: " + cause);
+    }
+
+    public List<Bytes> listCorruptKeys() {
+        return List.copyOf(corruptKeys);
+    }
+
+    public boolean isCorruptionDetected() {
+        return corruptionDetected;
+    }
+
+    private StoreException translateException(RocksDBException cause) {
+        Status status = cause.getStatus();
+        if (status == null || status.getCode() != Status.Code.Corruption) {
+            return new StoreException("Store " + directory + " failed: " + cause.getMessage(), cause);
+        }
+        corruptionDetected = true;
+        return new StoreCorruptionException("Store " + directory + " is corrupt: " + cause.getMessage(), cause);
+    }
+
+    /** Aborts compactions, waits for calls in progress and invalidates all snapshots. */
+    @Override
+    public void close() {
+        if (closed.getAndSet(true)) {
+            return;
+        }
+        rocksDb.cancelAllBackgroundWork(false);
+        closeLock.writeLock().lock();
+        try {
+            List.copyOf(openSnapshots).forEach(this::releaseSnapshot);
+            rocksDb.close();
+            options.close();
+        } finally {
+            closeLock.writeLock().unlock();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package com.finchpost.store.engine;
+
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+
+/** The RocksDB configuration of one store. The measurements behind it are in journal/storage-engine.md. */
+final class EngineOptions implements AutoCloseable {
+    private static final int MAX_OPEN_FILES = 4096;
+    private static final long ARENA_BLOCK_BYTES = 64L << 10;
+    private static final int SMALL_BLOCK_BYTES = 4 << 10;
+    private static final int VALUE_BLOCK_BYTES = 16 << 10;
+
+    // Declared first: initialising SharedResources loads the native library.
+    private final Cache blockCache = SharedResources.BLOCK_CACHE;
+    private final DBOptions database;
+    private final Map<Column, ColumnFamilyOptions> columns = new EnumMap<>(Column.class);
+
+    EngineOptions(long writeBufferBytes, boolean compactionEnabled) {
+        database = new DBOptions()
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                .setLogger(SharedResources.LOGGER)
+                .setWriteBufferManager(SharedResources.WRITE_BUFFERS)
+                // Flushing all columns together releases the write-ahead log at every flush.
+                .setAtomicFlush(true)
+                .setMaxTotalWalSize(writeBufferBytes)
+                .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+                .setMaxOpenFiles(MAX_OPEN_FILES)
+                .setMaxFileOpeningThreads(1)
+                .setTableCacheNumshardbits(2)
+                .setAllowFAllocate(false)
+                .setMaxManifestFileSize(4L << 20)
+                .setBytesPerSync(1L << 20)
+                .setAvoidUnnecessaryBlockingIO(true)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+        for (Column column : Column.values()) {
+            columns.put(
+                    column,
+                    createColumnOptions(column, writeBufferBytes).setDisableAutoCompactions(!compactionEnabled));
+        }
+    }
+
+    DBOptions getDatabaseOptions() {
+        return database;
+    }
+
+    ColumnFamilyOptions getColumnOptions(Column column) {
+        return Objects.requireNonNull(columns.get(column));
+    }
+
+    private ColumnFamilyOptions createColumnOptions(Column column, long writeBufferBytes) {
+        ColumnFamilyOptions options = new ColumnFamilyOptions()
+                .setWriteBufferSize(writeBufferBytes)
+                .setArenaBlockSize(ARENA_BLOCK_BYTES)
+                .setTargetFileSizeBase(Engine.TABLE_FILE_BYTES)
+                .setMaxCompactionBytes(12 * Engine.TABLE_FILE_BYTES)
+                .setMaxBytesForLevelBase(4 * writeBufferBytes)
+                // Pages and values are read only by keys known to exist, so their last level needs no filter.
+                .setOptimizeFiltersForHits(column != Column.METADATA)
+                .setTableFormatConfig(
+                        createTableConfig(column == Column.VALUES ? VALUE_BLOCK_BYTES : SMALL_BLOCK_BYTES));
+        return switch (column) {
+            case METADATA -> options.setCompressionType(CompressionType.LZ4_COMPRESSION);
+            case PAGES -> options.setCompressionType(CompressionType.NO_COMPRESSION);
+            case VALUES ->
+                options.setCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+        };
+    }
+
+    /** Indexes and filters are partitioned and held in the block cache, so memory does not grow with the data. */
+    private BlockBasedTableConfig createTableConfig(int blockBytes) {
+        return new BlockBasedTableConfig()
+                .setBlockCache(blockCache)
+                .setBlockSize(blockBytes)
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setIndexBlockRestartInterval(8)
+                .setEnableIndexCompression(false)
+                .setFilterPolicy(SharedResources.BLOOM_FILTER)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true);
+    }
+
+    @Override
+    public void close() {
+        columns.values().forEach(ColumnFamilyOptions::close);
+        database.close();
+    }
+}

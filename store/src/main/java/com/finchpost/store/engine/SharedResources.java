@@ -1,0 +1,66 @@
+package com.finchpost.store.engine;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.Filter;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Logger;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBufferManager;
+import org.rocksdb.WriteOptions;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Native objects that all stores of a process share, as they share RocksDB's background threads. Native memory is
+ * therefore bounded per process, whatever the number of stores.
+ */
+final class SharedResources {
+    static {
+        loadNativeLibrary();
+    }
+
+    private static final long BLOCK_CACHE_BYTES = 32L << 20;
+    private static final int BLOCK_CACHE_SHARD_BITS = 3;
+    private static final double INDEX_BLOCK_SHARE = 0.6;
+    private static final long WRITE_BUFFER_BYTES = 512L << 20;
+
+    static final Cache BLOCK_CACHE = new LRUCache(BLOCK_CACHE_BYTES, BLOCK_CACHE_SHARD_BITS, false, INDEX_BLOCK_SHARE);
+
+    /** The Java binding requires a cache to charge. A separate, empty one keeps memtables from evicting blocks. */
+    static final WriteBufferManager WRITE_BUFFERS =
+            new WriteBufferManager(WRITE_BUFFER_BYTES, new LRUCache(WRITE_BUFFER_BYTES));
+
+    static final Filter BLOOM_FILTER = new BloomFilter(10);
+    static final WriteOptions BUFFERED_WRITE = new WriteOptions();
+    static final WriteOptions SYNCED_WRITE = new WriteOptions().setSync(true);
+
+    /** Replaces one LOG file and file descriptor per store. */
+    static final Logger LOGGER = new Logger(InfoLogLevel.ERROR_LEVEL) {
+        @Override
+        protected void log(InfoLogLevel level, String message) {
+            if (level != InfoLogLevel.HEADER_LEVEL) {
+                LoggerFactory.getLogger(Engine.class).warn("RocksDB: {}", message);
+            }
+        }
+    };
+
+    private SharedResources() {}
+
+    /** Unlinks the extracted library once it is mapped. RocksDB's own loader leaks that file on SIGKILL. */
+    private static void loadNativeLibrary() {
+        try {
+            Path directory = Files.createTempDirectory("finchpost-rocksdb");
+            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            Directories.deleteRecursively(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot extract the RocksDB native library", e);
+        }
+        RocksDB.loadLibrary();
+    }
+}

@@ -1,0 +1,50 @@
+package com.finchpost.store.engine;
+
+import com.finchpost.store.Durability;
+import com.finchpost.store.StoreException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/** The entries of {@link Column#METADATA} that the store keeps for itself. Their keys start with a zero byte. */
+public final class SystemEntries {
+    private static final int FORMAT_VERSION = 1;
+    private static final byte[] FORMAT_KEY = {0, 0};
+    private static final byte[] PURGE_TIME_KEY = {0, 1};
+
+    private SystemEntries() {}
+
+    /** Records the format version and {@code bucketBits} in a new store, or compares them in an existing one. */
+    public static void checkFormat(Engine engine, int bucketBits) {
+        byte[] format = readEntry(engine, FORMAT_KEY);
+        if (format == null) {
+            writeEntry(engine, FORMAT_KEY, new byte[] {FORMAT_VERSION, (byte) bucketBits});
+        } else if (format[0] != FORMAT_VERSION) {
+            throw new StoreException(
+                    "Store " + engine.directory + " has format " + format[0] + ", expected " + FORMAT_VERSION);
+        } else if (format[1] != bucketBits) {
+            throw new StoreException(
+                    "Store " + engine.directory + " has bucket_bits " + format[1] + ", expected " + bucketBits);
+        }
+    }
+
+    /** Returns the start of the last completed purge, in milliseconds since 1970. */
+    public static @Nullable Long readPurgeTime(Engine engine) {
+        byte[] entry = readEntry(engine, PURGE_TIME_KEY);
+        return entry == null ? null : ByteBuffer.wrap(entry).getLong();
+    }
+
+    public static void writePurgeTime(Engine engine, long timeMillis) {
+        writeEntry(
+                engine,
+                PURGE_TIME_KEY,
+                ByteBuffer.allocate(Long.BYTES).putLong(timeMillis).array());
+    }
+
+    private static byte @Nullable [] readEntry(Engine engine, byte[] key) {
+        return engine.call(database -> database.get(engine.getHandle(Column.METADATA), key));
+    }
+
+    private static void writeEntry(Engine engine, byte[] key, byte[] value) {
+        engine.writeBatch(Durability.BUFFERED, batch -> batch.put(Column.METADATA, key, value));
+    }
+}

@@ -1,0 +1,76 @@
+package com.finchpost.store.trie;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.ProofNode;
+import com.finchpost.protocol.tree.RecordKey;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the one minimal proof that docs/protocol.md accepts for a bucket's sub-query. */
+public final class TrieProver {
+    private final TrieNode root;
+    private final Function<TrieLeaf, Bytes> valueReader;
+    private final NavigableMap<Integer, ProofNode.Leaf> revealedByRank = new TreeMap<>();
+
+    private TrieProver(TrieNode root, Function<TrieLeaf, Bytes> valueReader) {
+        this.root = root;
+        this.valueReader = valueReader;
+    }
+
+    public static ProofNode proveRanges(
+            @Nullable TrieNode root, List<KeyRange> ranges, Function<TrieLeaf, Bytes> valueReader) {
+        if (root == null) {
+            return new ProofNode.EmptyBucket();
+        }
+        TrieProver prover = new TrieProver(root, valueReader);
+        ranges.forEach(prover::revealRange);
+        return prover.pruneSubtree(root, 0);
+    }
+
+    private void revealRange(KeyRange range) {
+        RecordKey low = range.getLowKey();
+        RecordKey high = range.getHighKey();
+        int firstRank = TrieSearch.findRank(root, low);
+        if (firstRank > 0
+                && (firstRank == root.leafCount()
+                        || !TrieSearch.getLeaf(root, firstRank).key().equals(low))) {
+            revealNeighbor(firstRank - 1);
+        }
+        long valueBytes = 0;
+        for (int rank = firstRank; rank < root.leafCount(); rank++) {
+            TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
+            int order = leaf.key().compareTo(high);
+            if (order > 0) {
+                revealNeighbor(rank);
+                return;
+            }
+            revealedByRank.put(rank, new ProofNode.ValueLeaf(leaf.key(), valueReader.apply(leaf)));
+            valueBytes += leaf.valueLength();
+            if (order == 0 || range.isFilledBy(rank - firstRank + 1, valueBytes)) {
+                return;
+            }
+        }
+    }
+
+    private void revealNeighbor(int rank) {
+        TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
+        revealedByRank.putIfAbsent(rank, new ProofNode.HashLeaf(leaf.key(), leaf.valueHash()));
+    }
+
+    private ProofNode pruneSubtree(TrieNode node, int firstRank) {
+        Map.Entry<Integer, ProofNode.Leaf> revealed = revealedByRank.ceilingEntry(firstRank);
+        if (revealed == null || revealed.getKey() >= firstRank + node.leafCount()) {
+            return new ProofNode.Pruned(node.hash());
+        }
+        return node instanceof TrieBranch branch
+                ? new ProofNode.Branch(
+                        pruneSubtree(branch.left(), firstRank),
+                        pruneSubtree(branch.right(), firstRank + branch.left().leafCount()))
+                : revealed.getValue();
+    }
+}
