@@ -6,7 +6,10 @@ import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 
 /** The uncompressed {@code proof} encoding of docs/protocol.md, which is relative to a bucket's sub-query. */
 public final class ProofCodec {
@@ -36,24 +39,37 @@ public final class ProofCodec {
 
     public byte[] encode(ProofNode proof) {
         ByteWriter writer = new ByteWriter(4096);
-        writeNode(writer, proof);
+        proof.listNodes().forEach(node -> writeNode(writer, node));
         return writer.toByteArray();
     }
 
     public ProofNode decode(byte[] encoded) throws VerificationException {
         ByteReader reader = new ByteReader(encoded);
-        ProofNode proof = readNode(reader, 0);
-        reader.expectEnd();
-        return proof;
+        // One entry per open branch: its left child, once that is complete.
+        Deque<Optional<ProofNode>> leftChildren = new ArrayDeque<>();
+        while (leftChildren.size() <= MAX_DEPTH) {
+            int tag = reader.readU8();
+            if (tag == BRANCH) {
+                leftChildren.push(Optional.empty());
+                continue;
+            }
+            ProofNode node = readItem(reader, tag, leftChildren.size());
+            while (!leftChildren.isEmpty() && leftChildren.getFirst().isPresent()) {
+                node = joinChildren(leftChildren.pop().orElseThrow(), node);
+            }
+            if (leftChildren.poll() == null) {
+                reader.expectEnd();
+                return node;
+            }
+            leftChildren.push(Optional.of(node));
+        }
+        throw VerificationException.malformed("proof is deeper than " + MAX_DEPTH + " branches");
     }
 
     private void writeNode(ByteWriter writer, ProofNode node) {
         switch (node) {
             case ProofNode.EmptyBucket _ -> writer.writeU8(EMPTY_BUCKET);
-            case ProofNode.Branch branch -> {
-                writeNode(writer.writeU8(BRANCH), branch.left());
-                writeNode(writer, branch.right());
-            }
+            case ProofNode.Branch _ -> writer.writeU8(BRANCH);
             case ProofNode.Pruned pruned -> writer.writeU8(PRUNED).writeHash(pruned.hash());
             case ProofNode.HashLeaf leaf ->
                 writeKey(writer.writeU8(HASH_LEAF), leaf.key()).writeHash(leaf.valueHash());
@@ -69,16 +85,11 @@ public final class ProofCodec {
                 : writer.writeU8(index).writeU8Prefixed(key.sortKey());
     }
 
-    private ProofNode readNode(ByteReader reader, int depth) throws VerificationException {
-        if (depth > MAX_DEPTH) {
-            throw VerificationException.malformed("proof is deeper than " + MAX_DEPTH + " branches");
-        }
-        int tag = reader.readU8();
+    private ProofNode readItem(ByteReader reader, int tag, int depth) throws VerificationException {
         if (tag == EMPTY_BUCKET && depth == 0) {
             return new ProofNode.EmptyBucket();
         }
         return switch (tag) {
-            case BRANCH -> readBranch(reader, depth);
             case PRUNED -> new ProofNode.Pruned(reader.readHash());
             case HASH_LEAF -> new ProofNode.HashLeaf(readKey(reader), reader.readHash());
             case VALUE_LEAF ->
@@ -87,11 +98,9 @@ public final class ProofCodec {
         };
     }
 
-    private ProofNode readBranch(ByteReader reader, int depth) throws VerificationException {
-        ProofNode left = readNode(reader, depth + 1);
-        ProofNode right = readNode(reader, depth + 1);
+    private static ProofNode joinChildren(ProofNode left, ProofNode right) throws VerificationException {
         if (left instanceof ProofNode.Pruned && right instanceof ProofNode.Pruned) {
-            throw VerificationException.badProof("branch at depth " + depth + " has two pruned children");
+            throw VerificationException.badProof("a branch has two pruned children");
         }
         return new ProofNode.Branch(left, right);
     }

@@ -4,29 +4,34 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeHashes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /** A bucket's trie, pruned to some of its leaves. */
 public sealed interface ProofNode {
     Hash computeHash();
 
-    /** Returns the leaves and pruned subtrees from left to right. */
-    default List<ProofNode> listItems() {
-        List<ProofNode> items = new ArrayList<>();
-        collectItems(this, items);
-        return items;
+    /** Returns every node in pre-order. Nothing recurses over a proof: the deepest legal one overflows a stack. */
+    default List<ProofNode> listNodes() {
+        List<ProofNode> nodes = new ArrayList<>(64);
+        Deque<ProofNode> pending = new ArrayDeque<>();
+        for (ProofNode node = this; node != null; node = pending.poll()) {
+            nodes.add(node);
+            if (node instanceof Branch branch) {
+                pending.push(branch.right());
+                pending.push(branch.left());
+            }
+        }
+        return nodes;
     }
 
-    private static void collectItems(ProofNode node, List<ProofNode> items) {
-        switch (node) {
-            case Branch branch -> {
-                collectItems(branch.left(), items);
-                collectItems(branch.right(), items);
-            }
-            case Leaf _, Pruned _ -> items.add(node);
-            case EmptyBucket _ -> {}
-        }
+    /** Returns the leaves and pruned subtrees from left to right. */
+    default List<ProofNode> listItems() {
+        List<ProofNode> items = listNodes();
+        items.removeIf(node -> node instanceof Branch || node instanceof EmptyBucket);
+        return items;
     }
 
     /** The whole proof of a bucket without records; never a child of a branch. */
@@ -40,7 +45,14 @@ public sealed interface ProofNode {
     record Branch(ProofNode left, ProofNode right) implements ProofNode {
         @Override
         public Hash computeHash() {
-            return TreeHashes.hashBranch(left.computeHash(), right.computeHash());
+            Deque<Hash> hashes = new ArrayDeque<>();
+            for (ProofNode node : listNodes().reversed()) {
+                hashes.push(
+                        node instanceof Branch
+                                ? TreeHashes.hashBranch(hashes.pop(), hashes.pop())
+                                : node.computeHash());
+            }
+            return hashes.pop();
         }
     }
 
