@@ -12,11 +12,20 @@
   <dependencies>
     <dependency>
       <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-files</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
       <artifactId>finchpost-protocol</artifactId>
     </dependency>
     <dependency>
       <groupId>com.finchpost</groupId>
       <artifactId>finchpost-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-protocol</artifactId>
+      <type>test-jar</type>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,78 @@
+package com.finchpost.client;
+
+import com.finchpost.client.selection.AttemptListener;
+import com.finchpost.client.selection.DeviceClock;
+import com.finchpost.client.selection.RacePolicy;
+import com.finchpost.client.state.StateFile;
+import com.finchpost.transport.HttpTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** The options of a {@link FinchpostClient}. None is required. */
+public final class ClientBuilder {
+    final NetworkProfile network;
+
+    @Nullable
+    Path statePath;
+
+    @Nullable
+    String region;
+
+    @Nullable
+    HttpTransport transport;
+
+    AttemptListener listener = AttemptListener.NONE;
+    DeviceClock clock = DeviceClock.SYSTEM;
+    RacePolicy racePolicy = RacePolicy.DEFAULT;
+
+    ClientBuilder(NetworkProfile network) {
+        this.network = network;
+        region = network.config().region();
+        statePath = StateFile.resolveDefaultPath(network.trustRoot().policy().networkId());
+    }
+
+    /** Sets the file of the version floor. The default is under {@code $XDG_STATE_HOME/finchpost}. */
+    public ClientBuilder stateFile(Path path) {
+        statePath = path;
+        return this;
+    }
+
+    /** Stores nothing, so a later client can accept an older version that is still fresh. */
+    public ClientBuilder inMemoryState() {
+        statePath = null;
+        return this;
+    }
+
+    /** Overrides the configuration's region. With null, the client finds the nearest one. */
+    public ClientBuilder region(@Nullable String newRegion) {
+        region = newRegion;
+        return this;
+    }
+
+    /** Sets a transport, which the client then owns. By default a client starts an event loop of its own. */
+    public ClientBuilder transport(HttpTransport newTransport) {
+        transport = newTransport;
+        return this;
+    }
+
+    public ClientBuilder listener(AttemptListener newListener) {
+        listener = newListener;
+        return this;
+    }
+
+    public ClientBuilder clock(DeviceClock newClock) {
+        clock = newClock;
+        return this;
+    }
+
+    public ClientBuilder racePolicy(RacePolicy newPolicy) {
+        racePolicy = newPolicy;
+        return this;
+    }
+
+    /** Creates the client without any network request, or throws if the state file is not usable. */
+    public FinchpostClient build() throws IOException {
+        return new FinchpostClient(this);
+    }
+}

@@ -1,0 +1,114 @@
+package com.finchpost.client;
+
+import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.selection.NodeSelector;
+import com.finchpost.client.state.DirectoryCache;
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.proof.RangeResult;
+import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The directory queries that a client makes in the background, after a lookup. Thread-safe. */
+final class DirectoryMaintenance {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryMaintenance.class);
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A small verifiable request that reveals nothing about the user's lookups. */
+    private static final KeyRange PROBE_RANGE = KeyRange.ofPrefix(DirectoryEntry.ORIGIN_PARTITION, "", 1);
+
+    private final DirectoryCache cache;
+    private final NodeSelector selector;
+    private final Function<Query, QueryTask> taskFactory;
+    private final Executor executor;
+    private volatile CountDownLatch refreshEnded = new CountDownLatch(0);
+
+    DirectoryMaintenance(
+            DirectoryCache cache, NodeSelector selector, Function<Query, QueryTask> taskFactory, Executor executor) {
+        this.cache = cache;
+        this.selector = selector;
+        this.taskFactory = taskFactory;
+        this.executor = executor;
+    }
+
+    /** Starts the tasks that are due, without blocking. {@code source} has just given an accepted answer. */
+    void startDueTasks(NodeAddress source) {
+        selector.selectProbeTarget().ifPresent(mirror -> executor.execute(() -> probeMirror(mirror)));
+        cache.claimDueRefresh(selector.getRegion()).ifPresent(prefix -> {
+            CountDownLatch ended = new CountDownLatch(1);
+            refreshEnded = ended;
+            executor.execute(() -> {
+                refreshDirectory(source, prefix);
+                ended.countDown();
+            });
+        });
+    }
+
+    /** Waits for a running refresh, which a short-lived process would otherwise never complete. */
+    void awaitRefresh(Duration timeout) {
+        var _ = Uninterruptibles.awaitUninterruptibly(refreshEnded, timeout);
+    }
+
+    private void probeMirror(NodeAddress mirror) {
+        try {
+            var _ = readRange(mirror, PROBE_RANGE);
+            selector.recordSuccess(mirror);
+        } catch (AttemptException e) {
+            selector.recordFailure(mirror, e);
+        } catch (IOException | InterruptedException e) {
+            LOGGER.debug("Probe of {} ended without an outcome", mirror.id(), e);
+        }
+    }
+
+    private void refreshDirectory(NodeAddress source, String prefix) {
+        try {
+            cache.applyRefresh(
+                    prefix,
+                    readEntries(source, DirectoryEntry.ORIGIN_PARTITION, DirectoryCache.ALL_REGIONS),
+                    readEntries(source, DirectoryEntry.MIRROR_PARTITION, prefix));
+            selector.setDirectory(cache.getDirectory());
+        } catch (AttemptException e) {
+            // Moves the client to another mirror, so that one mirror cannot withhold the directory for ever.
+            selector.recordFailure(source, e);
+        } catch (IOException | InterruptedException | IllegalArgumentException e) {
+            LOGGER.debug("Directory refresh from {} failed", source.id(), e);
+        }
+    }
+
+    private List<DirectoryEntry> readEntries(NodeAddress source, Hash partitionHash, String prefix)
+            throws AttemptException, IOException, InterruptedException {
+        KeyRange range = KeyRange.ofPrefix(partitionHash, prefix, Limits.MAX_QUERY_RECORDS);
+        List<DirectoryEntry> entries = new ArrayList<>();
+        for (Bytes cursor = range.low(); cursor != null; ) {
+            RangeResult page = readRange(source, range.withLow(cursor));
+            page.records().forEach(leaf -> entries.add(DirectoryEntry.decode(leaf.value())));
+            cursor = page.cursor();
+        }
+        return entries;
+    }
+
+    private RangeResult readRange(NodeAddress node, KeyRange range)
+            throws AttemptException, IOException, InterruptedException {
+        QueryTask task = taskFactory.apply(Query.of(range));
+        while (true) {
+            VerifiedAnswer answer = task.fetchResponse(node, REQUEST_TIMEOUT);
+            if (task.acceptResponse(node, answer)) {
+                return answer.results().getFirst();
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package com.finchpost.client;
+
+import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.selection.AttemptListener.Purpose;
+import com.finchpost.client.selection.HedgedSearch;
+import com.finchpost.client.selection.NodeSelector;
+import com.finchpost.client.selection.SearchContext;
+import com.finchpost.client.selection.SearchFailedException;
+import com.finchpost.client.selection.SearchPlan;
+import com.finchpost.client.state.DirectoryCache;
+import com.finchpost.client.state.StateFile;
+import com.finchpost.client.state.TrustStore;
+import com.finchpost.client.time.TimeSynchronizer;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.HttpTransport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Verified lookups through untrusted mirrors. Thread-safe.
+ *
+ * <p>A lookup's future completes with an answer that is authentic, complete, fresh and not older than any accepted
+ * before; its version is durable in the state file by then. It fails with {@link SearchFailedException} after every
+ * known node has been tried, which can take minutes in a large network, or with another {@link IOException} if the
+ * state file is not usable. Completing the future, by {@code cancel} or {@code orTimeout}, ends the search. Invalid
+ * arguments throw {@link IllegalArgumentException} at once.
+ *
+ * <p>Given a shared {@link NetworkProfile} and a transport, an idle client has no thread and about 2 KB of state.
+ */
+public final class FinchpostClient implements Closeable {
+    private static final Duration REFRESH_DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final @Nullable EventLoops ownedEventLoops;
+    private final HttpTransport transport;
+    private final TrustStore trust;
+    private final NodeFetcher fetcher;
+    private final SearchContext searchContext;
+    private final TimeSynchronizer time;
+    private final DirectoryMaintenance maintenance;
+
+    FinchpostClient(ClientBuilder options) throws IOException {
+        StateFile stateFile = options.statePath == null ? null : StateFile.open(options.statePath);
+        var directoryCache = new DirectoryCache(options.network.directory(), stateFile, options.clock);
+        var selector =
+                new NodeSelector(directoryCache.getDirectory(), options.region, options.racePolicy, options.clock);
+        trust = new TrustStore(options.network.trustRoot(), stateFile, selector);
+        if (options.transport == null) {
+            ownedEventLoops = EventLoops.create(1);
+            transport = options.network.createTransport(ownedEventLoops, ChannelCustomizer.NONE);
+        } else {
+            ownedEventLoops = null;
+            transport = options.transport;
+        }
+        fetcher = new NodeFetcher(transport, trust);
+        searchContext = new SearchContext(selector, transport::isConnected, options.listener);
+        time = new TimeSynchronizer(searchContext, fetcher, options.clock, executor);
+        Optional.ofNullable(trust.getState().floor()).ifPresent(time::observeRoot);
+        maintenance = new DirectoryMaintenance(
+                directoryCache, selector, query -> createTask(TreeId.DIRECTORY, query), executor);
+    }
+
+    public static ClientBuilder builder(ClientConfig config) {
+        return builder(NetworkProfile.of(config));
+    }
+
+    public static ClientBuilder builder(NetworkProfile network) {
+        return new ClientBuilder(network);
+    }
+
+    /** Looks up the score and the newest {@code reviewCount} reviews (0 to 127) of a host name or URL. */
+    public CompletableFuture<CompanyPage> lookupCompany(String company, int reviewCount) {
+        return lookupPage(company, reviewCount, null);
+    }
+
+    /** Looks up the score and the reviews from an earlier page's {@code cursor}. The version can be a later one. */
+    public CompletableFuture<CompanyPage> lookupPage(String company, int reviewCount, @Nullable Bytes cursor) {
+        CompanyQuery query = new CompanyQuery(List.of(company), reviewCount, cursor);
+        return startSearch(
+                TreeId.DATA,
+                query.getQuery(),
+                result -> query.extractPages(result).getFirst());
+    }
+
+    /** Looks up at most 64 companies at one version. Their scores and reviews together may not exceed 128. */
+    public CompletableFuture<List<CompanyPage>> lookupCompanies(List<String> companies, int reviewCount) {
+        CompanyQuery query = new CompanyQuery(companies, reviewCount, null);
+        return startSearch(TreeId.DATA, query.getQuery(), query::extractPages);
+    }
+
+    /** Evaluates any query on the data tree or the directory tree. */
+    public CompletableFuture<QueryResult> executeQuery(TreeId tree, Query query) {
+        return startSearch(tree, query, Function.identity());
+    }
+
+    /** Returns the highest version that this client knows to have been accepted, or 0. */
+    public long getFloorVersion() {
+        return trust.getState().getFloorVersion();
+    }
+
+    /** Fails pending lookups, closes the connections and stores the penalties. The floor is already durable. */
+    @Override
+    public void close() throws IOException {
+        maintenance.awaitRefresh(REFRESH_DRAIN_TIMEOUT);
+        executor.shutdownNow();
+        try (ownedEventLoops;
+                transport) {
+            trust.saveSelection();
+        }
+    }
+
+    private <T> CompletableFuture<T> startSearch(TreeId tree, Query query, Function<QueryResult, T> converter) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        Future<?> search = executor.submit(() -> {
+            try {
+                result.complete(converter.apply(runSearch(tree, query)));
+            } catch (Throwable e) {
+                result.completeExceptionally(e);
+            }
+        });
+        var _ = result.whenComplete((_, failure) -> {
+            if (failure != null) {
+                search.cancel(true);
+            }
+        });
+        return result;
+    }
+
+    private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {
+        SearchPlan plan = searchContext.planSearch();
+        time.renewIfDue(plan);
+        var winner = new HedgedSearch<>(searchContext, Purpose.LOOKUP, plan, createTask(tree, query)).run();
+        maintenance.startDueTasks(winner.node());
+        return new QueryResult(winner.response().root(), winner.response().results(), winner.node());
+    }
+
+    private QueryTask createTask(TreeId tree, Query query) {
+        return new QueryTask(fetcher, time, trust, tree, query);
+    }
+}

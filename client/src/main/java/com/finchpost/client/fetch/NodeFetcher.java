@@ -1,0 +1,228 @@
+package com.finchpost.client.fetch;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.state.TrustStore;
+import com.finchpost.protocol.RejectionReason;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.proof.Answer;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.time.SignedTime;
+import com.finchpost.protocol.time.TimeProof;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP requests of docs/protocol.md. Each method blocks, is cancelled by an interrupt, and returns only what a
+ * trusted key signed. Freshness and the final floor check are left to the caller. Thread-safe.
+ */
+public final class NodeFetcher {
+    private static final Base64.Encoder BASE64URL = Base64.getUrlEncoder().withoutPadding();
+    private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
+    private static final int MAX_QUOTED_LENGTH = 200;
+    private static final int STATUS_OK = 200;
+    private static final int STATUS_BEHIND = 409;
+
+    /** After this time, every healthy mirror has a root that one mirror has shown. */
+    private static final long ROOT_PROPAGATION_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** The node that first showed the newest root, and when. */
+    private record RootSource(String url, long receiveNanos) {}
+
+    private final HttpTransport transport;
+    private final TrustStore trust;
+    private volatile @Nullable RootSource newestRootSource;
+
+    public NodeFetcher(HttpTransport transport, TrustStore trust) {
+        this.transport = transport;
+        this.trust = trust;
+    }
+
+    /** Returns an authentic, complete answer that was not below the floor when it was requested. */
+    public VerifiedAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, Duration timeout)
+            throws AttemptException, InterruptedException {
+        boolean sendsRoot = mayLackFloorRoot(node);
+        try {
+            // Each repetition adopts a newer key epoch or sets sendsRoot, so the node cannot prolong the loop.
+            while (true) {
+                SignedRoot floor = trust.getState().floor();
+                HttpResponse response = sendRequest(
+                        buildQueryRequest(node, tree, query, floor, sendsRoot).withTimeout(timeout));
+                if (response.status() != STATUS_BEHIND || floor == null) {
+                    Answer answer = Answer.decode(requireBody(response));
+                    adoptKeyEpoch(node, answer.getRoot(), timeout);
+                    return checkVersion(node, trust.verifyAnswer(tree, query, answer), floor);
+                }
+                SignedRoot served = SignedRoot.decode(response.body());
+                adoptKeyEpoch(node, served, timeout);
+                boolean floorWasVoided = trust.getState().getFloorVersion() < floor.getVersion();
+                if (sendsRoot && !floorWasVoided) {
+                    throw AttemptException.ofUnavailable(
+                            "behind: serves version " + served.getVersion() + ", below the floor " + floor.getVersion(),
+                            Duration.ZERO);
+                }
+                sendsRoot = true;
+            }
+        } catch (VerificationException e) {
+            throw AttemptException.ofRejection(e);
+        }
+    }
+
+    /** Returns a time that the origin signed after it received {@code nonce}. */
+    public SignedTime fetchTime(NodeAddress node, Hash nonce, Duration timeout)
+            throws AttemptException, InterruptedException {
+        try {
+            String target = "/v1/time?nonce=" + BASE64URL.encodeToString(nonce.toByteArray());
+            TimeProof proof = TimeProof.decode(fetchBody(node, target, TimeProof.MAX_ENCODED_BYTES, timeout));
+            resolveTrustRoot(node, proof.time().keyEpoch(), timeout).verifyTime(proof, nonce);
+            return proof.time();
+        } catch (VerificationException e) {
+            throw AttemptException.ofRejection(e);
+        }
+    }
+
+    /** Returns the authentic root that {@code node} serves, whatever its age. */
+    public SignedRoot fetchRoot(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
+        try {
+            SignedRoot root = SignedRoot.decode(fetchBody(node, "/v1/root", SignedNote.MAX_BYTES, timeout));
+            resolveTrustRoot(node, root.header().keyEpoch(), timeout).verifyRoot(root);
+            return root;
+        } catch (VerificationException e) {
+            throw AttemptException.ofRejection(e);
+        }
+    }
+
+    private boolean mayLackFloorRoot(NodeAddress node) {
+        RootSource source = newestRootSource;
+        return source != null
+                && !source.url().equals(node.url())
+                && System.nanoTime() - source.receiveNanos() < ROOT_PROPAGATION_NANOS;
+    }
+
+    private VerifiedAnswer checkVersion(NodeAddress node, VerifiedAnswer answer, @Nullable SignedRoot requestedFloor)
+            throws VerificationException {
+        long version = answer.root().getVersion();
+        long floorVersion = trust.getState().getFloorVersion();
+        if (requestedFloor != null && version < Math.min(requestedFloor.getVersion(), floorVersion)) {
+            throw new VerificationException(
+                    RejectionReason.ROLLBACK,
+                    "version " + version + " is below min_version " + requestedFloor.getVersion());
+        }
+        if (version > floorVersion) {
+            newestRootSource = new RootSource(node.url(), System.nanoTime());
+        }
+        return answer;
+    }
+
+    private void adoptKeyEpoch(NodeAddress node, SignedRoot root, Duration timeout)
+            throws VerificationException, AttemptException, InterruptedException {
+        TrustRoot trusted = trust.getState().trustRoot();
+        if (root.header().keyEpoch() > trusted.getKeyEpoch()) {
+            trust.adoptChain(fetchChain(node, trusted, root.header().keyEpoch(), timeout), root);
+        }
+    }
+
+    /** Returns the trust root of {@code keyEpoch} without adopting it, or the client's own if that is not older. */
+    private TrustRoot resolveTrustRoot(NodeAddress node, long keyEpoch, Duration timeout)
+            throws VerificationException, AttemptException, InterruptedException {
+        TrustRoot trusted = trust.getState().trustRoot();
+        return keyEpoch > trusted.getKeyEpoch()
+                ? fetchChain(node, trusted, keyEpoch, timeout).roots().getLast()
+                : trusted;
+    }
+
+    /** Verifies each page before requesting the next, so only the offline keys can make the chain long. */
+    private TrustChain fetchChain(NodeAddress node, TrustRoot trusted, long keyEpoch, Duration timeout)
+            throws VerificationException, AttemptException, InterruptedException {
+        List<TrustRoot> roots = new ArrayList<>();
+        TrustRoot last = trusted;
+        while (last.getKeyEpoch() < keyEpoch) {
+            byte[] body =
+                    fetchBody(node, "/v1/trust?after=" + last.getKeyEpoch(), TrustChain.MAX_ENCODED_BYTES, timeout);
+            List<TrustRoot> page = TrustChain.decode(body).roots().stream()
+                    .limit(keyEpoch - last.getKeyEpoch())
+                    .toList();
+            if (page.isEmpty()) {
+                throw new VerificationException(
+                        RejectionReason.UNKNOWN_EPOCH,
+                        "key epoch is " + keyEpoch + ", but the trust chain ends at " + last.getKeyEpoch());
+            }
+            last = new TrustChain(page).verifyFrom(last);
+            roots.addAll(page);
+        }
+        return new TrustChain(roots);
+    }
+
+    private static HttpRequest buildQueryRequest(
+            NodeAddress node, TreeId tree, Query query, @Nullable SignedRoot floor, boolean sendsRoot) {
+        String parameters = "q=" + BASE64URL.encodeToString(query.encode());
+        if (floor != null) {
+            parameters += "&min_version=" + floor.getVersion();
+            if (sendsRoot) {
+                parameters +=
+                        "&root=" + BASE64URL.encodeToString(floor.getEncoded().array());
+            }
+        }
+        String url = node.url() + (tree == TreeId.DATA ? "/v1/lookup" : "/v1/directory");
+        HttpRequest request = parameters.length() <= MAX_GET_PARAMETER_LENGTH
+                ? HttpRequest.get(url + "?" + parameters)
+                : HttpRequest.post(url, parameters.getBytes(US_ASCII)).withHeader("content-type", "text/plain");
+        return request.withMaxResponseBytes(query.getMaxAnswerBytes());
+    }
+
+    private byte[] fetchBody(NodeAddress node, String target, int maxBytes, Duration timeout)
+            throws VerificationException, AttemptException, InterruptedException {
+        return requireBody(sendRequest(HttpRequest.get(node.url() + target)
+                .withMaxResponseBytes(maxBytes)
+                .withTimeout(timeout)));
+    }
+
+    private HttpResponse sendRequest(HttpRequest request)
+            throws VerificationException, AttemptException, InterruptedException {
+        CompletableFuture<HttpResponse> response = transport.send(request);
+        try {
+            return response.get();
+        } catch (InterruptedException e) {
+            response.cancel(false);
+            throw e;
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TransportException failure)) {
+                throw new IllegalStateException(e.getCause());
+            }
+            String message = String.valueOf(failure.getMessage());
+            if (failure.reason() == TransportException.Reason.RESPONSE_TOO_LARGE) {
+                throw VerificationException.malformed(message);
+            }
+            throw AttemptException.ofUnavailable(message, Duration.ZERO);
+        }
+    }
+
+    private static byte[] requireBody(HttpResponse response) throws AttemptException {
+        if (response.status() != STATUS_OK) {
+            throw AttemptException.ofUnavailable(
+                    "HTTP " + response.status() + ": "
+                            + Ascii.truncate(response.bodyText().strip(), MAX_QUOTED_LENGTH, "..."),
+                    response.retryAfter().orElse(Duration.ZERO));
+        }
+        return response.body();
+    }
+}

@@ -1,0 +1,2 @@
+/** Single verified requests to one node. */
+package com.finchpost.client.fetch;

@@ -1,0 +1,118 @@
+package com.finchpost.client.selection;
+
+import com.finchpost.protocol.directory.NodeAddress;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One pass over the mirrors in the candidate order, drawn lazily: most searches need only one. Not thread-safe. */
+final class CandidateSequence {
+    /** The candidates drawn from the own region before others are, and the period of own-region draws afterwards. */
+    private static final int OWN_REGION_COUNT = 6;
+
+    private final NodeSelector selector;
+    private final int maxMirrorCount;
+    private final Set<String> takenUrls = new HashSet<>();
+    private boolean widened;
+    private int nextRegionIndex;
+
+    CandidateSequence(NodeSelector selector, int maxMirrorCount) {
+        this.selector = selector;
+        this.maxMirrorCount = maxMirrorCount;
+    }
+
+    /** Returns the next {@code count} mirrors, or fewer at the end of the pass. */
+    List<NodeAddress> takeMirrors(int count) {
+        List<NodeAddress> mirrors = new ArrayList<>();
+        while (mirrors.size() < count && takenUrls.size() < maxMirrorCount) {
+            NodeAddress mirror = selectMirror();
+            if (mirror == null) {
+                break;
+            }
+            markTaken(mirror);
+            mirrors.add(mirror);
+        }
+        return mirrors;
+    }
+
+    /** Returns at most one mirror to try instead of {@code failed}. An early failure suggests that its region is near. */
+    List<NodeAddress> takeReplacement(NodeAddress failed) {
+        if (selector.getRegion() == null && takenUrls.size() < maxMirrorCount) {
+            NodeAddress mirror = drawHealthy(selector.getDirectory().getMirrorsIn(failed.region()));
+            if (mirror != null) {
+                markTaken(mirror);
+                return List.of(mirror);
+            }
+        }
+        return takeMirrors(1);
+    }
+
+    void markTaken(NodeAddress mirror) {
+        takenUrls.add(mirror.url());
+    }
+
+    /** Makes {@code mirror} a candidate again, because its attempt was cancelled without an outcome. */
+    void releaseMirror(NodeAddress mirror) {
+        takenUrls.remove(mirror.url());
+    }
+
+    void includeOtherRegions() {
+        widened = true;
+    }
+
+    boolean isExhausted() {
+        return takenUrls.size() >= maxMirrorCount
+                || selector.getDirectory().getMirrors().stream().noneMatch(this::isRemaining);
+    }
+
+    void restartPass() {
+        takenUrls.clear();
+    }
+
+    private @Nullable NodeAddress selectMirror() {
+        for (NodeAddress mirror : selector.listPreferred()) {
+            if (isRemaining(mirror)) {
+                return mirror;
+            }
+        }
+        Collection<NodeAddress> allMirrors = selector.getDirectory().getMirrors();
+        if (allMirrors.isEmpty()) {
+            return null;
+        }
+        NodeAddress mirror = drawByRegion();
+        if (mirror == null) {
+            mirror = drawHealthy(allMirrors);
+        }
+        return mirror != null ? mirror : NodeSelector.drawByWeight(allMirrors, this::isRemaining);
+    }
+
+    private @Nullable NodeAddress drawByRegion() {
+        NodeDirectory directory = selector.getDirectory();
+        String region = selector.getRegion();
+        if (region == null) {
+            List<String> regions = directory.getRegions();
+            return drawHealthy(directory.getMirrorsIn(regions.get(nextRegionIndex++ % regions.size())));
+        }
+        int candidateNumber = takenUrls.size() + 1;
+        if ((!widened && candidateNumber < OWN_REGION_COUNT) || candidateNumber % OWN_REGION_COUNT == 0) {
+            return drawHealthy(directory.getMirrorsIn(region));
+        }
+        return NodeSelector.drawByWeight(
+                directory.getMirrors(), mirror -> !mirror.region().equals(region) && isHealthyAndRemaining(mirror));
+    }
+
+    private @Nullable NodeAddress drawHealthy(Collection<NodeAddress> mirrors) {
+        return NodeSelector.drawByWeight(mirrors, this::isHealthyAndRemaining);
+    }
+
+    private boolean isHealthyAndRemaining(NodeAddress mirror) {
+        return isRemaining(mirror) && selector.isHealthy(mirror);
+    }
+
+    private boolean isRemaining(NodeAddress mirror) {
+        return !takenUrls.contains(mirror.url());
+    }
+}

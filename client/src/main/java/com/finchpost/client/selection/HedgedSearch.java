@@ -1,0 +1,287 @@
+package com.finchpost.client.selection;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.client.selection.AttemptListener.Purpose;
+import com.finchpost.protocol.directory.NodeAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Asks more and more nodes until one gives an acceptable response, on the schedule in docs/client.md.
+ *
+ * <p>Each attempt is a virtual thread that reports to {@link #events}. All other state is confined to the thread that
+ * calls {@link #run}, which it may do once.
+ */
+public final class HedgedSearch<R> {
+    /** The attempts that each hedge starts. The last size repeats. */
+    private static final int[] HEDGE_SIZES = {2, 6, 16, 32, 64};
+
+    /** Enough for a response from another region on a new connection. */
+    private static final long MIN_LATE_HEDGE_MILLIS = 500;
+
+    private static final int MAX_IN_FLIGHT = 128;
+    private static final int MAX_IMMEDIATE_REPLACEMENTS = 16;
+    private static final Duration FIRST_PASS_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration LATER_PASS_TIMEOUT = Duration.ofSeconds(20);
+
+    /** A search fails after {@code passCount} passes over {@code mirrorCount} mirrors and every origin node. */
+    private record Extent(int mirrorCount, int passCount, long minDurationMillis) {
+        static Extent of(Purpose purpose) {
+            return switch (purpose) {
+                case LOOKUP -> new Extent(Integer.MAX_VALUE, 2, 5_000);
+                case TIME -> new Extent(32, 1, 0);
+            };
+        }
+    }
+
+    /** The accepted response, and the node that sent it. */
+    public record Winner<R>(NodeAddress node, R response) {}
+
+    private record Attempt(NodeAddress node, int hedgeNumber, boolean wasConnected, Thread thread) {}
+
+    private sealed interface Event<R> {}
+
+    private record Responded<R>(NodeAddress node, Thread thread, R response, Duration responseTime)
+            implements Event<R> {}
+
+    private record Failed<R>(NodeAddress node, Thread thread, AttemptException failure) implements Event<R> {}
+
+    private record Suggested<R>(NodeAddress node) implements Event<R> {}
+
+    private final SearchContext context;
+    private final NodeSelector selector;
+    private final Purpose purpose;
+    private final SearchPlan plan;
+    private final SearchTask<R> task;
+    private final Extent extent;
+    private final CandidateSequence candidates;
+    private final OriginSchedule origins;
+    private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
+    private final Map<String, Attempt> attemptsByUrl = new HashMap<>();
+    private final FailureSummary failures = new FailureSummary();
+    private final long startNanos = System.nanoTime();
+    private boolean racingRegions;
+    private long pausedNanos;
+    private long nextHedgeMillis;
+    private int hedgeCount;
+    private int completedPassCount;
+
+    public HedgedSearch(SearchContext context, Purpose purpose, SearchPlan plan, SearchTask<R> task) {
+        this.context = context;
+        this.selector = context.selector;
+        this.purpose = purpose;
+        this.plan = plan;
+        this.task = task;
+        extent = Extent.of(purpose);
+        candidates = new CandidateSequence(selector, extent.mirrorCount());
+        origins = new OriginSchedule(selector.getDirectory().getOrigins());
+        racingRegions = selector.getRegion() == null;
+        nextHedgeMillis = plan.firstHedgeMillis();
+    }
+
+    /** Blocks until a response is accepted, or throws {@link SearchFailedException} when the nodes are exhausted. */
+    public Winner<R> run() throws IOException, InterruptedException {
+        try {
+            startFirstAttempts();
+            while (true) {
+                long waitMillis = Math.min(nextHedgeMillis, origins.getDueMillis()) - getElapsedMillis();
+                switch (events.poll(waitMillis, TimeUnit.MILLISECONDS)) {
+                    case null -> startDueAttempts();
+                    case Suggested<R> suggested -> handleSuggestion(suggested.node());
+                    case Failed<R> failed -> {
+                        if (isInFlight(failed.node(), failed.thread())) {
+                            handleFailure(failed.node(), failed.failure());
+                        }
+                    }
+                    case Responded<R> responded -> {
+                        if (isInFlight(responded.node(), responded.thread()) && handleResponse(responded)) {
+                            return new Winner<>(responded.node(), responded.response());
+                        }
+                    }
+                }
+                if (attemptsByUrl.isEmpty() && isExhausted()) {
+                    throw failures.toException();
+                }
+            }
+        } finally {
+            attemptsByUrl.values().forEach(attempt -> attempt.thread().interrupt());
+        }
+    }
+
+    /** Reports that {@code node} has just responded to another search, so this one asks it too. Thread-safe. */
+    public void suggestNode(NodeAddress node) {
+        events.add(new Suggested<>(node));
+    }
+
+    private void startFirstAttempts() {
+        plan.firstNodes().forEach(candidates::markTaken);
+        plan.firstNodes().forEach(this::startAttempt);
+        if (plan.firstNodes().isEmpty()) {
+            origins.advanceFirstRequest(0);
+        } else if (context.hasOriginShortcut()) {
+            origins.advanceFirstRequest(plan.firstHedgeMillis() + plan.coldResponseMillis());
+        }
+    }
+
+    private void startDueAttempts() {
+        long nowMillis = getElapsedMillis();
+        if (nowMillis >= nextHedgeMillis) {
+            startHedge(nowMillis);
+        }
+        if (nowMillis >= origins.getDueMillis()) {
+            boolean exhausted = isExhausted();
+            origins.takeOrigin(
+                            nowMillis,
+                            node -> !exhausted && selector.isHealthy(node) && !attemptsByUrl.containsKey(node.url()))
+                    .ifPresent(this::startAttempt);
+        }
+    }
+
+    private void startHedge(long nowMillis) {
+        int size = HEDGE_SIZES[Math.min(hedgeCount++, HEDGE_SIZES.length - 1)];
+        nextHedgeMillis = nowMillis + Math.max(plan.coldResponseMillis(), hedgeCount > 1 ? MIN_LATE_HEDGE_MILLIS : 0);
+        if (hedgeCount > 1) {
+            candidates.includeOtherRegions();
+        }
+        if (candidates.isExhausted()) {
+            completedPassCount++;
+            candidates.restartPass();
+        }
+        if (!areMirrorsExhausted()) {
+            candidates
+                    .takeMirrors(Math.min(size, MAX_IN_FLIGHT - attemptsByUrl.size()))
+                    .forEach(this::startAttempt);
+        }
+    }
+
+    private void startAttempt(NodeAddress node) {
+        if (attemptsByUrl.containsKey(node.url())) {
+            return;
+        }
+        Duration timeout = completedPassCount == 0 || extent.passCount() == 1 ? FIRST_PASS_TIMEOUT : LATER_PASS_TIMEOUT;
+        Thread thread = Thread.ofVirtual().unstarted(() -> runAttempt(node, timeout));
+        attemptsByUrl.put(node.url(), new Attempt(node, hedgeCount, context.isConnected(node), thread));
+        context.listener.onAttemptStarted(purpose, node);
+        thread.start();
+    }
+
+    private void runAttempt(NodeAddress node, Duration timeout) {
+        Thread thread = Thread.currentThread();
+        long sendNanos = System.nanoTime();
+        try {
+            R response = task.fetchResponse(node, timeout);
+            events.add(new Responded<>(node, thread, response, Duration.ofNanos(System.nanoTime() - sendNanos)));
+        } catch (AttemptException e) {
+            events.add(new Failed<>(node, thread, e));
+        } catch (InterruptedException | RuntimeException e) {
+            // A response that triggers a defect must not keep the search from the other nodes.
+            events.add(new Failed<>(node, thread, AttemptException.ofUnavailable(e.toString(), Duration.ZERO)));
+        }
+    }
+
+    /** Returns false for the late report of a cancelled attempt. */
+    private boolean isInFlight(NodeAddress node, Thread thread) {
+        Attempt attempt = attemptsByUrl.get(node.url());
+        return attempt != null && attempt.thread().equals(thread);
+    }
+
+    /** Returns whether the response was accepted. */
+    private boolean handleResponse(Responded<R> responded) throws IOException, InterruptedException {
+        NodeAddress node = responded.node();
+        Attempt attempt = requireNonNull(attemptsByUrl.remove(node.url()));
+        endRegionRace(node);
+        long pauseStartNanos = System.nanoTime();
+        boolean accepted;
+        try {
+            accepted = task.acceptResponse(node, responded.response());
+        } catch (AttemptException e) {
+            pausedNanos += System.nanoTime() - pauseStartNanos;
+            handleFailure(node, e);
+            return false;
+        }
+        pausedNanos += System.nanoTime() - pauseStartNanos;
+        if (accepted) {
+            recordWinner(attempt, responded.responseTime());
+        } else {
+            startAttempt(node);
+        }
+        return accepted;
+    }
+
+    private void handleFailure(NodeAddress node, AttemptException failure) {
+        attemptsByUrl.remove(node.url());
+        failures.addFailure(node, failure);
+        context.listener.onAttemptFailed(purpose, node, failure);
+        boolean isMirror = selector.getDirectory().isMirror(node);
+        // An honest mirror cannot prove the time while the origin is down.
+        if (purpose == Purpose.LOOKUP || failure.provesMisbehavior() || !isMirror) {
+            selector.recordFailure(node, failure);
+        }
+        if (isMirror && failures.getCount() <= MAX_IMMEDIATE_REPLACEMENTS && completedPassCount == 0) {
+            candidates.takeReplacement(node).forEach(this::startAttempt);
+        }
+        if (attemptsByUrl.isEmpty() && candidates.isExhausted()) {
+            origins.advanceFirstRequest(getElapsedMillis());
+        }
+    }
+
+    private void handleSuggestion(NodeAddress node) {
+        endRegionRace(node);
+        if (!failures.contains(node)) {
+            candidates.markTaken(node);
+            startAttempt(node);
+        }
+    }
+
+    /** Cancels the attempts in regions farther than that of the first responder, before they cost a handshake. */
+    private void endRegionRace(NodeAddress responder) {
+        if (!racingRegions || !selector.getDirectory().isMirror(responder)) {
+            return;
+        }
+        racingRegions = false;
+        selector.learnRegion(responder.region());
+        for (Attempt attempt : List.copyOf(attemptsByUrl.values())) {
+            if (!attempt.node().region().equals(responder.region())) {
+                attemptsByUrl.remove(attempt.node().url());
+                candidates.releaseMirror(attempt.node());
+                attempt.thread().interrupt();
+            }
+        }
+    }
+
+    private void recordWinner(Attempt winner, Duration responseTime) {
+        context.listener.onAttemptAccepted(purpose, winner.node(), responseTime);
+        if (purpose != Purpose.LOOKUP) {
+            return;
+        }
+        context.recordWinner(winner.node());
+        selector.recordSuccess(winner.node());
+        selector.recordLatency(responseTime, winner.wasConnected());
+        for (Attempt loser : attemptsByUrl.values()) {
+            if (loser.hedgeNumber() < winner.hedgeNumber()) {
+                selector.recordFailure(
+                        loser.node(), AttemptException.ofUnavailable("slower than a hedge", Duration.ZERO));
+            }
+        }
+    }
+
+    private boolean areMirrorsExhausted() {
+        return completedPassCount >= extent.passCount() && getElapsedMillis() >= extent.minDurationMillis();
+    }
+
+    private boolean isExhausted() {
+        return areMirrorsExhausted() && origins.hasCompletedPasses(extent.passCount());
+    }
+
+    /** Excludes the time spent in {@link SearchTask#acceptResponse}, which must not bring the origin's turn closer. */
+    private long getElapsedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos - pausedNanos);
+    }
+}

@@ -1,0 +1,197 @@
+package com.finchpost.client.selection;
+
+import com.finchpost.protocol.directory.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What one client has learned about the nodes: its region, preferred mirrors, latency and penalties. Thread-safe. */
+public final class NodeSelector {
+    private static final int PREFERRED_COUNT = 3;
+    private static final double INITIAL_LATENCY_MILLIS = 45;
+    private static final double LATENCY_SAMPLE_WEIGHT = 0.25;
+
+    /** TCP, TLS and the request. */
+    private static final int COLD_ROUND_TRIPS = 3;
+
+    private static final long HEDGE_MARGIN_MILLIS = 15;
+    private static final long MIN_HEDGE_MILLIS = 50;
+    private static final long MAX_HEDGE_MILLIS = 2_000;
+    private static final long REGION_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long PROBE_INTERVAL_MILLIS = 10_000;
+
+    private final @Nullable String configuredRegion;
+    private final RacePolicy policy;
+    private final DeviceClock clock;
+    private volatile NodeDirectory directory;
+
+    // Guarded by this. Times are monotonic.
+    private final List<NodeAddress> preferred = new ArrayList<>(PREFERRED_COUNT + 1);
+    private final PenaltyTable penalties = new PenaltyTable();
+    private @Nullable String learnedRegion;
+    private long regionExpiryMillis;
+    private long nextProbeMillis = Long.MIN_VALUE;
+    private double latencyMillis = INITIAL_LATENCY_MILLIS;
+
+    public NodeSelector(
+            NodeDirectory directory, @Nullable String configuredRegion, RacePolicy policy, DeviceClock clock) {
+        this.directory = directory;
+        this.configuredRegion = configuredRegion;
+        this.policy = policy;
+        this.clock = clock;
+    }
+
+    public NodeDirectory getDirectory() {
+        return directory;
+    }
+
+    public synchronized void setDirectory(NodeDirectory newDirectory) {
+        directory = newDirectory;
+        setPreferredUrls(preferred.stream().map(NodeAddress::url).toList());
+    }
+
+    /** Returns the client's region, or null while it is unknown. */
+    public synchronized @Nullable String getRegion() {
+        if (configuredRegion != null) {
+            return configuredRegion;
+        }
+        return clock.readMonotonicMillis() < regionExpiryMillis ? learnedRegion : null;
+    }
+
+    /** Plans a search. {@code isConnected} tests whether a base URL has an established connection. */
+    public synchronized SearchPlan planSearch(Predicate<String> isConnected) {
+        long coldResponseMillis = computeHedgeDelay(COLD_ROUND_TRIPS + 1);
+        boolean regionKnown = getRegion() != null;
+        if (regionKnown
+                && !preferred.isEmpty()
+                && isConnected.test(preferred.getFirst().url())) {
+            return new SearchPlan(List.of(preferred.getFirst()), computeHedgeDelay(2), coldResponseMillis);
+        }
+        int width = policy.coldWidth() + (preferred.isEmpty() ? 1 : 0);
+        if (!regionKnown) {
+            width = Math.max(
+                    width, policy.regionWidth() * directory.getRegions().size());
+        }
+        return new SearchPlan(
+                new CandidateSequence(this, Integer.MAX_VALUE).takeMirrors(width),
+                coldResponseMillis,
+                coldResponseMillis);
+    }
+
+    /** Returns a mirror of the own region to probe, if the client is using another region and a probe is due. */
+    public synchronized Optional<NodeAddress> selectProbeTarget() {
+        String region = getRegion();
+        long nowMillis = clock.readMonotonicMillis();
+        if (region == null
+                || preferred.isEmpty()
+                || preferred.getFirst().region().equals(region)
+                || nowMillis < nextProbeMillis) {
+            return Optional.empty();
+        }
+        nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        return Optional.ofNullable(drawByWeight(directory.getMirrorsIn(region), this::isHealthy));
+    }
+
+    /** Makes {@code node} preferred, unless it is an origin node or a demoted mirror. */
+    public synchronized void recordSuccess(NodeAddress node) {
+        long nowMillis = clock.readMonotonicMillis();
+        penalties.clearBackoff(node.url(), nowMillis);
+        if (!directory.isMirror(node) || penalties.isPenalized(node.url(), nowMillis)) {
+            return;
+        }
+        String region = getRegion();
+        preferred.removeIf(other -> other.url().equals(node.url()));
+        preferred.addFirst(node);
+        preferred.sort(Comparator.comparing(mirror -> !mirror.region().equals(region)));
+        if (preferred.size() > PREFERRED_COUNT) {
+            preferred.removeLast();
+        }
+    }
+
+    public synchronized void recordFailure(NodeAddress node, AttemptException failure) {
+        if (directory.isMirror(node)) {
+            preferred.removeIf(other -> other.url().equals(node.url()));
+            penalties.penalizeMirror(node.url(), failure, clock.readMonotonicMillis());
+        } else {
+            penalties.deferOrigin(node.url(), failure.getRetryAfter(), clock.readMonotonicMillis());
+        }
+    }
+
+    public synchronized SelectionState exportState() {
+        long nowMillis = clock.readMonotonicMillis();
+        long wallOffsetMillis = clock.readWallMillis() - nowMillis;
+        return new SelectionState(
+                learnedRegion,
+                regionExpiryMillis + wallOffsetMillis,
+                preferred.stream().map(NodeAddress::url).toList(),
+                Math.round(latencyMillis),
+                penalties.exportPenalties(nowMillis, wallOffsetMillis));
+    }
+
+    public synchronized void importState(SelectionState state) {
+        long nowMillis = clock.readMonotonicMillis();
+        long wallOffsetMillis = clock.readWallMillis() - nowMillis;
+        learnedRegion = state.region();
+        regionExpiryMillis = Math.min(state.regionExpiresAt() - wallOffsetMillis, nowMillis + REGION_LIFETIME_MILLIS);
+        latencyMillis = (double) state.latencyMillis();
+        penalties.importPenalties(state.penalties(), nowMillis, wallOffsetMillis);
+        setPreferredUrls(state.preferredUrls());
+    }
+
+    synchronized void recordLatency(Duration responseTime, boolean wasConnected) {
+        double sampleMillis = responseTime.toNanos() / 1e6 / (wasConnected ? 1 : COLD_ROUND_TRIPS);
+        latencyMillis += LATENCY_SAMPLE_WEIGHT * (sampleMillis - latencyMillis);
+    }
+
+    /** Adopts {@code region}, that of the first mirror to respond, unless the region is already known. */
+    synchronized void learnRegion(String region) {
+        if (getRegion() == null) {
+            learnedRegion = region;
+            regionExpiryMillis = clock.readMonotonicMillis() + REGION_LIFETIME_MILLIS;
+        }
+    }
+
+    synchronized List<NodeAddress> listPreferred() {
+        return List.copyOf(preferred);
+    }
+
+    synchronized boolean isHealthy(NodeAddress node) {
+        return !directory.getInactiveUrls().contains(node.url())
+                && !penalties.isPenalized(node.url(), clock.readMonotonicMillis());
+    }
+
+    /** Returns an eligible node with probability proportional to its weight, or null if none is eligible. */
+    static @Nullable NodeAddress drawByWeight(Collection<NodeAddress> nodes, Predicate<NodeAddress> isEligible) {
+        NodeAddress selected = null;
+        long totalWeight = 0;
+        for (NodeAddress node : nodes) {
+            if (isEligible.test(node)) {
+                totalWeight += node.weight();
+                if (totalWeight == 0 || ThreadLocalRandom.current().nextLong(totalWeight) < node.weight()) {
+                    selected = node;
+                }
+            }
+        }
+        return selected;
+    }
+
+    private long computeHedgeDelay(int latencyMultiple) {
+        long delayMillis = Math.round(latencyMultiple * latencyMillis) + HEDGE_MARGIN_MILLIS;
+        return Math.round(Math.clamp(delayMillis, MIN_HEDGE_MILLIS, MAX_HEDGE_MILLIS) * policy.hedgeDelayFactor());
+    }
+
+    private void setPreferredUrls(List<String> urls) {
+        preferred.clear();
+        urls.stream()
+                .flatMap(url -> directory.findMirror(url).stream())
+                .filter(this::isHealthy)
+                .limit(PREFERRED_COUNT)
+                .forEach(preferred::add);
+    }
+}

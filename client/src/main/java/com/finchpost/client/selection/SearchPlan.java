@@ -1,0 +1,20 @@
+package com.finchpost.client.selection;
+
+import com.finchpost.protocol.directory.NodeAddress;
+import java.util.List;
+
+/**
+ * How a search starts. A lookup and its time search use one plan, so that they share connections.
+ *
+ * @param firstHedgeMillis the delay before the first hedge
+ * @param coldResponseMillis the time in which a healthy nearby mirror responds on a new connection
+ */
+public record SearchPlan(List<NodeAddress> firstNodes, long firstHedgeMillis, long coldResponseMillis) {
+    public SearchPlan withFirstNode(NodeAddress node) {
+        return new SearchPlan(List.of(node), firstHedgeMillis, coldResponseMillis);
+    }
+
+    public SearchPlan delayHedges(long extraMillis) {
+        return new SearchPlan(firstNodes, firstHedgeMillis + extraMillis, coldResponseMillis + extraMillis);
+    }
+}

@@ -1,0 +1,2 @@
+/** Which nodes a client asks, and when. The policy is described in docs/client.md. */
+package com.finchpost.client.selection;

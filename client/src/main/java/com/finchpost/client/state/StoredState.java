@@ -1,0 +1,46 @@
+package com.finchpost.client.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.client.selection.SelectionState;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.trust.TrustState;
+import com.finchpost.protocol.version.SignedRoot;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of a state file.
+ *
+ * @param recoveryEpoch the newest recovery that was adopted, or 0; floors from earlier epochs are void
+ * @param floor the highest signed root that was accepted
+ */
+record StoredState(
+        int format,
+        String trustRoot,
+        long recoveryEpoch,
+        @Nullable String floor,
+        SelectionState selection) {
+    private static final int FORMAT = 1;
+
+    StoredState {
+        ConfigFormat.checkFormat(format, FORMAT);
+    }
+
+    static StoredState of(TrustState trust, long recoveryEpoch, SelectionState selection) {
+        SignedRoot floor = trust.floor();
+        return new StoredState(
+                FORMAT,
+                trust.trustRoot().getEncoded().toUtf8(),
+                recoveryEpoch,
+                floor == null ? null : floor.getEncoded().toUtf8(),
+                selection);
+    }
+
+    TrustState decodeTrustState() throws VerificationException {
+        return new TrustState(
+                TrustRoot.decode(trustRoot.getBytes(UTF_8)),
+                floor == null ? null : SignedRoot.decode(floor.getBytes(UTF_8)));
+    }
+}

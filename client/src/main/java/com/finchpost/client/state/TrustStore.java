@@ -1,0 +1,157 @@
+package com.finchpost.client.state;
+
+import com.finchpost.client.selection.NodeSelector;
+import com.finchpost.protocol.RejectionReason;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.proof.Answer;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.AcceptanceRules;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.trust.TrustState;
+import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.finchpost.protocol.version.SignedRoot;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's trust root and version floor: {@link AcceptanceRules} applied to durable state. Thread-safe.
+ *
+ * <p>An acceptance reads the state file, checks the floor and writes the file under one exclusive lock, so all clients
+ * and processes that share the file have one floor.
+ */
+public final class TrustStore {
+    private final TrustRoot configuredRoot;
+    private final @Nullable StateFile file;
+    private final NodeSelector selector;
+
+    /** Written under this object's monitor. */
+    private volatile TrustState state;
+
+    // Guarded by this.
+    private long recoveryEpoch;
+    private @Nullable TrustState lastWrittenState;
+
+    /** Loads {@code file} into this store and {@code selector}. With a null {@code file}, nothing is stored. */
+    public TrustStore(TrustRoot configuredRoot, @Nullable StateFile file, NodeSelector selector) throws IOException {
+        this.configuredRoot = configuredRoot;
+        this.file = file;
+        this.selector = selector;
+        state = new TrustState(configuredRoot, null);
+        StoredState stored =
+                file == null ? null : file.readValue(StoredState.class).orElse(null);
+        if (file != null && stored != null) {
+            // Also when the configured root is newer: only the chain between them shows whether the floor is void.
+            state = decodeState(file, stored);
+            recoveryEpoch = stored.recoveryEpoch();
+            selector.importState(stored.selection());
+        }
+    }
+
+    public TrustState getState() {
+        return state;
+    }
+
+    /** Checks the signature and the proof. The result may be used only after {@link #acceptAnswer}. */
+    public VerifiedAnswer verifyAnswer(TreeId tree, Query query, Answer answer) throws VerificationException {
+        VerifiedAnswer verified = new AcceptanceRules(state, InstantSource.system()).verifyAnswer(tree, query, answer);
+        long keyEpoch = verified.root().header().keyEpoch();
+        if (keyEpoch < configuredRoot.getKeyEpoch()) {
+            throw new VerificationException(
+                    RejectionReason.OLD_EPOCH,
+                    "key epoch is " + keyEpoch + ", expected at least " + configuredRoot.getKeyEpoch());
+        }
+        return verified;
+    }
+
+    /** Checks freshness against {@code clock} and the version floor, and returns when the raised floor is durable. */
+    public synchronized void acceptAnswer(VerifiedAnswer answer, InstantSource clock)
+            throws VerificationException, IOException {
+        if (file == null) {
+            state = new AcceptanceRules(state, clock).acceptRoot(answer);
+            return;
+        }
+        StateFile stateFile = file;
+        stateFile.runLocked(() -> {
+            mergeStoredState(stateFile);
+            state = new AcceptanceRules(state, clock).acceptRoot(answer);
+            if (!state.equals(lastWrittenState)) {
+                writeState(stateFile);
+            }
+        });
+    }
+
+    /** Moves to the key epoch that signed {@code root}. The next acceptance stores it. */
+    public synchronized void adoptChain(TrustChain chain, SignedRoot root) throws VerificationException {
+        if (chain.roots().stream().anyMatch(link -> areInConflict(link, configuredRoot))) {
+            throw new VerificationException(
+                    RejectionReason.BAD_TRUST_CHAIN, "the chain does not contain the configured trust root");
+        }
+        long previousEpoch = state.trustRoot().getKeyEpoch();
+        state = new AcceptanceRules(state, InstantSource.system()).adoptChain(chain, root);
+        chain.skipThrough(previousEpoch).roots().stream()
+                .limit(state.trustRoot().getKeyEpoch() - previousEpoch)
+                .filter(link -> link.policy().recovery())
+                .forEachOrdered(link -> recoveryEpoch = link.getKeyEpoch());
+    }
+
+    /** Stores what the selector has learned since the floor last rose. */
+    public synchronized void saveSelection() throws IOException {
+        StateFile stateFile = file;
+        if (stateFile != null) {
+            stateFile.runLocked(() -> {
+                mergeStoredState(stateFile);
+                writeState(stateFile);
+            });
+        }
+    }
+
+    private void mergeStoredState(StateFile stateFile) throws IOException {
+        Optional<StoredState> stored = stateFile.readValue(StoredState.class);
+        if (stored.isEmpty()) {
+            lastWrittenState = null;
+            return;
+        }
+        TrustState other = decodeState(stateFile, stored.get());
+        if (!other.equals(lastWrittenState)) {
+            lastWrittenState = null;
+        }
+        recoveryEpoch = Math.max(recoveryEpoch, stored.get().recoveryEpoch());
+        SignedRoot floor = Stream.concat(Stream.ofNullable(state.floor()), Stream.ofNullable(other.floor()))
+                .filter(root -> root.header().keyEpoch() >= recoveryEpoch)
+                .max(Comparator.comparingLong(SignedRoot::getVersion))
+                .orElse(null);
+        boolean otherIsNewer =
+                other.trustRoot().getKeyEpoch() > state.trustRoot().getKeyEpoch();
+        state = new TrustState(otherIsNewer ? other.trustRoot() : state.trustRoot(), floor);
+    }
+
+    private void writeState(StateFile stateFile) throws IOException {
+        stateFile.writeValue(StoredState.of(state, recoveryEpoch, selector.exportState()));
+        lastWrittenState = state;
+    }
+
+    private TrustState decodeState(StateFile stateFile, StoredState stored) throws IOException {
+        try {
+            TrustState decoded = stored.decodeTrustState();
+            if (areInConflict(decoded.trustRoot(), configuredRoot)) {
+                throw stateFile.createInvalidException("it belongs to another network (id "
+                        + decoded.trustRoot().policy().networkId() + ") than the configuration");
+            }
+            return decoded;
+        } catch (VerificationException e) {
+            throw stateFile.createInvalidException(e.getMessage());
+        }
+    }
+
+    private static boolean areInConflict(TrustRoot first, TrustRoot second) {
+        return first.getKeyEpoch() == second.getKeyEpoch()
+                ? !first.policy().equals(second.policy())
+                : !first.policy().networkId().equals(second.policy().networkId());
+    }
+}

@@ -1,0 +1,182 @@
+package com.finchpost.client.write;
+
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.protocol.write.WriteResponse;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.ClientTls;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.NettyTransport;
+import com.finchpost.transport.TransportException;
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+
+/**
+ * Applies transactions in order through any origin node. Methods block. Thread-safe; concurrent calls are unordered.
+ *
+ * <p>A transaction without an id gets a random one. An unknown outcome is retried with the same id on the next node.
+ * {@code REFUSED} is reported only if the log says so, or if no request that could have reached the log ever carried
+ * the id. The client cannot know that of an id that the caller chose, which may be a retry, and reports
+ * {@code UNKNOWN} instead.
+ */
+public final class WriteClient implements AutoCloseable {
+    public static final Duration DEFAULT_RETRY_DURATION = Duration.ofSeconds(20);
+
+    /** The statuses by which an origin node says that it did not propose the request. */
+    private static final Set<Integer> PERMANENT_STATUSES = Set.of(400, 401, 403, 413);
+
+    private static final Set<Integer> TRANSIENT_STATUSES = Set.of(429, 503);
+    private static final Set<TransportException.Reason> UNSENT_REASONS =
+            Set.of(TransportException.Reason.ADDRESS_REFUSED, TransportException.Reason.CONNECT_FAILED);
+
+    private static final int FIRST_TIMEOUT_SECONDS = 4;
+    private static final int MAX_TIMEOUT_SECONDS = 30;
+    private static final int BYTES_PER_TIMEOUT_SECOND = 256 * 1024;
+    private static final int MAX_RESPONSE_BYTES = 32 * 1024 * 1024;
+    private static final int MAX_RETRY_DELAY_MILLIS = 300;
+    private static final int MAX_QUOTED_LENGTH = 500;
+
+    private final AdminConfig config;
+    private final HttpTransport transport;
+    private final Duration retryDuration;
+
+    /** The node that responded last, which the next batch tries first. */
+    private volatile int originIndex;
+
+    /** Creates a client that owns {@code transport}, and retries each batch for {@code retryDuration}. */
+    public WriteClient(AdminConfig config, HttpTransport transport, Duration retryDuration) {
+        this.config = config;
+        this.transport = transport;
+        this.retryDuration = retryDuration;
+    }
+
+    public static WriteClient create(AdminConfig config, EventLoops eventLoops, Duration retryDuration) {
+        ClientTls tls = ClientTls.create(config.caCertificate());
+        AddressPolicy policy = AddressPolicy.of(false, config.origins());
+        return new WriteClient(
+                config, new NettyTransport(eventLoops, tls, policy, ChannelCustomizer.NONE), retryDuration);
+    }
+
+    /** Returns one result per transaction. An invalid one throws {@link IllegalArgumentException} before any is sent. */
+    public List<WriteResult> writeTransactions(List<Transaction> transactions) throws InterruptedException {
+        transactions.forEach(Transaction::toMutations);
+        List<WriteResult> results = new ArrayList<>(transactions.size());
+        streamTransactions(transactions.iterator(), UUID.randomUUID().toString(), results::add);
+        return results;
+    }
+
+    /**
+     * Writes any number of transactions in bounded memory, and passes their results to {@code consumer} in order. After
+     * a batch that the log has not decided, nothing more is sent, because it could overtake that batch.
+     *
+     * @param idPrefix a string never used before, for {@link #formatId}
+     */
+    public void streamTransactions(Iterator<Transaction> transactions, String idPrefix, Consumer<WriteResult> consumer)
+            throws InterruptedException {
+        String stopReason = null;
+        for (long index = 0; transactions.hasNext(); ) {
+            WriteBatch batch = new WriteBatch();
+            while (transactions.hasNext() && !batch.isFull()) {
+                batch.addTransaction(transactions.next(), formatId(idPrefix, index++));
+            }
+            if (stopReason == null) {
+                submitBatch(batch);
+                stopReason = batch.isDecided() ? null : "not sent after an earlier failure: " + batch.getFailure();
+            } else {
+                batch.recordNotProposed(stopReason);
+            }
+            batch.listResults().forEach(consumer);
+        }
+    }
+
+    /** Returns the id that the transaction at {@code index} of a stream gets if it has none. */
+    public static String formatId(String idPrefix, long index) {
+        return idPrefix + "-" + index;
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    private void submitBatch(WriteBatch batch) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + retryDuration.toNanos();
+        int nodeCount = config.origins().size();
+        int firstIndex = originIndex;
+        int permanentFailureCount = 0;
+        for (int attempt = 0; attempt < nodeCount || System.nanoTime() - deadlineNanos < 0; attempt++) {
+            int index = (firstIndex + attempt) % nodeCount;
+            if (attempt >= nodeCount) {
+                Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_RETRY_DELAY_MILLIS));
+            }
+            int timeoutSeconds = Math.min(FIRST_TIMEOUT_SECONDS * (1 + attempt / nodeCount), MAX_TIMEOUT_SECONDS);
+            int status = sendUndecided(batch, config.origins().get(index), timeoutSeconds);
+            if (batch.isDecided()) {
+                originIndex = index;
+                return;
+            }
+            // Other nodes are still asked: one that lags may not know a new credential yet.
+            if (PERMANENT_STATUSES.contains(status) && ++permanentFailureCount == nodeCount) {
+                return;
+            }
+        }
+    }
+
+    /** Records one request's outcome in {@code batch}, and returns its HTTP status, or 0 without a response. */
+    private int sendUndecided(WriteBatch batch, String origin, int timeoutSeconds) throws InterruptedException {
+        byte[] body = Json.encode(new WriteRequest(batch.listUndecided()));
+        HttpRequest request = HttpRequest.post(origin + WriteRequest.PATH, body)
+                .withHeader("authorization", "Bearer " + config.token())
+                .withHeader("content-type", "application/json")
+                .withMaxResponseBytes(MAX_RESPONSE_BYTES)
+                .withTimeout(Duration.ofSeconds((long) timeoutSeconds + body.length / BYTES_PER_TIMEOUT_SECOND));
+        try {
+            HttpResponse response = transport.send(request).get();
+            recordResponse(batch, origin, response);
+            return response.status();
+        } catch (ExecutionException e) {
+            if (!(e.getCause() instanceof TransportException failure)) {
+                batch.recordUnknown(e.toString());
+            } else if (UNSENT_REASONS.contains(failure.reason())) {
+                batch.recordUnreachable(String.valueOf(failure.getMessage()));
+            } else {
+                batch.recordUnknown(String.valueOf(failure.getMessage()));
+            }
+            return 0;
+        }
+    }
+
+    private static void recordResponse(WriteBatch batch, String origin, HttpResponse response) {
+        if (response.status() == 200) {
+            try {
+                batch.recordResults(
+                        Json.decode(response.body(), WriteResponse.class).results());
+            } catch (IllegalArgumentException e) {
+                batch.recordUnknown(origin + ": invalid response: " + e.getMessage());
+            }
+            return;
+        }
+        String reason = origin + ": HTTP " + response.status() + ": "
+                + Ascii.truncate(response.bodyText().strip(), MAX_QUOTED_LENGTH, "...");
+        if (PERMANENT_STATUSES.contains(response.status()) || TRANSIENT_STATUSES.contains(response.status())) {
+            batch.recordNotProposed(reason);
+        } else {
+            batch.recordUnknown(reason);
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The client of the origin's write API. */
+package com.finchpost.client.write;

@@ -1,0 +1,224 @@
+package com.finchpost.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.testing.ReferenceTree;
+import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.SignedTime;
+import com.finchpost.protocol.time.TimeProof;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
+import com.google.common.base.Splitter;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** Nodes behind an in-memory transport. They serve real proofs, unless a test replaces their behaviour. */
+final class FakeNetwork {
+    static final String COMPANY = "shop.example";
+    static final Behavior HONEST = (_, response) -> CompletableFuture.completedFuture(response);
+    static final Behavior SILENT = (_, _) -> new CompletableFuture<>();
+    static final Behavior REFUSING = (_, _) -> CompletableFuture.failedFuture(
+            new TransportException(TransportException.Reason.CONNECT_FAILED, "connection refused"));
+    static final Behavior TAMPERING = (_, response) -> {
+        byte[] body = response.body().clone();
+        body[body.length - 1] ^= 1;
+        return CompletableFuture.completedFuture(new HttpResponse(200, Map.of(), body));
+    };
+
+    /** Maps a request's path and the honest response to what the client receives. */
+    interface Behavior {
+        CompletableFuture<HttpResponse> respond(String path, HttpResponse honestResponse);
+    }
+
+    record Version(SignedRoot root, ReferenceTree data, ReferenceTree directory) {}
+
+    record Request(Node node, String path, Map<String, String> parameters) {}
+
+    static final class Node {
+        final NodeAddress address;
+        volatile Behavior behavior = HONEST;
+        volatile Version pinnedVersion;
+        volatile boolean ignoresMinVersion;
+
+        Node(NodeAddress address) {
+            this.address = address;
+        }
+
+        void freezeAt(Version version) {
+            pinnedVersion = version;
+            ignoresMinVersion = true;
+        }
+    }
+
+    final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    final List<Node> mirrors = new ArrayList<>();
+    private final Map<String, Node> nodesByHost = new ConcurrentHashMap<>();
+    final Node origin = addNode("origin", "near");
+    private final Map<RecordKey, Bytes> records = new HashMap<>();
+    private final Map<RecordKey, Bytes> directory = new HashMap<>();
+    private volatile TestNetwork keys = TestNetwork.create();
+    private final List<TrustRoot> trustRoots = new CopyOnWriteArrayList<>(List.of(keys.trustRoot()));
+    private volatile Version latest;
+    volatile long timeOffsetMillis;
+
+    FakeNetwork() {
+        publishScore(1);
+    }
+
+    List<Node> addMirrors(String region, int count) {
+        return Stream.generate(() -> addNode("mirror-" + mirrors.size(), region))
+                .limit(count)
+                .peek(mirrors::add)
+                .toList();
+    }
+
+    void putRecord(String company, String key, String value) {
+        records.put(RecordKey.of(company, key), Bytes.ofUtf8(value));
+    }
+
+    void listInDirectory(Node mirror) {
+        NodeAddress node = mirror.address;
+        var entry = new DirectoryEntry(
+                node.id(), node.region(), node.url(), 1, DirectoryEntry.Status.ONLINE, "", "", 1, List.of(0));
+        ReferenceTree.applyMutation(directory, entry.toMutation(DirectoryEntry.MIRROR_PARTITION));
+    }
+
+    /** Signs {@code version}, in which the score of {@link #COMPANY} is {@code "score <version>"}. */
+    Version publishScore(long version) {
+        putRecord(COMPANY, "score", "score " + version);
+        var data = new ReferenceTree(4, records);
+        var directoryTree = new ReferenceTree(0, directory);
+        latest = new Version(keys.signRoot(version, readTime(), data, directoryTree.getRoot()), data, directoryTree);
+        return latest;
+    }
+
+    void startEpoch(boolean recovery) {
+        keys = TestNetwork.createEpoch(trustRoots.size() + 1L, recovery);
+        trustRoots.add(keys.trustRoot());
+    }
+
+    /** Returns a builder whose configuration has the current trust root and mirrors. */
+    ClientBuilder configureClient() {
+        List<NodeAddress> addresses = mirrors.stream().map(node -> node.address).toList();
+        return FinchpostClient.builder(
+                        ClientConfig.of(keys.trustRoot(), List.of(origin.address), addresses, null, false))
+                .region("near")
+                .inMemoryState()
+                .transport(new Transport());
+    }
+
+    List<Node> listAskedNodes(String path) {
+        return requests.stream()
+                .filter(request -> request.path().equals(path))
+                .map(Request::node)
+                .toList();
+    }
+
+    private Node addNode(String id, String region) {
+        Node node = new Node(new NodeAddress(id, "https://" + id + ".test", region, 1));
+        nodesByHost.put(id + ".test", node);
+        return node;
+    }
+
+    private long readTime() {
+        return System.currentTimeMillis() + timeOffsetMillis;
+    }
+
+    private HttpResponse serveHonestly(Request request) throws VerificationException {
+        Version version = request.node().pinnedVersion == null ? latest : request.node().pinnedVersion;
+        Map<String, String> parameters = request.parameters();
+        long minVersion = Long.parseLong(parameters.getOrDefault("min_version", "0"));
+        if (minVersion > version.root().getVersion() && !request.node().ignoresMinVersion) {
+            return new HttpResponse(409, Map.of(), version.root().getEncoded().array());
+        }
+        byte[] body = switch (request.path()) {
+            case "/v1/lookup" -> version.data().encodeAnswer(version.root(), TreeId.DATA, parseQuery(request));
+            case "/v1/directory" ->
+                version.directory().encodeAnswer(version.root(), TreeId.DIRECTORY, parseQuery(request));
+            case "/v1/root" -> version.root().getEncoded().array();
+            case "/v1/trust" ->
+                new TrustChain(trustRoots)
+                        .skipThrough(Long.parseLong(parameters.get("after")))
+                        .encode();
+            case "/v1/time" -> signTime(Hash.read(Base64.getUrlDecoder().decode(parameters.get("nonce")), 0));
+            default -> throw new AssertionError(request.path());
+        };
+        return new HttpResponse(200, Map.of(), body);
+    }
+
+    private byte[] signTime(Hash nonce) {
+        SignedTime time = SignedTime.sign(
+                TestNetwork.NETWORK_ID, keys.trustRoot().getKeyEpoch(), readTime(), nonce, keys.onlineKey());
+        return new TimeProof(time, List.of()).encode();
+    }
+
+    private static Query parseQuery(Request request) throws VerificationException {
+        return Query.decode(Base64.getUrlDecoder().decode(request.parameters().get("q")));
+    }
+
+    private final class Transport implements HttpTransport {
+        private final Set<String> connectedUrls = ConcurrentHashMap.newKeySet();
+
+        @Override
+        public CompletableFuture<HttpResponse> send(HttpRequest httpRequest) {
+            URI uri = URI.create(httpRequest.url());
+            String text = uri.getQuery() == null ? new String(httpRequest.body(), UTF_8) : uri.getQuery();
+            Node node = nodesByHost.get(uri.getHost());
+            var request = new Request(
+                    node,
+                    uri.getPath(),
+                    Splitter.on('&')
+                            .omitEmptyStrings()
+                            .withKeyValueSeparator('=')
+                            .split(text));
+            try {
+                return node.behavior.respond(request.path(), serveHonestly(request));
+            } catch (VerificationException e) {
+                throw new AssertionError(e);
+            } finally {
+                requests.add(request);
+                connectedUrls.add(node.address.url());
+            }
+        }
+
+        @Override
+        public boolean isConnected(String url) {
+            return connectedUrls.contains(url);
+        }
+
+        @Override
+        public void closeConnections() {
+            connectedUrls.clear();
+        }
+
+        @Override
+        public void close() {
+            closeConnections();
+        }
+    }
+}

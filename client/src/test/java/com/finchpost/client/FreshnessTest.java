@@ -1,0 +1,120 @@
+package com.finchpost.client;
+
+import static com.finchpost.client.FakeNetwork.COMPANY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.client.FakeNetwork.Node;
+import com.finchpost.client.selection.SearchFailedException;
+import com.finchpost.transport.HttpResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FreshnessTest {
+    private static final FakeNetwork.Behavior WITHHOLDING_TIME = (path, response) -> CompletableFuture.completedFuture(
+            path.equals("/v1/time") ? new HttpResponse(503, Map.of(), new byte[0]) : response);
+
+    private final FakeNetwork network = new FakeNetwork();
+    private final Node mirror = network.addMirrors("near", 1).getFirst();
+    private final AdjustableClock clock = new AdjustableClock();
+
+    /** Freezes the mirror at version 2, then signs version 3 ten minutes later. */
+    private void freezeMirrorForTenMinutes() {
+        mirror.freezeAt(network.publishScore(2));
+        network.timeOffsetMillis = Duration.ofMinutes(10).toMillis();
+        network.publishScore(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-365, -1, 0, 365})
+    void wrongDeviceClockStillRejectsAStaleRoot(int errorDays) throws IOException {
+        freezeMirrorForTenMinutes();
+        mirror.behavior = WITHHOLDING_TIME;
+        try (FinchpostClient client = network.configureClient()
+                .clock(clock.stepWall(Duration.ofDays(errorDays)))
+                .build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void clockStepRequiresANewProof() throws IOException {
+        try (FinchpostClient client = network.configureClient().clock(clock).build()) {
+            client.lookupCompany(COMPANY, 0).join();
+            freezeMirrorForTenMinutes();
+            clock.stepWall(Duration.ofSeconds(-30));
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void pauseOfBothClocksIsCorrectedByANewProof() throws IOException {
+        try (FinchpostClient client = network.configureClient().clock(clock).build()) {
+            client.lookupCompany(COMPANY, 0).join();
+            network.timeOffsetMillis = Duration.ofHours(2).toMillis();
+            network.publishScore(2);
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    void hourlyRenewalDoesNotDelayTheLookup() throws IOException {
+        network.origin.behavior = FakeNetwork.SILENT;
+        try (FinchpostClient client = network.configureClient().clock(clock).build()) {
+            client.lookupCompany(COMPANY, 0).join();
+            client.lookupCompany(COMPANY, 0).join();
+            assertThat(network.listAskedNodes("/v1/time")).containsOnlyOnce(mirror);
+            network.requests.clear();
+            mirror.behavior = (path, response) ->
+                    (path.equals("/v1/time") ? FakeNetwork.SILENT : FakeNetwork.HONEST).respond(path, response);
+            clock.advanceBoth(Duration.ofMinutes(61));
+            network.timeOffsetMillis = Duration.ofMinutes(61).toMillis();
+            network.publishScore(2);
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(2);
+            await().until(() -> network.listAskedNodes("/v1/time").contains(mirror));
+        }
+    }
+
+    @Test
+    void fallbackRaisesASlowClockToTheNewestRoot() throws IOException {
+        freezeMirrorForTenMinutes();
+        mirror.behavior = WITHHOLDING_TIME;
+        network.addMirrors("far", 1).getFirst().behavior = WITHHOLDING_TIME;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        try (FinchpostClient client = network.configureClient()
+                .clock(clock.stepWall(Duration.ofDays(-1)))
+                .build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void fallbackRejectsARootThatIsStaleByTheDeviceClock() throws IOException {
+        mirror.behavior = WITHHOLDING_TIME;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        try (FinchpostClient client = network.configureClient().clock(clock).build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(1);
+            clock.advanceBoth(Duration.ofSeconds(301));
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("1 stale");
+        }
+    }
+
+    @Test
+    void offlineDeviceDoesNotEnterTheFallback() throws IOException {
+        mirror.behavior = FakeNetwork.REFUSING;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        freezeMirrorForTenMinutes();
+        try (FinchpostClient client = network.configureClient().build()) {
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasCauseInstanceOf(SearchFailedException.class);
+            mirror.behavior = WITHHOLDING_TIME;
+            network.origin.behavior = FakeNetwork.HONEST;
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+}
