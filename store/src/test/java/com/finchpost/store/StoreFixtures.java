@@ -31,6 +31,26 @@ public final class StoreFixtures {
         }
     }
 
+    public static void commitRecords(MerkleStore store, Map<RecordKey, Bytes> records) {
+        commitMutations(
+                store,
+                records.entrySet().stream()
+                        .map(entry -> new Mutation.Put(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    public static Map<RecordKey, Bytes> readAllRecords(MerkleStore store) {
+        Map<RecordKey, Bytes> records = new TreeMap<>();
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            for (int bucketIndex = 0;
+                    bucketIndex < snapshot.getTopTree(TreeId.DATA).getBucketCount();
+                    bucketIndex++) {
+                records.putAll(snapshot.readRecords(TreeId.DATA, bucketIndex));
+            }
+        }
+        return records;
+    }
+
     public static Bytes createRandomBytes(Random random, int length) {
         byte[] bytes = new byte[length];
         random.nextBytes(bytes);
@@ -41,11 +61,7 @@ public final class StoreFixtures {
     public static void assertCanonicalEntries(Path storeDirectory, int bucketBits, Map<RecordKey, Bytes> records) {
         Path expectedDirectory = storeDirectory.resolveSibling("expected");
         try (MerkleStore store = MerkleStore.open(expectedDirectory, StoreOptions.forMirror(bucketBits))) {
-            commitMutations(
-                    store,
-                    records.entrySet().stream()
-                            .map(entry -> new Mutation.Put(entry.getKey(), entry.getValue()))
-                            .toList());
+            commitRecords(store, records);
         }
         assertThat(digestTreeEntries(storeDirectory)).isEqualTo(digestTreeEntries(expectedDirectory));
         MerkleStore.destroy(expectedDirectory);

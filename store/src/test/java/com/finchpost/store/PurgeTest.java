@@ -1,0 +1,122 @@
+package com.finchpost.store;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Values are random, so compression leaves them verbatim and a byte search can find them in the store's files. */
+class PurgeTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+    @TempDir
+    Path directory;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void deletedAndOverwrittenValuesLeaveTheDiskAfterThePurgeIntervalAcrossRestarts() throws IOException {
+        List<Mutation.Put> removed =
+                List.of(createPut("a", 2000), createPut("b", 100), createPut("c", 2000), createPut("d", 2000));
+        Mutation.Put kept = createPut("e", 2000);
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
+            StoreFixtures.commitMutations(store, removed);
+            StoreFixtures.commitMutations(store, List.of(kept));
+        }
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
+            StoreFixtures.commitMutations(
+                    store,
+                    List.of(
+                            new Mutation.Delete(removed.get(0).key()),
+                            new Mutation.Delete(removed.get(1).key()),
+                            new Mutation.DeletePartition(removed.get(2).partitionHash()),
+                            new Mutation.Put(removed.get(3).key(), Bytes.EMPTY)));
+        }
+        for (Mutation.Put put : removed) {
+            assertThat(isOnDisk(put.value())).isTrue();
+        }
+
+        try (MerkleStore store = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300)))) {
+            for (Mutation.Put put : removed) {
+                waitUntilPurged(store, put.value());
+            }
+        }
+        assertThat(isOnDisk(kept.value())).isTrue();
+    }
+
+    @Test
+    void valueHeldByASnapshotSurvivesPurgesUntilTheSnapshotCloses() {
+        Mutation.Put held = createPut("a", 2000);
+        Mutation.Put unheld = createPut("b", 2000);
+        try (MerkleStore store = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300)))) {
+            StoreFixtures.commitMutations(store, List.of(held));
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+                StoreFixtures.commitMutations(store, List.of(unheld, new Mutation.Delete(held.key())));
+                StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(unheld.key())));
+                waitUntilPurged(store, unheld.value());
+                assertThat(snapshot.getValue(TreeId.DATA, held.key())).isEqualTo(held.value());
+            }
+            waitUntilPurged(store, held.value());
+        }
+    }
+
+    @Test
+    void clearingAShardFreesItsDiskBeforeThePurgeInterval() {
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
+            StoreFixtures.commitMutations(
+                    store,
+                    IntStream.range(0, 2000)
+                            .mapToObj(index -> createPut("company-" + index, 2000))
+                            .toList());
+            long bytesBefore = store.getDiskUsageBytes();
+            // As on a mirror, a snapshot from before the change outlives the purge that the change starts.
+            try (StoreSnapshot _ = store.openSnapshot();
+                    WriteTransaction transaction = store.beginTransaction()) {
+                transaction.clearBuckets(TreeId.DATA, 4, 16);
+                transaction.commit(Durability.BUFFERED);
+                await().atMost(TIMEOUT)
+                        .until(() -> Thread.getAllStackTraces().keySet().stream()
+                                .noneMatch(thread -> thread.getName().equals("store-purge")));
+            }
+            await().atMost(TIMEOUT).until(() -> {
+                StoreFixtures.commitMutations(store, List.of(createPut("a", 10)));
+                return store.getDiskUsageBytes() < bytesBefore / 2;
+            });
+        }
+    }
+
+    private void waitUntilPurged(MerkleStore store, Bytes value) {
+        await().atMost(TIMEOUT).ignoreException(NoSuchFileException.class).until(() -> {
+            StoreFixtures.commitMutations(store, List.of());
+            return !isOnDisk(value);
+        });
+    }
+
+    private boolean isOnDisk(Bytes value) throws IOException {
+        for (Path file : StoreFixtures.listFiles(directory)) {
+            if (Files.readString(file, ISO_8859_1).contains(new String(value.array(), 30, 24, ISO_8859_1))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Mutation.Put createPut(String company, int valueLength) {
+        return new Mutation.Put(
+                RecordKey.of(company, "review/1"), StoreFixtures.createRandomBytes(random, valueLength));
+    }
+}

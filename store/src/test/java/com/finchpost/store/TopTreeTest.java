@@ -1,0 +1,71 @@
+package com.finchpost.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.testing.ReferenceTree;
+import com.finchpost.protocol.tree.RecordKey;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TopTreeTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 7, 12})
+    void everyNodeMatchesTheReferenceBeforeAndAfterAnUpdate(int bucketBits) {
+        int bucketCount = 1 << bucketBits;
+        ReferenceTree expectedBefore = createReference(bucketBits, bucketCount / 2);
+        ReferenceTree expectedAfter = createReference(bucketBits, bucketCount / 2 + 9);
+        SortedMap<Integer, Hash> changes = new TreeMap<>();
+        for (int index = 0; index < bucketCount; index++) {
+            if (!expectedBefore.getNodeHash(bucketBits, index).equals(expectedAfter.getNodeHash(bucketBits, index))) {
+                changes.put(index, expectedAfter.getNodeHash(bucketBits, index));
+            }
+        }
+
+        TopTree before = TopTree.build(bucketBits, index -> expectedBefore.getNodeHash(bucketBits, index));
+        TopTree after = before.withBucketHashes(changes);
+
+        assertSameNodes(before, expectedBefore);
+        assertSameNodes(after, expectedAfter);
+        assertThat(before.findDifferingBuckets(after, 0, bucketCount))
+                .containsExactly(changes.keySet().toArray(Integer[]::new));
+        assertThat(before.findDifferingBuckets(after, bucketCount / 3, 2 * bucketCount / 3))
+                .containsExactly(changes.subMap(bucketCount / 3, 2 * bucketCount / 3)
+                        .keySet()
+                        .toArray(Integer[]::new));
+    }
+
+    @Test
+    void bucketIndexOutOfRangeIsRefused() {
+        TopTree tree = TopTree.createEmpty(4);
+
+        assertThatThrownBy(() -> tree.getBucketHash(16)).isInstanceOf(IndexOutOfBoundsException.class);
+        assertThatThrownBy(() -> tree.withBucketHashes(Map.of(16, tree.rootHash())))
+                .isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    private static void assertSameNodes(TopTree actual, ReferenceTree expected) {
+        for (int depth = 0; depth <= actual.bucketBits(); depth++) {
+            for (int index = 0; index < (1 << depth); index++) {
+                assertThat(actual.getNodeHash(depth, index)).isEqualTo(expected.getNodeHash(depth, index));
+            }
+        }
+    }
+
+    private static ReferenceTree createReference(int bucketBits, int recordCount) {
+        return new ReferenceTree(
+                bucketBits,
+                IntStream.range(0, recordCount)
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                index -> RecordKey.of("company-" + index, "score"), _ -> Bytes.EMPTY)));
+    }
+}
