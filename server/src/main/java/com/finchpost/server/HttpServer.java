@@ -8,11 +8,13 @@ import com.finchpost.server.admission.MonthlyTraffic;
 import com.finchpost.server.admission.TrafficMeter;
 import com.finchpost.server.connection.Dispatcher;
 import com.finchpost.server.connection.Listener;
+import com.finchpost.server.tls.AcmeClient;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,6 +39,7 @@ public final class HttpServer implements AutoCloseable {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
+    private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofHours(1);
 
     private final ServerConfig config;
     private final NodeRuntime runtime;
@@ -45,6 +48,8 @@ public final class HttpServer implements AutoCloseable {
     private final TrafficMeter trafficMeter;
     private final MonthlyTraffic monthlyTraffic;
     private final @Nullable ServerTls tls;
+    private final @Nullable AcmeClient acme;
+    private final AdmissionController admission;
     private final Listener listener;
     private final List<HttpTransport> transports = new CopyOnWriteArrayList<>();
     private final List<Future<?>> backgroundTasks = new CopyOnWriteArrayList<>();
@@ -61,15 +66,16 @@ public final class HttpServer implements AutoCloseable {
                 trafficMeter::totalBytes,
                 runtime.clock());
         monthlyTraffic.registerMetrics(metrics);
-        ServerConfig.Tls files = config.tls();
-        tls = files == null
+        ServerConfig.Acme acmeConfig = config.acme();
+        acme = acmeConfig == null
                 ? null
-                : new ServerTls(
-                        stateDirectory.resolve(files.certificateFile()),
-                        stateDirectory.resolve(files.keyFile()),
-                        metrics);
-        AdmissionController admission =
-                new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
+                : new AcmeClient(
+                        acmeConfig,
+                        stateDirectory.resolve("acme"),
+                        runtime.clock(),
+                        (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
+        tls = createTls(config.tls(), acme, stateDirectory, metrics);
+        admission = new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
         listener = new Listener(
                 runtime.eventLoops(),
                 runtime.serverCustomizer().andThen(trafficMeter),
@@ -104,12 +110,18 @@ public final class HttpServer implements AutoCloseable {
         return new HttpServer(config, stateDirectory, runtime);
     }
 
-    /** Loads the certificate and starts listening. */
+    /** Loads the certificate, first ordering one if {@code acme} has none yet, and starts listening. */
     public void start() throws IOException {
+        if (acme != null) {
+            acme.obtainIfUnusable();
+        }
         if (tls != null) {
             tls.loadCertificate();
         }
         listener.bind(resolveAddress(config.listen()));
+        if (acme != null) {
+            startPeriodicTask(RENEWAL_CHECK_INTERVAL, acme::renewIfDue);
+        }
         startPeriodicTask(MAINTENANCE_INTERVAL, () -> {
             monthlyTraffic.update();
             if (tls != null) {
@@ -183,6 +195,28 @@ public final class HttpServer implements AutoCloseable {
         backgroundTasks.forEach(task -> task.cancel(true));
     }
 
+    private static @Nullable ServerTls createTls(
+            ServerConfig.@Nullable Tls files, @Nullable AcmeClient acme, Path stateDirectory, Metrics metrics) {
+        if (files != null) {
+            return new ServerTls(
+                    stateDirectory.resolve(files.certificateFile()), stateDirectory.resolve(files.keyFile()), metrics);
+        }
+        return acme == null ? null : new ServerTls(acme.certificateFile(), acme.certificateFile(), metrics);
+    }
+
+    /** Opens a second listener, the only plain HTTP off loopback, whose one route is the ACME challenge. */
+    private Closeable serveChallenge(String listen, String path, String content) throws IOException {
+        Router challengeRouter = new Router()
+                .get(
+                        path,
+                        TrafficClass.OPERATIONS,
+                        request -> Response.text(200, content).toFuture());
+        Listener challengeListener = new Listener(
+                runtime.eventLoops(), trafficMeter, null, new Dispatcher(challengeRouter, admission, config, metrics));
+        challengeListener.bind(resolveAddress(listen));
+        return () -> challengeListener.close(Duration.ZERO);
+    }
+
     private Response checkReadiness() {
         Optional<String> problem =
                 monthlyTraffic.isExhausted() ? Optional.of(MonthlyTraffic.EXHAUSTED_MESSAGE) : readinessCheck.get();
@@ -192,8 +226,8 @@ public final class HttpServer implements AutoCloseable {
     private void startPeriodicTask(Duration interval, Runnable task) {
         backgroundTasks.add(runtime.executor().submit(() -> {
             while (true) {
-                Thread.sleep(interval);
                 task.run();
+                Thread.sleep(interval);
             }
         }));
     }

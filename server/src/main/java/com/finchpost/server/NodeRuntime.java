@@ -6,13 +6,17 @@ import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Clock;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeRuntime implements AutoCloseable {
     private record Shared(
-            EventLoops eventLoops, ExecutorService executor, Map<Optional<String>, ClientTls> tlsByAuthority) {}
+            EventLoops eventLoops,
+            ExecutorService executor,
+            ExecutorService diskExecutor,
+            Map<Optional<String>, ClientTls> tlsByAuthority) {}
 
     private final Shared shared;
     private final Clock clock;
@@ -50,7 +57,11 @@ public final class NodeRuntime implements AutoCloseable {
     /** Creates a runtime that owns {@code eventLoops}. */
     public static NodeRuntime create(EventLoops eventLoops) {
         return new NodeRuntime(
-                new Shared(eventLoops, Executors.newVirtualThreadPerTaskExecutor(), new ConcurrentHashMap<>()),
+                new Shared(
+                        eventLoops,
+                        Executors.newVirtualThreadPerTaskExecutor(),
+                        createDiskExecutor(),
+                        new ConcurrentHashMap<>()),
                 Clock.systemUTC(),
                 HandlerDecorator.NONE,
                 ChannelCustomizer.NONE,
@@ -82,6 +93,14 @@ public final class NodeRuntime implements AutoCloseable {
     /** Returns the executor for blocking work, which starts a virtual thread per task. */
     public ExecutorService executor() {
         return shared.executor();
+    }
+
+    /**
+     * Returns the platform threads for storage calls. Those run native code, which pins the carrier of a virtual thread,
+     * and a one-core node has only one carrier. The queue is unbounded, so callers limit their own tasks.
+     */
+    public ExecutorService diskExecutor() {
+        return shared.diskExecutor();
     }
 
     /** Returns the scheduler for timers. Its tasks run on the event loops and must not block. */
@@ -123,6 +142,20 @@ public final class NodeRuntime implements AutoCloseable {
     @Override
     public void close() {
         shared.executor().shutdownNow();
+        shared.diskExecutor().shutdownNow();
         shared.eventLoops().close();
+    }
+
+    private static ExecutorService createDiskExecutor() {
+        int threadCount = Math.max(8, 2 * Runtime.getRuntime().availableProcessors());
+        ThreadPoolExecutor executor = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                1,
+                TimeUnit.MINUTES,
+                new LinkedBlockingQueue<>(),
+                new DefaultThreadFactory("disk", true));
+        executor.allowCoreThreadTimeOut(true);
+        return executor;
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.net.HostAndPort;
+import java.net.URI;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,11 @@ public record ServerConfig(
             this.directoryUrl = requireNonNullElse(directoryUrl, "https://acme-v02.api.letsencrypt.org/directory");
             this.challengeListen = requireNonNullElse(challengeListen, "[::]:80");
             this.caCertificate = caCertificate;
+            checkArgument(
+                    this.directoryUrl.startsWith("https://")
+                            && URI.create(this.directoryUrl).getHost() != null,
+                    "acme.directory_url must be an https URL, but is %s",
+                    directoryUrl);
             checkAddress("acme.challenge_listen", this.challengeListen);
         }
     }

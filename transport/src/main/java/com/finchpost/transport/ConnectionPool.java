@@ -139,7 +139,11 @@ final class ConnectionPool implements Connector.Listener {
     }
 
     private void enqueue(Call call) {
-        call.setAbortAction(() -> waitingCalls.remove(call));
+        call.setAbortAction(() -> {
+            if (waitingCalls.remove(call) && waitingCalls.isEmpty()) {
+                connector.cancelUnlessEstablished();
+            }
+        });
         waitingCalls.addLast(call);
         dispatchCalls();
     }

@@ -44,6 +44,7 @@ final class Connector {
     private final ChannelCustomizer customizer;
     private final int sessionKey;
     private @Nullable Channel pendingChannel;
+    private @Nullable Attempt tcpAttempt;
     private boolean closed;
 
     Connector(
@@ -91,6 +92,13 @@ final class Connector {
         }
     }
 
+    /** Ends an attempt that has no TCP connection yet. A TLS handshake continues, since its cost is already paid. */
+    void cancelUnlessEstablished() {
+        if (tcpAttempt != null) {
+            tcpAttempt.cancel();
+        }
+    }
+
     private String describeRefusal(InetAddress address) {
         return endpoint.secure() || address.isLoopbackAddress()
                 ? address.getHostAddress() + " is not a public address, and allow_private_addresses is false"
@@ -130,6 +138,7 @@ final class Connector {
                     .handler(this)
                     .connect(address);
             pendingChannel = connected.channel();
+            tcpAttempt = this;
             connected.addListener(result -> {
                 if (!result.isSuccess()) {
                     fail("cannot connect: "
@@ -139,6 +148,7 @@ final class Connector {
                 } else {
                     // The SslHandler's handshake timeout applies from here.
                     timeout.cancel(false);
+                    tcpAttempt = null;
                 }
             });
         }
@@ -182,11 +192,19 @@ final class Connector {
             }
         }
 
+        private void cancel() {
+            remainingAddresses.forEachRemaining(skipped -> {});
+            fail("no request waits for the connection");
+        }
+
         private boolean tryFinish() {
-            boolean first = !finished;
+            if (finished) {
+                return false;
+            }
             finished = true;
+            tcpAttempt = null;
             timeout.cancel(false);
-            return first;
+            return true;
         }
     }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * of clients. Held resources (connections, requests in progress, body memory) are each a {@link FairQuota}.
  */
 public final class AdmissionController {
-    /** The demand that a request adds before its response is known, also when it is shed. */
+    /** The demand of an admitted request in addition to its response body. */
     private static final int REQUEST_COST_BYTES = 1024;
 
     private static final int BODY_MEMORY_BYTES = 64 << 20;
@@ -34,10 +34,13 @@ public final class AdmissionController {
     private static final int SYNC_CONCURRENCY_FACTOR = 16;
 
     /**
-     * Routes of a high class are open to anyone. So a client with more than this share of the node's whole demand is
-     * shed before lookups, whichever class it uses.
+     * Routes of a high class are open to anyone. So while other clients are active, one client's priority covers only
+     * this share of what the node serves, highest class first.
      */
-    private static final double DOMINANT_SHARE = 0.75;
+    private static final double MAX_PRIORITY_SHARE = 0.5;
+
+    /** The band for a client beyond that share: so low that one large response leaves the level below the others'. */
+    private static final double DEMOTED_MAX_LOAD = 0.25;
 
     private record ClassState(
             double maxLoad,
@@ -135,7 +138,7 @@ public final class AdmissionController {
     public @Nullable Rejection admitRequest(TrafficClass trafficClass, int clientSlot, double cpuLoad, long nowNanos) {
         ClassState state = getState(trafficClass);
         state.demand().applyDecay(nowNanos);
-        state.demand().addDemand(clientSlot, REQUEST_COST_BYTES);
+        state.demand().markActive(clientSlot);
         if (trafficClass != TrafficClass.OPERATIONS && monthlyTraffic.isExhausted()) {
             return Rejection.MONTHLY_CAP;
         }
@@ -144,7 +147,11 @@ public final class AdmissionController {
         if (load > BAND_WIDTH && load > computeMaxLoad(state, clientSlot, nowNanos)) {
             return uplinkLoad > cpuLoad ? Rejection.UPLINK : Rejection.CPU;
         }
-        return state.requests().tryAcquire(clientSlot, 1) ? null : Rejection.CONCURRENCY;
+        if (!state.requests().tryAcquire(clientSlot, 1)) {
+            return Rejection.CONCURRENCY;
+        }
+        state.demand().addDemand(clientSlot, REQUEST_COST_BYTES);
+        return null;
     }
 
     public void releaseRequest(TrafficClass trafficClass, int clientSlot) {
@@ -172,16 +179,19 @@ public final class AdmissionController {
 
     private double computeMaxLoad(ClassState state, int clientSlot, long nowNanos) {
         double nodeBytes = 0;
-        double clientBytes = 0;
+        double clientPriorityBytes = 0;
+        boolean hasOtherClients = false;
         for (ClassState other : states.values()) {
             other.demand().applyDecay(nowNanos);
             nodeBytes += other.demand().totalBytes();
-            clientBytes += other.demand().getClientBytes(clientSlot);
+            clientPriorityBytes +=
+                    other.maxLoad() >= state.maxLoad() ? other.demand().getClientBytes(clientSlot) : 0;
+            hasOtherClients |=
+                    other.maxLoad() <= state.maxLoad() && other.demand().hasOtherClients(clientSlot);
         }
-        boolean dominant = state.demand().getClientBytes(clientSlot) > DOMINANT_SHARE * nodeBytes
-                && nodeBytes - clientBytes >= REQUEST_COST_BYTES / 2.0;
-        double maxLoad =
-                dominant ? Math.min(state.maxLoad(), getMaxLoad(TrafficClass.CLIENT) - BAND_WIDTH) : state.maxLoad();
+        double maxLoad = hasOtherClients && clientPriorityBytes > MAX_PRIORITY_SHARE * nodeBytes
+                ? DEMOTED_MAX_LOAD
+                : state.maxLoad();
         return maxLoad - BAND_WIDTH * state.demand().computeRank(clientSlot);
     }
 

@@ -4,14 +4,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Each client's recent demand in one traffic class, in bytes, halved twice a second. Thread-safe. The figures only rank
+ * Each client's recently served bytes in one traffic class, halved twice a second. Thread-safe. The figures only rank
  * clients, so updates are unsynchronized and a concurrent one may be lost.
  */
 final class RecentDemand {
     private static final long HALF_LIFE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** A client whose demand has decayed below this no longer counts as active. */
-    private static final float MIN_ACTIVE_BYTES = 256;
+    private static final int MIN_ACTIVE_BYTES = 128;
 
     private final float[] bytesBySlot = new float[ClientKey.SLOT_COUNT];
     private final AtomicLong lastDecayNanos;
@@ -28,6 +28,17 @@ final class RecentDemand {
         }
         bytesBySlot[clientSlot] += bytes;
         totalBytes += bytes;
+    }
+
+    /** Counts a client as active even if all its requests are shed. Repeating this adds no further demand. */
+    void markActive(int clientSlot) {
+        if (bytesBySlot[clientSlot] < MIN_ACTIVE_BYTES * 4) {
+            addDemand(clientSlot, MIN_ACTIVE_BYTES * 4);
+        }
+    }
+
+    boolean hasOtherClients(int clientSlot) {
+        return activeClientCount > (bytesBySlot[clientSlot] > 0 ? 1 : 0);
     }
 
     void applyDecay(long nowNanos) {

@@ -1,0 +1,56 @@
+package com.finchpost.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.server.tls.CertificateAuthority;
+import com.finchpost.server.tls.ServerTls;
+import com.finchpost.transport.HttpTransport;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class CertificateReloadTest extends ServerFixture {
+    @Test
+    void replacedFilesApplyToNewConnectionsAndKeepOldOnes() throws Exception {
+        HttpServer server = startServer(createTlsConfig());
+        HttpTransport oldClient = createTransport();
+        assertThat(sendGet(oldClient, server, "/hello").join().status()).isEqualTo(200);
+
+        authority = CertificateAuthority.create("second authority");
+        HttpTransport newClient = createTransport();
+        assertThat(awaitFailure(sendGet(newClient, server, "/hello"))).hasMessageContaining("TLS handshake failed");
+        createTlsConfig();
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> sendGet(newClient, server, "/hello").join().status() == 200);
+        assertThat(sendGet(oldClient, server, "/hello").join().status()).isEqualTo(200);
+    }
+
+    @Test
+    void keyOfAnotherCertificateIsRefusedAndThePreviousOneStays() throws Exception {
+        ServerConfig config = createTlsConfig();
+        ServerTls tls = new ServerTls(
+                Path.of(config.tls().certificateFile()), Path.of(config.tls().keyFile()), new Metrics());
+        tls.loadCertificate();
+        Optional<Instant> expiry = tls.expiry();
+        // Expiry has a resolution of 1 s.
+        Thread.sleep(1100);
+        authority.issueCertificate(
+                List.of("127.0.0.1"), Path.of(config.tls().certificateFile()), directory.resolve("other-key.pem"));
+        tls.reloadIfChanged();
+        assertThat(tls.expiry()).isEqualTo(expiry);
+        assertThatThrownBy(() -> startServer(config)).hasMessageContaining("key.pem does not match");
+    }
+
+    @Test
+    void fileWithoutACertificateIsNamed() throws Exception {
+        ServerConfig config = createTlsConfig();
+        Files.writeString(Path.of(config.tls().certificateFile()), "text");
+        assertThatThrownBy(() -> startServer(config)).hasMessageContaining("certificate.pem has no PEM certificate");
+    }
+}

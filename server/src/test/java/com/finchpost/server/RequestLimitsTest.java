@@ -1,0 +1,238 @@
+package com.finchpost.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RequestLimitsTest extends ServerFixture {
+    private static final ServerConfig SHORT_TIMEOUT =
+            ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, null, 1000));
+    private static final String HELLO = "GET /hello HTTP/1.0\r\n\r\n";
+
+    @Test
+    void oversizedAndMalformedHttp1RequestsGetANamedError() throws Exception {
+        HttpServer server = startServer(ServerConfig.loopback(0));
+        server.router()
+                .post(
+                        "/small",
+                        TrafficClass.CLIENT,
+                        10,
+                        request -> Response.noContent().toFuture());
+        assertThat(exchangeRawText(server, "GET /" + "a".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
+                .startsWith("HTTP/1.1 414")
+                .contains("exceeds 16384 bytes");
+        assertThat(exchangeRawText(server, "GET /hello HTTP/1.1\r\n" + "a: bbbbbbbbbb\r\n".repeat(2000) + "\r\n"))
+                .startsWith("HTTP/1.1 431");
+        assertThat(exchangeRawText(server, "POST /small HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n"))
+                .startsWith("HTTP/1.1 413")
+                .contains("exceeds 10 bytes");
+        assertThat(exchangeRawText(
+                        server,
+                        "POST /small HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n" + "4\r\nabcd\r\n".repeat(3)))
+                .startsWith("HTTP/1.1 413");
+        assertThat(exchangeRawText(server, "POST /small HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"))
+                .startsWith("HTTP/1.1 400");
+        assertThat(exchangeRawText(server, "not HTTP at all\r\n\r\n")).startsWith("HTTP/1.1 400");
+        awaitMetric(server, "finchpost_http_active_requests", 0);
+    }
+
+    @Test
+    void refusedBodyIsNotParsedAsARequest() throws Exception {
+        String response = exchangeRawText(
+                startServer(ServerConfig.loopback(0)),
+                "GET /healthz HTTP/1.1\r\nContent-Length: " + HELLO.length() + "\r\n\r\n" + HELLO);
+        assertThat(response).startsWith("HTTP/1.1 413").doesNotContain("hello");
+    }
+
+    @Test
+    void oversizedHttp2BodyGets413AndKeepsTheConnection() throws Exception {
+        HttpServer server = startServer(createTlsConfig());
+        HttpTransport transport = createTransport();
+        for (int repetition = 0; repetition < 20; repetition++) {
+            assertThat(transport
+                            .send(HttpRequest.post(server.localUrl() + "/echo", new byte[8 << 20])
+                                    .withTimeout(TIMEOUT))
+                            .join()
+                            .status())
+                    .isEqualTo(413);
+        }
+        assertThat(transport
+                        .send(HttpRequest.post(server.localUrl() + "/echo", new byte[1 << 20])
+                                .withTimeout(TIMEOUT))
+                        .join()
+                        .body())
+                .hasSize(1 << 20);
+        awaitMetric(server, "finchpost_http_accepted_connections_total", 1);
+    }
+
+    @Test
+    void silentConnectionAndStalledBodyTimeOut() throws Exception {
+        HttpServer server = startServer(SHORT_TIMEOUT);
+        assertThat(exchangeRawText(server, "")).isEmpty();
+        assertThat(exchangeRawText(server, "POST /echo HTTP/1.1\r\nContent-Length: 4000000\r\n\r\nab"))
+                .startsWith("HTTP/1.1 408");
+        awaitMetric(server, "finchpost_http_connections", 0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "GET /hello HTTP/1.1\r\n\r\n"})
+    void tricklingHeadersDoNotExtendTheTimeout(String earlierRequest) throws Exception {
+        OutputStream output =
+                openSocket(startServer(SHORT_TIMEOUT), "127.0.0.1").getOutputStream();
+        output.write((earlierRequest + "GET /hello HTTP/1.1\r\nslow: ").getBytes(US_ASCII));
+        assertThatThrownBy(() -> {
+                    for (int index = 0; index < 600; index++) {
+                        output.write('a');
+                        Thread.sleep(50);
+                    }
+                })
+                .isInstanceOf(IOException.class);
+    }
+
+    @Test
+    void clientThatStopsReadingIsDisconnectedWithBoundedBuffering() throws Exception {
+        HttpServer server = startServer(SHORT_TIMEOUT);
+        CompletableFuture<Boolean> streamClosed = new CompletableFuture<>();
+        server.router()
+                .get(
+                        "/endless",
+                        TrafficClass.CLIENT,
+                        request -> Response.stream("text/plain", new BodyStream() {
+                                    @Override
+                                    public CompletableFuture<byte[]> readChunk() {
+                                        return CompletableFuture.completedFuture(new byte[2048]);
+                                    }
+
+                                    @Override
+                                    public void close() {
+                                        streamClosed.complete(true);
+                                    }
+                                })
+                                .toFuture());
+        openSocket(server, "127.0.0.1").getOutputStream().write("GET /endless HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+        assertThat(streamClosed).succeedsWithin(TIMEOUT);
+        assertThat(server.trafficMeter().sentBytes()).isLessThan(64 << 20);
+    }
+
+    @Test
+    void connectionFloodLeavesRoomForAnotherClient() throws Exception {
+        HttpServer server = startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(20, null, 60_000)));
+        for (int index = 0; index < 50; index++) {
+            openSocket(server, "127.0.0.2");
+        }
+        awaitMetric(server, "finchpost_http_refused_connections_total", 34);
+        assertAnotherClientIsServed(server);
+    }
+
+    @Test
+    void requestFloodIsShedAndCancellingDoesNotRefundIt() throws Exception {
+        HttpServer server =
+                startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, 100, 60_000)));
+        CompletableFuture<Response> slowResponse = new CompletableFuture<>();
+        server.router().get("/slow", TrafficClass.CLIENT, request -> slowResponse);
+        HttpTransport flooder = createTransport();
+        var responses = IntStream.range(0, 500)
+                .mapToObj(index -> sendGet(flooder, server, "/slow"))
+                .toList();
+        assertThat(responses.getLast().join().retryAfter()).contains(Duration.ofSeconds(1));
+        awaitMetric(server, "finchpost_http_shed_requests_total", 420);
+        assertAnotherClientIsServed(server);
+
+        responses.forEach(response -> response.cancel(false));
+        assertThat(sendGet(flooder, server, "/hello").join().status()).isEqualTo(429);
+        assertThat(sendGet(flooder, server, "/healthz").join().status()).isEqualTo(200);
+        slowResponse.complete(Response.noContent());
+        awaitMetric(server, "finchpost_http_active_requests", 0);
+    }
+
+    @Test
+    void fullUplinkShedsLookupsAndServesSync() throws Exception {
+        // 100 KB/s, so each response adds 5 s of backlog.
+        HttpServer server = startServer(ServerConfig.loopback(0).withUplinkMbps(0.8));
+        server.router()
+                .get(
+                        "/page",
+                        TrafficClass.CLIENT,
+                        request -> Response.binary(new byte[500_000]).toFuture());
+        server.router()
+                .get(
+                        "/delta",
+                        TrafficClass.SYNC,
+                        request -> Response.noContent().toFuture());
+        HttpTransport transport = createTransport();
+        HttpResponse shed = await().atMost(TIMEOUT)
+                .until(() -> sendGet(transport, server, "/page").join(), response -> response.status() != 200);
+        assertThat(shed.bodyText()).contains("uplink_mbps");
+        assertThat(shed.header("access-control-expose-headers")).isEqualTo("retry-after");
+        assertThat(sendGet(transport, server, "/delta").join().status()).isEqualTo(204);
+    }
+
+    @Test
+    void monthlyCapCountsOutgoingRequestsSurvivesRestartAndEndsWithTheMonth() throws Exception {
+        ServerConfig config = ServerConfig.loopback(0).withMonthlyTrafficGb(0.001);
+        Function<String, NodeRuntime> runtimeAt =
+                date -> runtime.withClock(Clock.fixed(Instant.parse(date + "T00:00:00Z"), ZoneOffset.UTC));
+        HttpServer peer = startServer(ServerConfig.loopback(0));
+        HttpServer capped = startServer(config, runtimeAt.apply("2030-05-10"));
+        HttpTransport outgoing = capped.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
+        for (HttpServer target : List.of(capped, peer)) {
+            HttpTransport source = target.equals(peer) ? outgoing : createTransport();
+            assertThat(source.send(HttpRequest.post(target.localUrl() + "/echo", new byte[260_000]))
+                            .join()
+                            .status())
+                    .isEqualTo(200);
+        }
+        assertThat(awaitFailure(sendGet(outgoing, peer, "/hello")).reason())
+                .isEqualTo(TransportException.Reason.TRAFFIC_CAP);
+        capped.close();
+
+        for (String date : List.of("2030-05-31", "2030-04-30")) {
+            HttpServer restarted = startServer(config, runtimeAt.apply(date));
+            assertThat(sendGet(createTransport(), restarted, "/hello").join().bodyText())
+                    .contains("monthly_traffic_gb");
+            assertThat(sendGet(createTransport(), restarted, "/readyz").join().status())
+                    .isEqualTo(503);
+            assertThat(sendGet(createTransport(), restarted, "/metrics").join().status())
+                    .isEqualTo(200);
+            restarted.close();
+        }
+        assertThat(sendGet(createTransport(), startServer(config, runtimeAt.apply("2030-06-01")), "/hello")
+                        .join()
+                        .status())
+                .isEqualTo(200);
+    }
+
+    /** Tries three addresses, because one in 512 shares the flooding client's slot. */
+    private void assertAnotherClientIsServed(HttpServer server) {
+        assertThat(List.of("127.0.0.3", "127.0.0.4", "127.0.0.5")).anyMatch(address -> {
+            try {
+                Socket socket = openSocket(server, address);
+                socket.getOutputStream().write(HELLO.getBytes(US_ASCII));
+                return new String(socket.getInputStream().readAllBytes(), US_ASCII).endsWith("hello");
+            } catch (IOException e) {
+                return false;
+            }
+        });
+    }
+}

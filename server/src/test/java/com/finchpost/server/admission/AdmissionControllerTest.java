@@ -1,0 +1,146 @@
+package com.finchpost.server.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.finchpost.server.Metrics;
+import com.finchpost.server.ServerConfig;
+import com.finchpost.server.TrafficClass;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Offers Poisson traffic to a node with a 40 Mbit/s uplink, on a simulated clock. */
+class AdmissionControllerTest {
+    private static final double UPLINK_BYTES_PER_SECOND = 5_000_000;
+    private static final int SECONDS = 60;
+    private static final int STEPS_PER_SECOND = 20_000;
+
+    @TempDir
+    Path directory;
+
+    private long nowNanos;
+
+    /** Requests spread evenly over the client slots from {@code firstSlot}. */
+    private static final class Source {
+        final TrafficClass trafficClass;
+        final int firstSlot;
+        final int clientCount;
+        final double requestsPerSecond;
+        final int responseBytes;
+        long offeredCount;
+        long admittedCount;
+
+        Source(TrafficClass trafficClass, int firstSlot, int clientCount, double requestsPerSecond, int responseBytes) {
+            this.trafficClass = trafficClass;
+            this.firstSlot = firstSlot;
+            this.clientCount = clientCount;
+            this.requestsPerSecond = requestsPerSecond;
+            this.responseBytes = responseBytes;
+        }
+
+        double admittedRatio() {
+            return (double) admittedCount / offeredCount;
+        }
+
+        double uplinkShare() {
+            return admittedCount * responseBytes / UPLINK_BYTES_PER_SECOND / SECONDS;
+        }
+    }
+
+    @Test
+    void nothingIsShedBelowTheCap() throws IOException {
+        Source clients = new Source(TrafficClass.CLIENT, 0, 1, 450, 10_000);
+        simulateTraffic(clients);
+        assertThat(clients.admittedRatio()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, 500})
+    void overloadUsesTheWholeUplinkForAnyClientCount(int clientCount) throws IOException {
+        Source clients = new Source(TrafficClass.CLIENT, 0, clientCount, 5000, 10_000);
+        simulateTraffic(clients);
+        assertThat(clients.uplinkShare()).isCloseTo(1, withinPercentage(2));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void floodingClientInAnyClassLeavesOtherClientsServed(TrafficClass floodedClass) throws IOException {
+        Source flooder = new Source(floodedClass, 0, 1, 5000, 10_000);
+        Source clients = new Source(TrafficClass.CLIENT, 1, 300, 134, 10_000);
+        Source peers = new Source(TrafficClass.SYNC, 400, 8, 16, 25_000);
+        simulateTraffic(flooder, clients, peers);
+        assertThat(clients.admittedRatio()).isGreaterThan(0.999);
+        assertThat(peers.admittedRatio()).isEqualTo(1);
+        assertThat(flooder.uplinkShare() + clients.uplinkShare() + peers.uplinkShare())
+                .isCloseTo(1, withinPercentage(2));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void floodOfLargeResponsesLeavesOtherClientsServed(TrafficClass floodedClass) throws IOException {
+        Source flooder = new Source(floodedClass, 0, 1, 50, 1_000_000);
+        Source clients = new Source(TrafficClass.CLIENT, 1, 300, 134, 10_000);
+        simulateTraffic(flooder, clients);
+        assertThat(clients.admittedRatio()).isGreaterThan(0.99);
+    }
+
+    @Test
+    void floodSpreadOverClassesLeavesOtherClientsServed() throws IOException {
+        Source clients = new Source(TrafficClass.CLIENT, 1, 300, 134, 10_000);
+        simulateTraffic(
+                new Source(TrafficClass.SYNC, 0, 1, 300, 10_000),
+                new Source(TrafficClass.FORWARDED, 0, 1, 3000, 10_000),
+                clients);
+        assertThat(clients.admittedRatio()).isGreaterThan(0.999);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void higherClassesAreServedFullyUnderLookupOverload(int clientsPerClass) throws IOException {
+        // With one client per class, all classes share one address, as on a local cluster.
+        int slotStep = clientsPerClass == 1 ? 0 : clientsPerClass;
+        Source sync = new Source(TrafficClass.SYNC, 0, clientsPerClass, 40, 50_000);
+        Source time = new Source(TrafficClass.TIME, slotStep, clientsPerClass, 100, 500);
+        Source forwarded = new Source(TrafficClass.FORWARDED, 2 * slotStep, clientsPerClass, 100, 10_000);
+        Source clients = new Source(TrafficClass.CLIENT, 3 * slotStep, clientsPerClass, 5000, 10_000);
+        simulateTraffic(sync, time, forwarded, clients);
+        assertThat(List.of(sync, time, forwarded))
+                .extracting(Source::admittedRatio)
+                .containsOnly(1.0);
+        assertThat(clients.uplinkShare()).isBetween(0.35, 0.45);
+    }
+
+    private void simulateTraffic(Source... sources) throws IOException {
+        Metrics metrics = new Metrics();
+        TrafficMeter meter = new TrafficMeter(40.0, metrics, () -> nowNanos);
+        MonthlyTraffic monthly =
+                MonthlyTraffic.open(directory.resolve("traffic"), null, meter::totalBytes, Clock.systemUTC());
+        AdmissionController controller =
+                new AdmissionController(ServerConfig.Limits.DEFAULT, meter, monthly, metrics, () -> nowNanos);
+        SplittableRandom random = new SplittableRandom(1);
+        for (int step = 0; step < SECONDS * STEPS_PER_SECOND; step++) {
+            nowNanos += 1_000_000_000 / STEPS_PER_SECOND;
+            for (Source source : sources) {
+                if (random.nextDouble() * STEPS_PER_SECOND >= source.requestsPerSecond) {
+                    continue;
+                }
+                int slot = source.firstSlot + random.nextInt(source.clientCount);
+                source.offeredCount++;
+                if (controller.admitRequest(source.trafficClass, slot, 0, nowNanos) == null) {
+                    source.admittedCount++;
+                    meter.recordSent(source.responseBytes);
+                    controller.recordResponseBytes(source.trafficClass, slot, source.responseBytes);
+                    controller.releaseRequest(source.trafficClass, slot);
+                }
+            }
+        }
+    }
+}
