@@ -28,6 +28,9 @@ public record Announcement(
 
     private static final int FORMAT = 1;
 
+    /** Keeps arithmetic on announced versions from overflowing. */
+    private static final long MAX_COUNTER = 1L << 62;
+
     public Announcement {
         ranges = ImmutableSortedMap.copyOf(ranges);
     }
@@ -64,8 +67,8 @@ public record Announcement(
 
     private static long readCounter(ByteReader reader) throws VerificationException {
         long value = reader.readLong();
-        if (value < 0) {
-            throw VerificationException.malformed("announcement has a number above 2^63 - 1");
+        if (value < 0 || value > MAX_COUNTER) {
+            throw VerificationException.malformed("announcement has a number above 2^62");
         }
         return value;
     }

@@ -83,6 +83,13 @@ public record Payload(int topic, long version, Bytes content) {
                 new ByteReader(content.array()).readU16Prefixed().array());
     }
 
+    /** Decodes a shard's payload that has passed {@link #verifyContent}, which bounds its size. */
+    public ShardDelta decodeVerifiedDelta() throws VerificationException {
+        return getLength() == 0
+                ? new ShardDelta(List.of())
+                : ShardDelta.decode(CompressedBlock.decode(content.array(), Integer.MAX_VALUE));
+    }
+
     /** Returns the uncompressed summary or shard delta, if it has the digest that its manifest names. */
     public byte[] verifyContent(PayloadDigest expected) throws VerificationException {
         ByteReader reader = new ByteReader(content.array());

@@ -37,6 +37,12 @@ public record PayloadQuery(Map<Integer, Long> firstVersions, boolean longPoll) {
         return new PayloadQuery(firstVersions, request.longParameter("wait", 0) != 0);
     }
 
+    /** Returns whether {@code payload} is the first requested version of its topic. */
+    public boolean startsWith(Payload payload) {
+        Long version = firstVersions.get(payload.topic());
+        return version != null && version == payload.version();
+    }
+
     /** Returns the path and query of the request. */
     public String formatTarget() {
         return firstVersions.entrySet().stream()

@@ -1,0 +1,175 @@
+package com.finchpost.mirror.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.Payload;
+import com.finchpost.replica.feed.PayloadQuery;
+import com.finchpost.replica.feed.Topics;
+import com.finchpost.replica.feed.VersionRange;
+import java.time.Clock;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Moves a topic past versions that no upstream retains. A shard skips them. The global topic restarts at a checkpoint,
+ * which is any newer manifest with a valid signature; that also covers start-up and a recovery that voids the head.
+ */
+final class GapResolver {
+    /** A gap must last this long, so that one peer with a short history cannot force a repair. */
+    private static final long GLOBAL_GAP_DELAY_MILLIS = 1_500;
+
+    /** Longer, so that the search reaches more holders and the origin first. */
+    private static final long SHARD_GAP_DELAY_MILLIS = 4_000;
+
+    /** Lets several upstreams answer before the newest is chosen. */
+    private static final long START_DELAY_MILLIS = 200;
+
+    /** For this long after start-up, peers with an old root are ignored in favour of searching for a current one. */
+    private static final long CURRENT_PEER_SEARCH_MILLIS = 8_000;
+
+    private static final long CURRENT_ROOT_AGE_MILLIS = 8_000;
+    private static final long HEDGE_DELAY_MILLIS = 600;
+    private static final long TIMEOUT_MILLIS = 10_000;
+
+    private static final Comparator<Upstream> ANNOUNCED_VERSION_ORDER = Comparator.<Upstream>comparingLong(
+                    upstream -> requireNonNull(upstream.getAnnouncement()).keyEpoch())
+            .thenComparingLong(
+                    upstream -> requireNonNull(upstream.getRange(Topics.GLOBAL)).last());
+
+    private final VersionChain chain;
+    private final Clock wallClock;
+    private final Map<Integer, Long> gapStartMillis = new HashMap<>();
+    private final Set<Upstream> checkpointSources = new HashSet<>();
+    private long nextCheckpointMillis = START_DELAY_MILLIS;
+
+    GapResolver(VersionChain chain, Clock wallClock) {
+        this.chain = chain;
+        this.wallClock = wallClock;
+    }
+
+    void resolveGaps(List<Upstream> upstreams, long now) {
+        checkpointSources.removeIf(Upstream::isClosed);
+        if (chain.getHead() == null) {
+            requestCheckpoint(
+                    upstreams.stream()
+                            .filter(upstream -> isInitialSource(upstream, now))
+                            .toList(),
+                    now);
+            return;
+        }
+        gapStartMillis.keySet().retainAll(chain.getNextVersions().keySet());
+        Map.copyOf(chain.getNextVersions()).forEach((topic, nextVersion) -> {
+            List<Upstream> sources = findSourcesBeyondGap(upstreams, topic, nextVersion);
+            if (sources.isEmpty()) {
+                gapStartMillis.remove(topic);
+                return;
+            }
+            long gapMillis = now - gapStartMillis.computeIfAbsent(topic, _ -> now);
+            if (topic == Topics.GLOBAL && gapMillis >= GLOBAL_GAP_DELAY_MILLIS) {
+                requestCheckpoint(sources, now);
+            } else if (topic != Topics.GLOBAL && gapMillis >= SHARD_GAP_DELAY_MILLIS) {
+                gapStartMillis.remove(topic);
+                chain.skipToVersion(topic, listRanges(sources, topic).getFirst().first());
+            }
+        });
+    }
+
+    private boolean isInitialSource(Upstream upstream, long now) {
+        if (upstream.getRange(Topics.GLOBAL) == null) {
+            return false;
+        }
+        SignedRoot root = requireNonNull(upstream.getAnnouncement()).root();
+        return now >= CURRENT_PEER_SEARCH_MILLIS
+                || (root != null && wallClock.millis() - root.header().timestampMillis() <= CURRENT_ROOT_AGE_MILLIS);
+    }
+
+    /** Returns the upstreams whose versions the announced ranges do not connect to {@code nextVersion}. */
+    private List<Upstream> findSourcesBeyondGap(List<Upstream> upstreams, int topic, long nextVersion) {
+        long firstMissing = findFirstMissingVersion(upstreams, topic, nextVersion);
+        long headEpoch = requireNonNull(chain.getHead()).header().keyEpoch();
+        return upstreams.stream()
+                .filter(upstream -> {
+                    VersionRange range = upstream.getRange(topic);
+                    return range != null
+                            && (range.first() > firstMissing
+                                    || (topic == Topics.GLOBAL
+                                            && range.last() < nextVersion
+                                            && requireNonNull(upstream.getAnnouncement())
+                                                            .keyEpoch()
+                                                    > headEpoch));
+                })
+                .toList();
+    }
+
+    private static long findFirstMissingVersion(List<Upstream> upstreams, int topic, long nextVersion) {
+        long version = nextVersion;
+        for (VersionRange range : listRanges(upstreams, topic)) {
+            if (range.contains(version)) {
+                version = range.last() + 1;
+            }
+        }
+        return version;
+    }
+
+    private static List<VersionRange> listRanges(List<Upstream> upstreams, int topic) {
+        return upstreams.stream()
+                .map(upstream -> upstream.getRange(topic))
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(VersionRange::first))
+                .toList();
+    }
+
+    private void requestCheckpoint(List<Upstream> sources, long now) {
+        Upstream source = sources.stream()
+                .filter(upstream -> !checkpointSources.contains(upstream))
+                .max(ANNOUNCED_VERSION_ORDER)
+                .orElse(null);
+        if (source == null || now < nextCheckpointMillis) {
+            return;
+        }
+        nextCheckpointMillis = now + HEDGE_DELAY_MILLIS;
+        checkpointSources.add(source);
+        var query = new PayloadQuery(Map.of(Topics.GLOBAL, selectCheckpointVersion(source)), false);
+        var _ = source.sendRequest(
+                query.formatTarget(),
+                TIMEOUT_MILLIS,
+                PayloadDownloader.MAX_UNKNOWN_PAYLOAD_BYTES,
+                body -> acceptCheckpoint(source, query, body));
+    }
+
+    /** Prefers the version of the released root, which the mirror can serve as soon as it has the top tree. */
+    private static long selectCheckpointVersion(Upstream source) {
+        Announcement announcement = requireNonNull(source.getAnnouncement());
+        VersionRange range = requireNonNull(source.getRange(Topics.GLOBAL));
+        SignedRoot root = announcement.root();
+        return root != null && root.header().keyEpoch() == announcement.keyEpoch() && range.contains(root.getVersion())
+                ? root.getVersion()
+                : range.last();
+    }
+
+    private void acceptCheckpoint(Upstream source, PayloadQuery query, byte[] body) throws VerificationException {
+        checkpointSources.remove(source);
+        long revision = chain.getRevision();
+        List<Payload> batch = Payload.decodeBatch(body);
+        if (!batch.isEmpty() && query.startsWith(batch.getFirst())) {
+            chain.acceptCheckpoint(batch.getFirst(), source.getCandidateTrustRoots());
+        }
+        if (chain.getRevision() == revision) {
+            source.close(DropReason.LAGGING, "no newer manifest for " + query.formatTarget());
+            return;
+        }
+        gapStartMillis.clear();
+        source.recordDelivery(body.length);
+        for (Payload payload : batch) {
+            chain.acceptPayload(payload, source.getCandidateTrustRoots());
+        }
+    }
+}

@@ -1,0 +1,260 @@
+package com.finchpost.mirror.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.replica.feed.SubscriberTable;
+import com.finchpost.replica.feed.Topics;
+import com.finchpost.server.Metrics;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Selects the mirrors that this mirror subscribes to. One subscription serves every topic that both ends follow, so the
+ * meshes share their links where they can: a fleet of full mirrors has 8 per mirror, not 8 per shard.
+ */
+final class Mesh {
+    private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
+
+    static final int GLOBAL_DEGREE = 8;
+    static final int SHARD_DEGREE = 6;
+    static final int REMOTE_DEGREE = 2;
+
+    /** Links chosen without regard to shards. Without them, the global mesh would split into one part per shard. */
+    static final int CROSS_SHARD_DEGREE = 3;
+
+    /** A mirror of many shards among mirrors of few stops at this many links, once each shard has the minimum. */
+    private static final int UPSTREAM_LIMIT = 24;
+
+    private static final int MIN_SHARD_DEGREE = 3;
+    private static final int MAX_SEARCH_LINKS = 4;
+    private static final long SELECTION_INTERVAL_MILLIS = 1_000;
+    private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
+    private static final long MAX_SEARCH_INTERVAL_MILLIS = 5_000;
+
+    /** Why an upstream was selected. */
+    private enum Role {
+        CROSS_SHARD,
+        REGULAR,
+        /** Added at random for a starved topic. */
+        SEARCH
+    }
+
+    private final PeerTable peers;
+    private final Function<DirectoryEntry, Upstream> subscriber;
+    private final Metrics metrics;
+    private final Map<Upstream, Role> roles = new LinkedHashMap<>();
+    private final Set<String> upstreamIds = new HashSet<>();
+    private final Map<String, Long> backoffDeadlines = new HashMap<>();
+    private long peersRevision;
+    private long nextSelectionMillis;
+    private long lastUnstarvedMillis;
+    private long nextSearchMillis;
+
+    Mesh(PeerTable peers, Function<DirectoryEntry, Upstream> subscriber, Metrics metrics) {
+        this.peers = peers;
+        this.subscriber = subscriber;
+        this.metrics = metrics;
+    }
+
+    Collection<Upstream> getUpstreams() {
+        return roles.keySet();
+    }
+
+    /** Replaces closed upstreams, widens the search for starved topics, and drops links that no topic needs. */
+    void updateUpstreams(Set<Integer> shards, Set<Integer> starvedTopics, long now) {
+        boolean changed = refreshEntries();
+        changed |= removeClosedUpstreams(now);
+        if (changed || now >= nextSelectionMillis) {
+            nextSelectionMillis = now + SELECTION_INTERVAL_MILLIS;
+            backoffDeadlines.values().removeIf(deadline -> deadline <= now);
+            List<Integer> shardTopics = shards.stream().map(Topics::ofShard).toList();
+            fillMeshes(shardTopics);
+            if (starvedTopics.isEmpty()) {
+                roles.replaceAll((_, role) -> role == Role.SEARCH ? Role.REGULAR : role);
+                dropLeastUseful(roles.keySet().stream().filter(upstream -> isRedundant(upstream, shardTopics)));
+            }
+        }
+        if (starvedTopics.isEmpty()) {
+            lastUnstarvedMillis = now;
+        } else if (now >= nextSearchMillis) {
+            // The search slows down, because an origin outage starves the whole fleet.
+            nextSearchMillis = now
+                    + Math.clamp(
+                            (now - lastUnstarvedMillis) / 10, MIN_SEARCH_INTERVAL_MILLIS, MAX_SEARCH_INTERVAL_MILLIS);
+            widenSearch(requireNonNull(selectRandom(List.copyOf(starvedTopics))));
+        }
+    }
+
+    /** Forgets past failures. A peer may have been rejected only because this mirror followed forged manifests. */
+    void clearBackoffs() {
+        backoffDeadlines.clear();
+    }
+
+    private boolean refreshEntries() {
+        if (peersRevision == peers.getRevision()) {
+            return false;
+        }
+        peersRevision = peers.getRevision();
+        Map<String, DirectoryEntry> entries = new HashMap<>();
+        peers.getMirrors().stream()
+                .filter(entry -> upstreamIds.contains(entry.id()))
+                .forEach(entry -> entries.put(entry.id(), entry));
+        for (Upstream upstream : roles.keySet()) {
+            DirectoryEntry entry = entries.get(upstream.getEntry().id());
+            if (entry == null || !entry.url().equals(upstream.getEntry().url())) {
+                upstream.close(DropReason.UNREACHABLE, "the directory no longer lists its URL");
+            } else {
+                upstream.setEntry(entry);
+            }
+        }
+        return true;
+    }
+
+    private boolean removeClosedUpstreams(long now) {
+        return roles.keySet().removeIf(upstream -> {
+            DropReason reason = upstream.getDropReason();
+            if (reason == null) {
+                return false;
+            }
+            String id = upstream.getEntry().id();
+            upstreamIds.remove(id);
+            backoffDeadlines.put(id, now + reason.backoffMillis);
+            metrics.counter(
+                            Synchronizer.DROPPED_UPSTREAMS_METRIC,
+                            "Ended subscriptions to mirrors.",
+                            "reason",
+                            reason.getLabel())
+                    .increment();
+            LOG.debug(
+                    "{} dropped upstream {} ({}): {}",
+                    peers.getOwnId(),
+                    id,
+                    reason.getLabel(),
+                    upstream.getDropDetail());
+            return true;
+        });
+    }
+
+    private void fillMeshes(List<Integer> shardTopics) {
+        fillMesh(Topics.GLOBAL, Role.CROSS_SHARD, CROSS_SHARD_DEGREE);
+        for (int degree = MIN_SHARD_DEGREE; degree <= SHARD_DEGREE; degree++) {
+            for (int topic : shardTopics) {
+                if (degree == MIN_SHARD_DEGREE || roles.size() < UPSTREAM_LIMIT) {
+                    fillMesh(topic, Role.REGULAR, degree);
+                }
+            }
+        }
+        fillMesh(Topics.GLOBAL, Role.REGULAR, GLOBAL_DEGREE);
+    }
+
+    /** Adds links until {@code topic} has {@code degree} of them, with a third of them, at most 2, to other regions. */
+    private void fillMesh(int topic, Role role, int degree) {
+        while (true) {
+            List<Upstream> members = listMembers(topic).stream()
+                    .filter(upstream -> role == Role.REGULAR || roles.get(upstream) == role)
+                    .toList();
+            boolean needsRemote = countRemote(members) < computeRemoteDegree(degree);
+            DirectoryEntry candidate = needsRemote ? selectCandidate(topic, true) : null;
+            if (candidate == null && members.size() < degree) {
+                candidate = selectCandidate(topic, false);
+                candidate = candidate == null ? selectCandidate(topic, true) : candidate;
+            }
+            if (candidate == null) {
+                return;
+            }
+            addUpstream(candidate, role);
+        }
+    }
+
+    private static int computeRemoteDegree(int degree) {
+        return Math.min(REMOTE_DEGREE, degree / 3);
+    }
+
+    private @Nullable DirectoryEntry selectCandidate(int topic, boolean remote) {
+        return streamCandidates(topic)
+                .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE && isRemote(entry) == remote)
+                .min(Comparator.comparingDouble(entry -> SubscriberTable.computeLinkRank(peers.getOwnId(), entry.id())))
+                .orElse(null);
+    }
+
+    /** Ignores directory status, because a starved mirror's directory is old. */
+    private void widenSearch(int topic) {
+        DirectoryEntry candidate = selectRandom(streamCandidates(topic).toList());
+        if (candidate == null) {
+            return;
+        }
+        List<Upstream> searchLinks = roles.keySet().stream()
+                .filter(upstream -> roles.get(upstream) == Role.SEARCH)
+                .toList();
+        if (searchLinks.size() >= MAX_SEARCH_LINKS) {
+            dropLeastUseful(searchLinks.stream());
+        }
+        addUpstream(candidate, Role.SEARCH);
+    }
+
+    private boolean isRedundant(Upstream upstream, List<Integer> shardTopics) {
+        int shardDegree = roles.size() > UPSTREAM_LIMIT + REMOTE_DEGREE ? MIN_SHARD_DEGREE : SHARD_DEGREE;
+        return roles.get(upstream) == Role.REGULAR
+                && isSurplus(upstream, Topics.GLOBAL, GLOBAL_DEGREE)
+                && shardTopics.stream().allMatch(topic -> isSurplus(upstream, topic, shardDegree));
+    }
+
+    private boolean isSurplus(Upstream upstream, int topic, int degree) {
+        List<Upstream> members = listMembers(topic);
+        return !members.contains(upstream)
+                || (members.size() > degree
+                        && (!isRemote(upstream.getEntry()) || countRemote(members) > computeRemoteDegree(degree)));
+    }
+
+    private static void dropLeastUseful(Stream<Upstream> upstreams) {
+        upstreams
+                .min(Comparator.comparingLong(Upstream::getLastUsefulMillis))
+                .ifPresent(upstream -> upstream.close(DropReason.REDUNDANT, "other upstreams cover its topics"));
+    }
+
+    private void addUpstream(DirectoryEntry entry, Role role) {
+        upstreamIds.add(entry.id());
+        roles.put(subscriber.apply(entry), role);
+    }
+
+    private Stream<DirectoryEntry> streamCandidates(int topic) {
+        return peers.getMirrors().stream()
+                .filter(entry -> Topics.isAssigned(topic, entry)
+                        && !upstreamIds.contains(entry.id())
+                        && !backoffDeadlines.containsKey(entry.id()));
+    }
+
+    private List<Upstream> listMembers(int topic) {
+        return roles.keySet().stream()
+                .filter(upstream -> Topics.isAssigned(topic, upstream.getEntry()))
+                .toList();
+    }
+
+    private long countRemote(List<Upstream> upstreams) {
+        return upstreams.stream()
+                .filter(upstream -> isRemote(upstream.getEntry()))
+                .count();
+    }
+
+    private boolean isRemote(DirectoryEntry entry) {
+        return !entry.region().equals(peers.getOwnRegion());
+    }
+
+    private static <T> @Nullable T selectRandom(List<T> items) {
+        return items.isEmpty() ? null : items.get(ThreadLocalRandom.current().nextInt(items.size()));
+    }
+}

@@ -1,0 +1,181 @@
+package com.finchpost.mirror.sync;
+
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.SlotSchedule;
+import com.finchpost.replica.feed.Topics;
+import com.finchpost.replica.feed.VersionRange;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Subscribes to origin nodes: for the topics of this mirror's slots during their terms and, as a fallback for a starved
+ * mirror, for all topics until it has caught up.
+ */
+final class OriginLinks {
+    /** Gives the wider search among mirrors time to succeed first. */
+    private static final long FALLBACK_DELAY_MILLIS = 400;
+
+    /** The jitter grows with the mesh, so about 20 mirrors a second reach the origin; the first feeds the others. */
+    private static final long JITTER_MILLIS_PER_HOLDER = 50;
+
+    private static final long MAX_JITTER_MILLIS = 20_000;
+    private static final long MAX_FALLBACK_MILLIS = 10_000;
+    private static final long RECONNECT_DELAY_MILLIS = 1_000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private record Fallback(Upstream upstream, long deadlineMillis, long initialReceivedBytes) {}
+
+    private final PeerTable peers;
+    private final VersionChain chain;
+    private final StarvationDetector starvation;
+    private final Function<DirectoryEntry, Upstream> subscriber;
+    private final Map<DirectoryEntry, Upstream> links = new HashMap<>();
+    private SlotSchedule schedule = new SlotSchedule(List.of(), List.of());
+    private long peersRevision;
+    private long nextReconnectMillis;
+    private @Nullable Fallback fallback;
+    private long fallbackStartMillis = NEVER;
+    private int fallbackIndex = ThreadLocalRandom.current().nextInt();
+
+    /** A mirror whose last fallback delivered payloads has no working mesh, so it skips the jitter. */
+    private boolean dependsOnFallback;
+
+    private @Nullable String lastFailure;
+
+    OriginLinks(
+            PeerTable peers,
+            VersionChain chain,
+            StarvationDetector starvation,
+            Function<DirectoryEntry, Upstream> subscriber) {
+        this.peers = peers;
+        this.chain = chain;
+        this.starvation = starvation;
+        this.subscriber = subscriber;
+    }
+
+    Collection<Upstream> getUpstreams() {
+        return links.values();
+    }
+
+    /** Returns why the last fallback failed, if it did. */
+    @Nullable
+    String getLastFailure() {
+        return lastFailure;
+    }
+
+    void updateLinks(Set<Integer> starvedTopics, long now) {
+        refreshSchedule();
+        if (now >= nextReconnectMillis && links.values().removeIf(Upstream::isClosed)) {
+            nextReconnectMillis = now + RECONNECT_DELAY_MILLIS;
+        }
+        if (fallback == null) {
+            startFallback(starvedTopics, now);
+        } else {
+            finishFallback(fallback, now);
+        }
+        Map<DirectoryEntry, Set<Integer>> slotTopics = findSlotTopics(starvation.estimateClusterTimeMillis(now));
+        slotTopics.keySet().forEach(origin -> links.computeIfAbsent(origin, subscriber));
+        links.values().removeIf(upstream -> {
+            Set<Integer> topics = slotTopics.get(upstream.getEntry());
+            if (fallback != null && fallback.upstream().equals(upstream)) {
+                upstream.setTopicFilter(_ -> true);
+            } else if (topics != null) {
+                upstream.setTopicFilter(topics::contains);
+            } else {
+                upstream.close(DropReason.REDUNDANT, "no slot at this origin node");
+                return true;
+            }
+            return false;
+        });
+    }
+
+    private void refreshSchedule() {
+        if (peersRevision != peers.getRevision()) {
+            peersRevision = peers.getRevision();
+            List<DirectoryEntry> mirrors = new ArrayList<>(peers.getMirrors());
+            DirectoryEntry ownEntry = peers.getOwnEntry();
+            if (ownEntry != null) {
+                mirrors.add(ownEntry);
+            }
+            schedule = new SlotSchedule(mirrors, peers.getOrigins());
+        }
+    }
+
+    private Map<DirectoryEntry, Set<Integer>> findSlotTopics(long clusterTimeMillis) {
+        Map<DirectoryEntry, Set<Integer>> topicsByOrigin = new HashMap<>();
+        for (int topic : chain.getNextVersions().keySet()) {
+            for (SlotSchedule.Slot slot : schedule.getSlots(topic, clusterTimeMillis)) {
+                if (slot.mirrorId().equals(peers.getOwnId())) {
+                    topicsByOrigin
+                            .computeIfAbsent(slot.origin(), _ -> new HashSet<>())
+                            .add(topic);
+                }
+            }
+        }
+        return topicsByOrigin;
+    }
+
+    private void startFallback(Set<Integer> starvedTopics, long now) {
+        List<DirectoryEntry> origins = peers.getOrigins();
+        if (starvedTopics.isEmpty() || origins.isEmpty()) {
+            fallbackStartMillis = NEVER;
+        } else if (fallbackStartMillis == NEVER) {
+            int topic = starvedTopics.iterator().next();
+            int holderCount = topic == Topics.GLOBAL ? peers.getMirrors().size() : schedule.getHolderCount(topic);
+            long jitterMillis =
+                    dependsOnFallback ? 0 : Math.min(MAX_JITTER_MILLIS, holderCount * JITTER_MILLIS_PER_HOLDER);
+            fallbackStartMillis =
+                    now + FALLBACK_DELAY_MILLIS + ThreadLocalRandom.current().nextLong(jitterMillis + 1);
+        } else if (now >= fallbackStartMillis) {
+            fallbackStartMillis = NEVER;
+            Upstream upstream =
+                    links.computeIfAbsent(origins.get(Math.floorMod(fallbackIndex++, origins.size())), subscriber);
+            fallback = new Fallback(upstream, now + MAX_FALLBACK_MILLIS, upstream.getReceivedBytes());
+        }
+    }
+
+    private void finishFallback(Fallback current, long now) {
+        Upstream upstream = current.upstream();
+        if (upstream.isClosed()) {
+            lastFailure = upstream.getEntry().url() + ": " + upstream.getDropDetail();
+            fallback = null;
+            return;
+        }
+        boolean caughtUp = isCaughtUp(upstream);
+        if (caughtUp) {
+            starvation.confirmHead();
+        }
+        if (caughtUp || now >= current.deadlineMillis()) {
+            dependsOnFallback = upstream.getReceivedBytes() > current.initialReceivedBytes();
+            lastFailure = null;
+            fallback = null;
+        }
+    }
+
+    private boolean isCaughtUp(Upstream upstream) {
+        Announcement announcement = upstream.getAnnouncement();
+        VersionManifest head = chain.getHead();
+        if (announcement == null) {
+            return false;
+        }
+        if (head == null) {
+            return announcement.ranges().isEmpty();
+        }
+        return announcement.keyEpoch() <= head.header().keyEpoch()
+                && chain.getNextVersions().entrySet().stream().allMatch(next -> {
+                    VersionRange range = upstream.getRange(next.getKey());
+                    return range == null || range.last() < next.getValue();
+                });
+    }
+}

@@ -1,0 +1,183 @@
+package com.finchpost.mirror.sync;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.version.PayloadDigest;
+import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.Payload;
+import com.finchpost.replica.feed.PayloadQuery;
+import com.finchpost.replica.feed.Topics;
+import com.finchpost.server.Metrics;
+import com.google.common.primitives.Ints;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiPredicate;
+
+/**
+ * Downloads each announced payload from one upstream, and from another if the first is slow. An upstream has one
+ * download at a time, which covers every topic that it can advance.
+ */
+final class PayloadDownloader {
+    /** Exceeds two round trips between regions, which a download on a new connection takes. */
+    private static final long MIN_HEDGE_DELAY_MILLIS = 350;
+
+    private static final long MAX_HEDGE_DELAY_MILLIS = 2_000;
+
+    /** How long a push may trail another upstream's announcement before the payload is pulled from there. */
+    private static final long PUSH_GRACE_MILLIS = 50;
+
+    /** A download may take its known size at 32 Mbit/s uncompressed before it is hedged, and at 2 Mbit/s in all. */
+    private static final long EXPECTED_BYTES_PER_MILLI = 4_000;
+
+    private static final long MIN_BYTES_PER_MILLI = 250;
+    private static final long BASE_TIMEOUT_MILLIS = Announcement.POLL_TIMEOUT_MILLIS + 5_000;
+
+    /** The limit where no manifest gives the size yet. It admits a summary of 500,000 buckets. */
+    static final int MAX_UNKNOWN_PAYLOAD_BYTES = 16 * 1024 * 1024;
+
+    private static final int FRAMING_ALLOWANCE_BYTES = 64;
+
+    private static final Comparator<Upstream> SOURCE_ORDER =
+            Comparator.comparing(Upstream::isOrigin).thenComparingDouble(Upstream::getDownloadMillis);
+
+    /** {@code hedgeMillis} is {@link Long#MAX_VALUE} for a push of payloads that no upstream has announced yet. */
+    private record Download(PayloadQuery query, long startMillis, long hedgeMillis, Upstream.PendingRequest request) {}
+
+    private final VersionChain chain;
+    private final SyncExecutor executor;
+    private final int pushUpstreamCount;
+    private final LongAdder receivedBytes;
+    private final LongAdder overtakenDownloads;
+    private final Map<Upstream, Download> downloads = new HashMap<>();
+    private double averageDownloadMillis;
+
+    PayloadDownloader(VersionChain chain, SyncExecutor executor, int pushUpstreamCount, Metrics metrics) {
+        this.chain = chain;
+        this.executor = executor;
+        this.pushUpstreamCount = pushUpstreamCount;
+        receivedBytes = metrics.counter(Synchronizer.RECEIVED_BYTES_METRIC, "Bytes of downloaded payload batches.");
+        overtakenDownloads = metrics.counter(
+                "finchpost_sync_overtaken_downloads_total", "Downloads cancelled because a hedge finished first.");
+    }
+
+    /** Starts the downloads that are due, and returns when the next hedge is. */
+    long scheduleDownloads(List<Upstream> upstreams) {
+        long now = executor.getNowMillis();
+        cancelObsoleteDownloads(now);
+        for (Upstream upstream : upstreams.stream().sorted(SOURCE_ORDER).toList()) {
+            startDownload(
+                    upstream,
+                    false,
+                    (topic, version) -> upstream.offersVersion(topic, version) && !isAwaited(topic, version, now));
+        }
+        if (pushUpstreamCount > 0) {
+            upstreams.stream()
+                    .filter(upstream -> !upstream.isOrigin() && upstream.getRange(Topics.GLOBAL) != null)
+                    .sorted(Comparator.comparingLong(Upstream::getLastUsefulMillis)
+                            .reversed())
+                    .limit(pushUpstreamCount)
+                    .forEach(upstream -> startDownload(
+                            upstream,
+                            true,
+                            (topic, version) ->
+                                    upstream.getRange(topic) != null && !upstream.offersVersion(topic, version)));
+        }
+        return downloads.values().stream()
+                .mapToLong(Download::hedgeMillis)
+                .filter(hedgeMillis -> hedgeMillis > now)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private void cancelObsoleteDownloads(long now) {
+        downloads.entrySet().removeIf(entry -> {
+            Upstream upstream = entry.getKey();
+            Download download = entry.getValue();
+            if (upstream.isClosed()) {
+                return true;
+            }
+            if (download.query().longPoll()
+                    || download.query().firstVersions().entrySet().stream()
+                            .anyMatch(chain.getNextVersions().entrySet()::contains)) {
+                return false;
+            }
+            overtakenDownloads.increment();
+            upstream.cancelRequest(download.request());
+            upstream.recordDownloadTime(now - download.startMillis());
+            upstream.recordLostHedge();
+            return true;
+        });
+    }
+
+    /** Returns whether a download of an announced payload is within its hedge delay, which starts now for a push. */
+    private boolean isAwaited(int topic, Long version, long now) {
+        boolean awaited = false;
+        for (Map.Entry<Upstream, Download> entry : downloads.entrySet()) {
+            Download download = entry.getValue();
+            if (version.equals(download.query().firstVersions().get(topic))) {
+                if (download.hedgeMillis() == Long.MAX_VALUE) {
+                    entry.setValue(new Download(download.query(), now, now + PUSH_GRACE_MILLIS, download.request()));
+                }
+                awaited |= entry.getValue().hedgeMillis() > now;
+            }
+        }
+        return awaited;
+    }
+
+    private void startDownload(Upstream upstream, boolean push, BiPredicate<Integer, Long> isNeeded) {
+        if (upstream.isClosed() || downloads.containsKey(upstream)) {
+            return;
+        }
+        Map<Integer, Long> firstVersions = new HashMap<>();
+        long knownBytes = 0;
+        for (Map.Entry<Integer, Long> next : chain.getNextVersions().entrySet()) {
+            if (upstream.isTopicAllowed(next.getKey()) && isNeeded.test(next.getKey(), next.getValue())) {
+                firstVersions.put(next.getKey(), next.getValue());
+                PayloadDigest digest = chain.getPendingDigest(next.getKey());
+                knownBytes += digest == null ? 0 : digest.length();
+            }
+        }
+        if (firstVersions.isEmpty()) {
+            return;
+        }
+        PayloadQuery query = new PayloadQuery(firstVersions, push);
+        long now = executor.getNowMillis();
+        int batchLimit = firstVersions.containsKey(Topics.GLOBAL) ? MAX_UNKNOWN_PAYLOAD_BYTES : Payload.MAX_BATCH_BYTES;
+        Upstream.PendingRequest request = upstream.sendRequest(
+                query.formatTarget(),
+                BASE_TIMEOUT_MILLIS + knownBytes / MIN_BYTES_PER_MILLI,
+                Ints.saturatedCast(Math.max(batchLimit, knownBytes) + FRAMING_ALLOWANCE_BYTES),
+                body -> acceptBatch(upstream, query, now, body));
+        long hedgeDelayMillis =
+                Math.clamp((long) (3 * averageDownloadMillis), MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS)
+                        + knownBytes / EXPECTED_BYTES_PER_MILLI;
+        downloads.put(upstream, new Download(query, now, push ? Long.MAX_VALUE : now + hedgeDelayMillis, request));
+    }
+
+    private void acceptBatch(Upstream upstream, PayloadQuery query, long startMillis, byte[] body)
+            throws VerificationException {
+        downloads.remove(upstream);
+        receivedBytes.add(body.length);
+        long elapsedMillis = executor.getNowMillis() - startMillis;
+        List<Payload> batch = Payload.decodeBatch(body);
+        if (batch.stream().noneMatch(query::startsWith)) {
+            if (!query.longPoll() || elapsedMillis < Announcement.POLL_TIMEOUT_MILLIS / 2) {
+                upstream.close(DropReason.WITHHELD, "no payload for " + query.formatTarget());
+            }
+            return;
+        }
+        if (!query.longPoll()) {
+            upstream.recordDownloadTime(elapsedMillis);
+            averageDownloadMillis = 0.9 * averageDownloadMillis + 0.1 * Math.min(elapsedMillis, MAX_HEDGE_DELAY_MILLIS);
+        }
+        long revision = chain.getRevision();
+        for (Payload payload : batch) {
+            chain.acceptPayload(payload, upstream.getCandidateTrustRoots());
+        }
+        if (chain.getRevision() != revision) {
+            upstream.recordDelivery(body.length);
+        }
+    }
+}

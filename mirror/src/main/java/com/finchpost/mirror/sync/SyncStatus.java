@@ -1,0 +1,32 @@
+package com.finchpost.mirror.sync;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a mirror's subscriptions.
+ *
+ * @param newestVersion of the newest verified manifest
+ * @param starved whether manifests or roots are overdue
+ * @param starvedShards the shards whose deltas are overdue
+ * @param originFailure why the last request for help from the origin failed
+ * @param applyFailure why the newest version is not applied
+ */
+public record SyncStatus(
+        @Nullable Long newestVersion,
+        boolean starved,
+        List<Integer> starvedShards,
+        List<Peer> upstreams,
+        int subscriberCount,
+        @Nullable String originFailure,
+        @Nullable String applyFailure) {
+    static final SyncStatus INITIAL = new SyncStatus(null, true, List.of(), List.of(), 0, null, null);
+
+    /** An upstream. {@code receivedBytes} counts the downloads in which it was the first to deliver a payload. */
+    public record Peer(
+            String id,
+            String region,
+            boolean origin,
+            @Nullable Long announcedVersion,
+            long receivedBytes) {}
+}

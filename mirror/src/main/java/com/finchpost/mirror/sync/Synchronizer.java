@@ -1,0 +1,244 @@
+package com.finchpost.mirror.sync;
+
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.replica.feed.FeedCredential;
+import com.finchpost.replica.feed.FeedLog;
+import com.finchpost.replica.feed.FeedServer;
+import com.finchpost.replica.feed.SubscriberTable;
+import com.finchpost.replica.feed.Topics;
+import com.finchpost.replica.feed.VersionRange;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a mirror current and relays the feed. It has two virtual threads: the sync thread subscribes, downloads and
+ * verifies, and the {@link VersionApplier} writes to the sink.
+ */
+public final class Synchronizer implements AutoCloseable {
+    public static final String RECEIVED_BYTES_METRIC = "finchpost_sync_received_bytes_total";
+    public static final String DROPPED_UPSTREAMS_METRIC = "finchpost_sync_dropped_upstreams_total";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Synchronizer.class);
+    private static final long TICK_MILLIS = 200;
+    private static final long RETAINED_BYTES = 32L * 1024 * 1024;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+    /** How a mirror identifies itself to its peers, and the uplink that it shares with them. */
+    public record Identity(String networkId, SigningKey key, int uplinkMbps) {}
+
+    private final Identity identity;
+    private final PeerTable peers;
+    private final TrustChainStore trustStore;
+    private final VersionSink sink;
+    private final HttpTransport transport;
+    private final SyncExecutor executor = new SyncExecutor();
+    private final LagDetector lagDetector = new LagDetector();
+    private final SubscriberTable subscribers;
+    private final FeedServer feed;
+    private final VersionChain chain;
+    private final StarvationDetector starvation;
+    private final Mesh mesh;
+    private final OriginLinks originLinks;
+    private final GapResolver gapResolver;
+    private final PayloadDownloader downloader;
+    private final VersionApplier applier;
+    private final List<Thread> threads = new ArrayList<>();
+    private long publishedRevision;
+    private long publishedKeyEpoch;
+    private long peersRevision;
+    private volatile SyncStatus status = SyncStatus.INITIAL;
+
+    /** Adds the feed's routes and metrics to {@code server}. */
+    public Synchronizer(
+            SyncConfig config,
+            Identity identity,
+            PeerTable peers,
+            TrustChainStore trustStore,
+            VersionSink sink,
+            HttpServer server,
+            HttpTransport transport,
+            NodeRuntime runtime) {
+        this.identity = identity;
+        this.peers = peers;
+        this.trustStore = trustStore;
+        this.sink = sink;
+        this.transport = transport;
+        FeedLog log = new FeedLog(config.retentionVersions(), RETAINED_BYTES);
+        var self = new NodeAddress(peers.getOwnId(), "", peers.getOwnRegion(), identity.uplinkMbps());
+        subscribers = new SubscriberTable(identity.networkId(), self, log, System::nanoTime);
+        feed = FeedServer.create(log, subscribers, runtime, server.metrics());
+        feed.registerRoutes(server.router());
+        chain = new VersionChain(log, trustStore);
+        starvation = new StarvationDetector(chain, runtime.clock());
+        mesh = new Mesh(peers, entry -> subscribe(entry, false), server.metrics());
+        originLinks = new OriginLinks(peers, chain, starvation, entry -> subscribe(entry, true));
+        gapResolver = new GapResolver(chain, runtime.clock());
+        downloader = new PayloadDownloader(chain, executor, config.pushUpstreams(), server.metrics());
+        applier = new VersionApplier(log, sink, feed::getRoot);
+        server.metrics()
+                .gauge(
+                        "finchpost_sync_upstreams",
+                        "Current subscriptions.",
+                        () -> status.upstreams().size());
+        server.metrics()
+                .gauge("finchpost_sync_subscribers", "Mirrors that follow this one.", () -> status.subscriberCount());
+    }
+
+    public void start() {
+        threads.add(Thread.ofVirtual().name(peers.getOwnId() + "-sync").start(this::runSyncLoop));
+        threads.add(Thread.ofVirtual().name(peers.getOwnId() + "-apply").start(applier));
+    }
+
+    /** Returns the state at the last tick. Thread-safe. */
+    public SyncStatus getStatus() {
+        return status;
+    }
+
+    @Override
+    public void close() {
+        applier.stop();
+        threads.forEach(Thread::interrupt);
+        threads.forEach(thread -> Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT));
+    }
+
+    private Upstream subscribe(DirectoryEntry entry, boolean origin) {
+        String audience = origin ? FeedCredential.ORIGIN_AUDIENCE : entry.id();
+        var credential = FeedCredential.sign(identity.networkId(), peers.getOwnId(), audience, identity.key());
+        return new Upstream(entry, origin, credential, transport, trustStore, executor);
+    }
+
+    private void runSyncLoop() {
+        long nextTickMillis = 0;
+        long nextHedgeMillis = Long.MAX_VALUE;
+        while (true) {
+            try {
+                long deadlineMillis = Math.min(nextTickMillis, nextHedgeMillis);
+                nextHedgeMillis = Long.MAX_VALUE;
+                executor.runTasks(deadlineMillis);
+                long now = executor.getNowMillis();
+                boolean tickDue = now >= nextTickMillis;
+                nextTickMillis = tickDue ? now + TICK_MILLIS : nextTickMillis;
+                publishChanges(now);
+                if (tickDue) {
+                    runTick(now);
+                }
+                nextHedgeMillis = downloader.scheduleDownloads(listUpstreams());
+            } catch (InterruptedException e) {
+                listUpstreams().forEach(upstream -> upstream.close(DropReason.REDUNDANT, "the mirror is stopping"));
+                return;
+            } catch (RuntimeException e) {
+                LOG.error("Sync step of {} failed", peers.getOwnId(), e);
+            }
+        }
+    }
+
+    /** Passes new payloads and roots to the subscribers and the applier. */
+    private void publishChanges(long now) {
+        VersionManifest head = chain.getHead();
+        if (head == null) {
+            return;
+        }
+        chain.followShards(sink.getOwnedShards(), applier.getBaseVersion() + 1);
+        listUpstreams().forEach(upstream -> acceptRoot(upstream, head.header()));
+        if (chain.getRevision() == publishedRevision) {
+            return;
+        }
+        publishedRevision = chain.getRevision();
+        starvation.recordHead(head.header(), now);
+        if (publishedKeyEpoch != head.header().keyEpoch()) {
+            publishedKeyEpoch = head.header().keyEpoch();
+            feed.setKeyEpoch(publishedKeyEpoch);
+            mesh.clearBackoffs();
+        }
+        if (chain.isComplete()) {
+            feed.announceState();
+        } else {
+            feed.scheduleAnnouncement();
+        }
+        applier.signalChange();
+    }
+
+    private void acceptRoot(Upstream upstream, VersionHeader head) {
+        SignedRoot root = upstream.takeRoot(head);
+        // Only the first copy of a root costs a signature check.
+        if (root == null || !feed.isNewerRoot(root)) {
+            return;
+        }
+        try {
+            sink.activateRoot(root);
+            feed.offerRoot(root);
+            applier.signalChange();
+        } catch (VerificationException e) {
+            if (e.getReason().provesMisbehavior()) {
+                upstream.close(DropReason.INVALID, e.getMessage());
+            }
+        }
+    }
+
+    private void runTick(long now) {
+        if (peersRevision != peers.getRevision()) {
+            peersRevision = peers.getRevision();
+            subscribers.setMirrors(peers.getMirrors());
+        }
+        SignedRoot activeRoot = sink.getActiveRoot();
+        if (activeRoot != null) {
+            feed.offerRoot(activeRoot);
+        }
+        Set<Integer> starvedTopics = starvation.findStarvedTopics(feed.getRoot(), now);
+        lagDetector.dropLaggingUpstreams(mesh.getUpstreams(), chain.getNextVersions(), feed.getRoot(), now);
+        mesh.updateUpstreams(sink.getOwnedShards(), starvedTopics, now);
+        originLinks.updateLinks(starvedTopics, now);
+        List<Upstream> upstreams = listUpstreams();
+        upstreams.forEach(Upstream::renewPollBudget);
+        gapResolver.resolveGaps(upstreams, now);
+        status = buildStatus(upstreams, starvedTopics);
+    }
+
+    private List<Upstream> listUpstreams() {
+        List<Upstream> upstreams = new ArrayList<>(mesh.getUpstreams());
+        upstreams.addAll(originLinks.getUpstreams());
+        upstreams.removeIf(Upstream::isClosed);
+        return upstreams;
+    }
+
+    private SyncStatus buildStatus(List<Upstream> upstreams, Set<Integer> starvedTopics) {
+        VersionManifest head = chain.getHead();
+        return new SyncStatus(
+                head == null ? null : head.getVersion(),
+                starvedTopics.contains(Topics.GLOBAL),
+                starvedTopics.stream()
+                        .filter(topic -> topic != Topics.GLOBAL)
+                        .map(Topics::toShard)
+                        .toList(),
+                upstreams.stream().map(Synchronizer::describeUpstream).toList(),
+                subscribers.getSubscriberCount(),
+                originLinks.getLastFailure(),
+                applier.getLastFailure());
+    }
+
+    private static SyncStatus.Peer describeUpstream(Upstream upstream) {
+        VersionRange range = upstream.getRange(Topics.GLOBAL);
+        DirectoryEntry entry = upstream.getEntry();
+        return new SyncStatus.Peer(
+                entry.id(),
+                entry.region(),
+                upstream.isOrigin(),
+                range == null ? null : range.last(),
+                upstream.getReceivedBytes());
+    }
+}

@@ -1,0 +1,106 @@
+package com.finchpost.mirror.sync;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.files.JsonFiles;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.VersionManifest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The trust roots that a mirror has adopted. They are saved, so that a restart does not trust a revoked key again. */
+public final class TrustChainStore {
+    private static final Logger LOG = LoggerFactory.getLogger(TrustChainStore.class);
+
+    /** Receives each adopted successor of the configured trust root, in order. */
+    @FunctionalInterface
+    public interface Listener {
+        void addTrustRoot(TrustRoot root) throws VerificationException;
+    }
+
+    record TrustFile(int format, List<String> trustRoots) {
+        static final int FORMAT = 1;
+
+        TrustFile {
+            ConfigFormat.checkFormat(format, FORMAT);
+        }
+    }
+
+    private final Path file;
+    private final Listener listener;
+    private final List<TrustRoot> roots = new ArrayList<>();
+
+    /** Loads the successors of {@code configuredRoot} from {@code file}, if it exists. */
+    public TrustChainStore(Path file, TrustRoot configuredRoot, Listener listener) throws IOException {
+        this.file = file;
+        this.listener = listener;
+        roots.add(configuredRoot);
+        if (Files.exists(file)) {
+            try {
+                List<TrustRoot> saved = new ArrayList<>();
+                for (String text : JsonFiles.readFile(file, TrustFile.class).trustRoots()) {
+                    saved.add(TrustRoot.decode(text.getBytes(UTF_8)));
+                }
+                TrustChain successors = new TrustChain(saved).skipThrough(getKeyEpoch());
+                successors.verifyFrom(configuredRoot);
+                addSuccessors(successors);
+            } catch (VerificationException | IllegalArgumentException e) {
+                LOG.warn("Ignoring {}; the trust chain will be downloaded again: {}", file, e.getMessage());
+            }
+        }
+    }
+
+    long getKeyEpoch() {
+        return roots.getLast().getKeyEpoch();
+    }
+
+    TrustRoot getNewestRoot() {
+        return roots.getLast();
+    }
+
+    /**
+     * Verifies a manifest of the newest adopted epoch or of one in {@code candidates}, and returns the roots to adopt
+     * with it. An epoch needs a manifest, so that a peer cannot move the mirror to one that signs nothing yet.
+     */
+    TrustChain verifyManifest(VersionManifest manifest, List<TrustRoot> candidates) throws VerificationException {
+        long keyEpoch = manifest.header().keyEpoch();
+        TrustChain successors = new TrustChain(candidates.stream()
+                        .takeWhile(root -> root.getKeyEpoch() <= keyEpoch)
+                        .toList())
+                .skipThrough(getKeyEpoch());
+        successors.verifyFrom(roots.getLast()).verifyManifest(manifest);
+        return successors;
+    }
+
+    void adoptSuccessors(TrustChain successors) throws VerificationException {
+        if (!successors.roots().isEmpty()) {
+            addSuccessors(successors);
+            saveRoots();
+        }
+    }
+
+    private void addSuccessors(TrustChain successors) throws VerificationException {
+        for (TrustRoot root : successors.roots()) {
+            listener.addTrustRoot(root);
+            roots.add(root);
+        }
+    }
+
+    private void saveRoots() {
+        try {
+            List<String> texts =
+                    roots.stream().map(root -> root.getEncoded().toUtf8()).toList();
+            JsonFiles.writeFile(file, new TrustFile(TrustFile.FORMAT, texts));
+        } catch (IOException e) {
+            LOG.warn("Cannot write {}: {}", file, e.toString());
+        }
+    }
+}

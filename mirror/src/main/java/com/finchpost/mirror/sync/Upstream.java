@@ -1,0 +1,281 @@
+package com.finchpost.mirror.sync;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.FeedCredential;
+import com.finchpost.replica.feed.VersionRange;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** One subscription: it polls a node's announcements until any request to that node fails. */
+final class Upstream {
+    private static final long POLL_TIMEOUT_MILLIS = Announcement.POLL_TIMEOUT_MILLIS + 3_000;
+
+    /** Applies to requests that the peer does not hold, including connection set-up. */
+    private static final long RESPONSE_TIMEOUT_MILLIS = 3_000;
+
+    /** Keeps a peer that answers every poll at once from occupying the processor. */
+    private static final int MAX_POLLS_PER_TICK = 4;
+
+    @FunctionalInterface
+    interface BodyHandler {
+        void handleBody(byte[] body) throws VerificationException;
+    }
+
+    record PendingRequest(CompletableFuture<HttpResponse> response) {}
+
+    private final boolean origin;
+    private final String credential;
+    private final HttpTransport transport;
+    private final TrustChainStore trustStore;
+    private final SyncExecutor executor;
+    private final Set<PendingRequest> requests = new HashSet<>();
+    private final List<TrustRoot> candidateTrustRoots = new ArrayList<>();
+    private DirectoryEntry entry;
+    private @Nullable Announcement announcement;
+    private @Nullable SignedRoot pendingRoot;
+    private @Nullable DropReason dropReason;
+    private String dropDetail = "";
+    private IntPredicate topicFilter = _ -> true;
+    private boolean polling;
+    private int remainingPolls;
+    private long lastUsefulMillis;
+    private long receivedBytes;
+    private double downloadMillis;
+    private int lostHedgeCount;
+
+    Upstream(
+            DirectoryEntry entry,
+            boolean origin,
+            FeedCredential credential,
+            HttpTransport transport,
+            TrustChainStore trustStore,
+            SyncExecutor executor) {
+        this.entry = entry;
+        this.origin = origin;
+        this.credential = credential.formatHeaderValue();
+        this.transport = transport;
+        this.trustStore = trustStore;
+        this.executor = executor;
+        this.lastUsefulMillis = executor.getNowMillis();
+    }
+
+    DirectoryEntry getEntry() {
+        return entry;
+    }
+
+    void setEntry(DirectoryEntry entry) {
+        this.entry = entry;
+    }
+
+    boolean isOrigin() {
+        return origin;
+    }
+
+    @Nullable
+    Announcement getAnnouncement() {
+        return announcement;
+    }
+
+    /** Returns the announced versions of {@code topic}. Those of a superseded key epoch may be forged and are ignored. */
+    @Nullable
+    VersionRange getRange(int topic) {
+        return announcement == null || announcement.keyEpoch() < trustStore.getKeyEpoch()
+                ? null
+                : announcement.ranges().get(topic);
+    }
+
+    /** Limits downloads to some topics. Announcements of the others are still heard. */
+    void setTopicFilter(IntPredicate topicFilter) {
+        this.topicFilter = topicFilter;
+    }
+
+    boolean isTopicAllowed(int topic) {
+        return topicFilter.test(topic);
+    }
+
+    boolean offersVersion(int topic, long version) {
+        VersionRange range = getRange(topic);
+        return range != null && range.contains(version);
+    }
+
+    /** Returns the trust roots that the peer sent for its announced key epoch. */
+    List<TrustRoot> getCandidateTrustRoots() {
+        return candidateTrustRoots;
+    }
+
+    /**
+     * Returns an unverified root that is not ahead of {@code head}. The first root that was ahead is kept, so that a
+     * mirror that constantly trails its peers still obtains roots.
+     */
+    @Nullable
+    SignedRoot takeRoot(VersionHeader head) {
+        if (pendingRoot == null || announcement == null) {
+            return null;
+        }
+        SignedRoot newest = announcement.root();
+        if (newest != null && isReached(newest, head)) {
+            pendingRoot = null;
+            return newest;
+        }
+        SignedRoot oldest = pendingRoot;
+        if (!isReached(oldest, head)) {
+            return null;
+        }
+        pendingRoot = newest;
+        return oldest;
+    }
+
+    /** Returns when the peer last sent a payload, or else when it was selected. */
+    long getLastUsefulMillis() {
+        return lastUsefulMillis;
+    }
+
+    long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Returns the moving average of the peer's download times, or 0 before the first. */
+    double getDownloadMillis() {
+        return downloadMillis;
+    }
+
+    void recordDelivery(int byteCount) {
+        lastUsefulMillis = executor.getNowMillis();
+        receivedBytes += byteCount;
+        lostHedgeCount = 0;
+    }
+
+    void recordDownloadTime(long elapsedMillis) {
+        downloadMillis = downloadMillis == 0 ? elapsedMillis : 0.7 * downloadMillis + 0.3 * elapsedMillis;
+    }
+
+    void recordLostHedge() {
+        if (++lostHedgeCount >= 2) {
+            close(DropReason.STALLED, "two consecutive downloads were overtaken");
+        }
+    }
+
+    /** Starts or resumes polling. Called once per tick. */
+    void renewPollBudget() {
+        remainingPolls = MAX_POLLS_PER_TICK;
+        pollAnnouncement();
+    }
+
+    /** Sends a GET request. {@code handler} runs on the sync thread for status 200, unless the request is cancelled. */
+    PendingRequest sendRequest(String target, long timeoutMillis, int maxResponseBytes, BodyHandler handler) {
+        var request = new PendingRequest(transport.send(HttpRequest.get(entry.url() + target)
+                .withHeader(FeedCredential.HEADER, credential)
+                .withTimeout(Duration.ofMillis(timeoutMillis))
+                .withMaxResponseBytes(maxResponseBytes)));
+        requests.add(request);
+        var _ = request.response()
+                .whenComplete((response, failure) -> executor.execute(() -> {
+                    if (requests.remove(request)) {
+                        handleCompletion(response, failure, handler);
+                    }
+                }));
+        return request;
+    }
+
+    void cancelRequest(PendingRequest request) {
+        requests.remove(request);
+        request.response().cancel(false);
+    }
+
+    void close(DropReason reason, String detail) {
+        if (dropReason == null) {
+            dropReason = reason;
+            dropDetail = detail;
+            announcement = null;
+            List.copyOf(requests).forEach(this::cancelRequest);
+        }
+    }
+
+    boolean isClosed() {
+        return dropReason != null;
+    }
+
+    @Nullable
+    DropReason getDropReason() {
+        return dropReason;
+    }
+
+    String getDropDetail() {
+        return dropDetail;
+    }
+
+    private static boolean isReached(SignedRoot root, VersionHeader head) {
+        return root.getVersion() <= head.version() && root.header().keyEpoch() <= head.keyEpoch();
+    }
+
+    private void handleCompletion(HttpResponse response, @Nullable Throwable failure, BodyHandler handler) {
+        if (failure != null) {
+            boolean oversized = failure instanceof TransportException e
+                    && e.reason() == TransportException.Reason.RESPONSE_TOO_LARGE;
+            close(oversized ? DropReason.WITHHELD : DropReason.UNREACHABLE, String.valueOf(failure.getMessage()));
+        } else if (response.status() != 200) {
+            close(DropReason.REFUSED, "HTTP status " + response.status());
+        } else {
+            try {
+                handler.handleBody(response.body());
+            } catch (VerificationException e) {
+                close(e.getReason().provesMisbehavior() ? DropReason.INVALID : DropReason.LAGGING, e.getMessage());
+            }
+        }
+    }
+
+    private void pollAnnouncement() {
+        if (polling || remainingPolls == 0 || isClosed()) {
+            return;
+        }
+        polling = true;
+        remainingPolls--;
+        var _ = sendRequest(
+                announcement == null ? Announcement.PATH : Announcement.PATH + "?after=" + announcement.sequence(),
+                announcement == null ? RESPONSE_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS,
+                Announcement.MAX_ENCODED_BYTES,
+                body -> acceptAnnouncement(Announcement.decode(body)));
+    }
+
+    /** Adopts {@code received} once the peer has shown the trust roots up to its key epoch. */
+    private void acceptAnnouncement(Announcement received) {
+        candidateTrustRoots.removeIf(root -> root.getKeyEpoch() <= trustStore.getKeyEpoch());
+        TrustRoot newestTrustRoot =
+                candidateTrustRoots.isEmpty() ? trustStore.getNewestRoot() : candidateTrustRoots.getLast();
+        if (received.keyEpoch() > newestTrustRoot.getKeyEpoch()) {
+            String target = "/v1/trust?after=" + newestTrustRoot.getKeyEpoch();
+            var _ = sendRequest(target, RESPONSE_TIMEOUT_MILLIS, TrustChain.MAX_ENCODED_BYTES, body -> {
+                TrustChain page = TrustChain.decode(body);
+                page.verifyFrom(newestTrustRoot);
+                if (candidateTrustRoots.addAll(page.roots())) {
+                    acceptAnnouncement(received);
+                } else {
+                    close(DropReason.WITHHELD, "no trust root for announced key epoch " + received.keyEpoch());
+                }
+            });
+            return;
+        }
+        if (pendingRoot == null || pendingRoot.header().keyEpoch() < received.keyEpoch()) {
+            pendingRoot = received.root();
+        }
+        announcement = received;
+        polling = false;
+        pollAnnouncement();
+    }
+}

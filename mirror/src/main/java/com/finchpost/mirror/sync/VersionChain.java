@@ -1,0 +1,193 @@
+package com.finchpost.mirror.sync;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.PayloadDigest;
+import com.finchpost.protocol.version.ShardDelta;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.replica.feed.FeedLog;
+import com.finchpost.replica.feed.FeedServer;
+import com.finchpost.replica.feed.Payload;
+import com.finchpost.replica.feed.Topics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only writer of a mirror's {@link FeedLog}, from which payloads are both relayed and applied. A manifest enters the
+ * log only with a valid signature, and a summary or delta only with the digest that its manifest names.
+ */
+final class VersionChain {
+    private final FeedLog log;
+    private final TrustChainStore trustStore;
+
+    /** The next version that each followed topic needs. */
+    private final Map<Integer, Long> nextVersions = new TreeMap<>();
+
+    private @Nullable VersionManifest head;
+    private @Nullable VersionManifest lastDecoded;
+    private long revision;
+
+    VersionChain(FeedLog log, TrustChainStore trustStore) {
+        this.log = log;
+        this.trustStore = trustStore;
+    }
+
+    /** Returns the newest manifest. */
+    @Nullable
+    VersionManifest getHead() {
+        return head;
+    }
+
+    /** Returns a number that increases with each change to the log. */
+    long getRevision() {
+        return revision;
+    }
+
+    /** Returns a live view, which is empty until there is a head. */
+    Map<Integer, Long> getNextVersions() {
+        return nextVersions;
+    }
+
+    /** Returns whether every followed shard has reached the head. */
+    boolean isComplete() {
+        return nextVersions.values().stream().distinct().count() == 1;
+    }
+
+    /** Returns the manifest of the next payload of {@code topic}, or null if the topic has reached the head. */
+    @Nullable
+    VersionManifest getPendingManifest(int topic) {
+        Long version = nextVersions.get(topic);
+        if (head == null || version == null || version > head.getVersion()) {
+            return null;
+        }
+        if (version == head.getVersion()) {
+            return head;
+        }
+        if (lastDecoded == null || lastDecoded.getVersion() != version) {
+            try {
+                lastDecoded =
+                        requireNonNull(log.getPayload(Topics.GLOBAL, version)).decodeManifest();
+            } catch (VerificationException e) {
+                throw new IllegalStateException("the logged manifest of version " + version + " is malformed", e);
+            }
+        }
+        return lastDecoded;
+    }
+
+    @Nullable
+    PayloadDigest getPendingDigest(int topic) {
+        VersionManifest manifest = getPendingManifest(topic);
+        return manifest == null ? null : manifest.shardDeltas().get(Topics.toShard(topic));
+    }
+
+    /** Follows exactly {@code shards}. A new one starts at {@code firstVersion}, as far as the log reaches. */
+    void followShards(Set<Integer> shards, long firstVersion) {
+        for (int shard = 0; head != null && shard < head.shardDeltas().size(); shard++) {
+            int topic = Topics.ofShard(shard);
+            if (shards.contains(shard) && !nextVersions.containsKey(topic)) {
+                skipToVersion(topic, firstVersion);
+            } else if (!shards.contains(shard) && nextVersions.remove(topic) != null) {
+                log.removeTopic(topic);
+                revision++;
+            }
+        }
+    }
+
+    /** Continues a shard's topic at {@code version}. Bucket repair replaces the skipped deltas. */
+    void skipToVersion(int topic, long version) {
+        long nextVersion =
+                Math.clamp(version, getOldestVersion(), requireNonNull(head).getVersion() + 1);
+        log.resetTopic(topic, nextVersion);
+        nextVersions.put(topic, nextVersion);
+        revision++;
+        appendEmptyDeltas(topic);
+    }
+
+    /** Verifies and appends {@code payload} if it is the next of its topic, and otherwise ignores it. */
+    void acceptPayload(Payload payload, List<TrustRoot> candidateTrustRoots) throws VerificationException {
+        Long nextVersion = nextVersions.get(payload.topic());
+        if (head == null || nextVersion == null || payload.version() != nextVersion) {
+            return;
+        }
+        if (payload.topic() == Topics.GLOBAL) {
+            VersionManifest manifest = verifyGlobalPayload(payload, candidateTrustRoots);
+            if (manifest.previousHash().equals(head.computeHash())
+                    && manifest.shardDeltas().size() == head.shardDeltas().size()) {
+                appendManifest(manifest, payload);
+            } else {
+                restartChain(manifest, payload);
+            }
+            return;
+        }
+        PayloadDigest digest = getPendingDigest(payload.topic());
+        if (digest != null) {
+            payload.verifyContent(digest);
+            appendPayload(payload);
+            appendEmptyDeltas(payload.topic());
+        }
+    }
+
+    /** Restarts the chain at a global payload, if its manifest is newer than the head. */
+    void acceptCheckpoint(Payload payload, List<TrustRoot> candidateTrustRoots) throws VerificationException {
+        VersionManifest manifest = verifyGlobalPayload(payload, candidateTrustRoots);
+        if (head == null || FeedServer.VERSION_ORDER.compare(manifest.header(), head.header()) > 0) {
+            restartChain(manifest, payload);
+        }
+    }
+
+    private VersionManifest verifyGlobalPayload(Payload payload, List<TrustRoot> candidateTrustRoots)
+            throws VerificationException {
+        VersionManifest manifest = payload.decodeManifest();
+        if (manifest.getVersion() != payload.version()) {
+            throw VerificationException.badProof("payload of version " + payload.version()
+                    + " has the manifest of version " + manifest.getVersion());
+        }
+        TrustChain successors = trustStore.verifyManifest(manifest, candidateTrustRoots);
+        payload.verifyContent(manifest.summary());
+        trustStore.adoptSuccessors(successors);
+        return manifest;
+    }
+
+    private void restartChain(VersionManifest manifest, Payload payload) {
+        log.removeAllTopics();
+        nextVersions.clear();
+        lastDecoded = null;
+        log.resetTopic(Topics.GLOBAL, payload.version());
+        appendManifest(manifest, payload);
+    }
+
+    private void appendManifest(VersionManifest manifest, Payload payload) {
+        head = manifest;
+        appendPayload(payload);
+        List.copyOf(nextVersions.keySet()).forEach(this::appendEmptyDeltas);
+    }
+
+    private void appendEmptyDeltas(int topic) {
+        while (ShardDelta.EMPTY_DIGEST.equals(getPendingDigest(topic))) {
+            appendPayload(Payload.ofEmptyDelta(topic, requireNonNull(nextVersions.get(topic))));
+        }
+    }
+
+    private void appendPayload(Payload payload) {
+        log.appendPayload(payload);
+        nextVersions.put(payload.topic(), payload.version() + 1);
+        revision++;
+        // A delta cannot be verified after the eviction of its manifest.
+        long oldestVersion = getOldestVersion();
+        for (Map.Entry<Integer, Long> entry : nextVersions.entrySet()) {
+            if (entry.getValue() < oldestVersion) {
+                skipToVersion(entry.getKey(), Long.MAX_VALUE);
+            }
+        }
+    }
+
+    private long getOldestVersion() {
+        return requireNonNull(log.getRange(Topics.GLOBAL)).first();
+    }
+}
