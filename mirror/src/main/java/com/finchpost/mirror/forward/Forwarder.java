@@ -1,0 +1,112 @@
+package com.finchpost.mirror.forward;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.finchpost.mirror.holder.HedgedRequester;
+import com.finchpost.mirror.holder.Holder;
+import com.finchpost.mirror.holder.HolderTable;
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.BucketQuery;
+import com.finchpost.protocol.proof.BucketSection;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.replica.lookup.SectionHandler;
+import com.finchpost.replica.lookup.SectionSource;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpTransport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Requests sections by bucket hash: from nearby ready holders, then distant ones, then the origin. Thread-safe. */
+public final class Forwarder implements SectionSource {
+    private static final int MAX_MIRROR_REQUESTS = 6;
+    private static final int MAX_ORIGIN_REQUESTS = 2;
+
+    /** Holders share the load if their latency is within a third, plus this margin, of the lowest. */
+    private static final long LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(3);
+
+    private final HolderTable holders;
+    private final HedgedRequester requester;
+
+    public Forwarder(HolderTable holders, HttpTransport transport, NodeRuntime runtime, Metrics metrics) {
+        this.holders = holders;
+        this.requester = new HedgedRequester("section", transport, runtime, metrics);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> fetchSection(BucketQuery bucket, Hash bucketHash) {
+        return requester.requestFirst(new SectionPlan(bucket.query(), bucketHash));
+    }
+
+    private final class SectionPlan implements HedgedRequester.Plan<byte[]> {
+        private final Query subQuery;
+        private final Hash bucketHash;
+        private final int shard;
+        private final List<Holder> requested = new ArrayList<>();
+        private int originRequestCount;
+
+        SectionPlan(Query subQuery, Hash bucketHash) {
+            this.subQuery = subQuery;
+            this.bucketHash = bucketHash;
+            shard = holders.getShard(
+                    subQuery.ranges().getFirst().partitionHash().getBucketIndex(Limits.MAX_BUCKET_BITS),
+                    1 << Limits.MAX_BUCKET_BITS);
+        }
+
+        @Override
+        public @Nullable Holder selectNext(boolean lastResort) {
+            Holder next = requested.size() - originRequestCount < MAX_MIRROR_REQUESTS ? selectMirror() : null;
+            if (next == null && lastResort && originRequestCount < MAX_ORIGIN_REQUESTS) {
+                next = holders.listOrigins().stream()
+                        .filter(origin -> !requested.contains(origin))
+                        .findFirst()
+                        .orElse(null);
+                originRequestCount++;
+            }
+            if (next != null) {
+                requested.add(next);
+            }
+            return next;
+        }
+
+        @Override
+        public HttpRequest createRequest(String baseUrl) {
+            return SectionHandler.createRequest(baseUrl, subQuery, bucketHash);
+        }
+
+        @Override
+        public byte[] verifyResponse(byte[] body) throws VerificationException {
+            BucketSection.verify(body, subQuery, bucketHash);
+            return body;
+        }
+
+        private @Nullable Holder selectMirror() {
+            // While warm holders remain, asking for only that many opens no further connection.
+            HolderTable.Selection selection = holders.selectHolders(
+                    shard,
+                    Math.max(1, HolderTable.WARM_HOLDER_COUNT - requested.size()),
+                    holder -> holder.acceptsLookups() && !requested.contains(holder));
+            if (selection.usable().isEmpty()) {
+                return selection.unprobed().isEmpty()
+                        ? null
+                        : selection.unprobed().getFirst();
+            }
+            if (!requested.isEmpty()) {
+                return HolderTable.sortByLatency(selection.usable(), Holder::isReliable)
+                        .getFirst();
+            }
+            List<Holder> sorted = HolderTable.sortByLatency(selection.usable(), holders::isResponsive);
+            long maxLatencyNanos = sorted.getFirst().getLatencyNanos() * 4 / 3 + LATENCY_MARGIN_NANOS;
+            Holder random = sorted.get(ThreadLocalRandom.current().nextInt(sorted.size()));
+            return random.getLatencyNanos() <= maxLatencyNanos && holders.isResponsive(random)
+                    ? random
+                    : sorted.getFirst();
+        }
+    }
+}

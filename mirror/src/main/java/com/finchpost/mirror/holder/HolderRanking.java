@@ -1,0 +1,70 @@
+package com.finchpost.mirror.holder;
+
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.replica.ReadyShards;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Each shard's assigned mirrors in this mirror's order of preference. Immutable.
+ *
+ * <p>The order is weighted rendezvous hashing: it differs between mirrors, which spreads requests in proportion to
+ * uplinks; it survives directory changes, which keeps connections warm; and it is the same for every shard, so one
+ * connection serves all shards of a holder.
+ */
+final class HolderRanking {
+    private final int shardCount;
+
+    /** By shard; the last element lists all mirrors. */
+    private final List<Candidates> candidates = new ArrayList<>();
+
+    record Candidates(List<DirectoryEntry> regional, List<DirectoryEntry> remote) {}
+
+    private record Ranked(DirectoryEntry entry, double cost) {}
+
+    HolderRanking(PeerTable peers) {
+        List<DirectoryEntry> mirrors = peers.getMirrors();
+        DirectoryEntry ownEntry = peers.getOwnEntry();
+        shardCount = mirrors.stream()
+                .mapToInt(DirectoryEntry::shardCount)
+                .reduce(Math.max(1, ownEntry == null ? 1 : ownEntry.shardCount()), Math::max);
+        for (int index = 0; index <= shardCount; index++) {
+            candidates.add(new Candidates(new ArrayList<>(), new ArrayList<>()));
+        }
+        mirrors.stream()
+                .map(entry -> new Ranked(entry, computeCost(peers.getOwnId().hashCode(), entry)))
+                .sorted(Comparator.comparing((Ranked ranked) -> ranked.entry().status())
+                        .thenComparingDouble(Ranked::cost))
+                .forEach(ranked ->
+                        addCandidate(ranked.entry(), ranked.entry().region().equals(peers.getOwnRegion())));
+    }
+
+    /** Returns a pseudo-random cost, whose minimum falls on an entry with a probability proportional to its weight. */
+    static double computeCost(int seed, DirectoryEntry entry) {
+        double uniform =
+                new SplittableRandom(((long) seed << Integer.SIZE) + entry.id().hashCode()).nextDouble();
+        return -Math.log1p(-uniform) / Math.max(entry.weight(), 0.01);
+    }
+
+    int getShardCount() {
+        return shardCount;
+    }
+
+    Candidates getCandidates(int shard) {
+        return candidates.get(shard == HolderTable.ANY_SHARD ? shardCount : shard % shardCount);
+    }
+
+    private void addCandidate(DirectoryEntry entry, boolean regional) {
+        for (int shard = 0; shard <= shardCount; shard++) {
+            if (shard == shardCount || ReadyShards.coversShard(entry.shards(), entry.shardCount(), shard, shardCount)) {
+                (regional
+                                ? candidates.get(shard).regional()
+                                : candidates.get(shard).remote())
+                        .add(entry);
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package com.finchpost.mirror.holder;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.replica.ReadyShards;
+import com.finchpost.replica.Replica;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpTransport;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps warm connections to a few ready holders of every shard and to the origin nodes. Background probes find and
+ * replace dead holders, so that lookups rarely meet one. Thread-safe and non-blocking.
+ */
+public final class HolderTable implements AutoCloseable {
+    /** Selects mirrors by their top tree and directory, which all of them hold. */
+    public static final int ANY_SHARD = -1;
+
+    /** One for the request, one for the hedge, and one more while a failed holder is being replaced. */
+    public static final int WARM_HOLDER_COUNT = 3;
+
+    private static final int MIN_REGIONAL_HOLDERS = 2;
+
+    // A search covers the first candidates and a window that moves through the rest while no holder is usable. That
+    // bounds the connections of a fleet in which nobody is ready yet, and still finds a single honest holder.
+    private static final int PREFERRED_CANDIDATE_COUNT = 8;
+    private static final int SEARCH_WINDOW_SIZE = 4;
+
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration ASSUMED_REGIONAL_LATENCY = Duration.ofMillis(50);
+    private static final Duration ASSUMED_REMOTE_LATENCY = Duration.ofMillis(200);
+
+    private final PeerTable peers;
+    private final Replica replica;
+    private final HttpTransport transport;
+    private final Map<String, Holder> holdersByUrl = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> searchOffsets = new ConcurrentHashMap<>();
+    private final ScheduledFuture<?> refreshTask;
+    private volatile HolderRanking ranking;
+
+    @GuardedBy("this")
+    private long rankedRevision;
+
+    /** The usable holders that a search found, and the candidates whose first probe has not ended. */
+    public record Selection(List<Holder> usable, List<Holder> unprobed) {}
+
+    public HolderTable(PeerTable peers, Replica replica, HttpTransport transport, NodeRuntime runtime) {
+        this.peers = peers;
+        this.replica = replica;
+        this.transport = transport;
+        rankedRevision = peers.getRevision();
+        ranking = new HolderRanking(peers);
+        refreshTask = runtime.scheduler()
+                .scheduleWithFixedDelay(this::refreshHolders, 0, REFRESH_INTERVAL.toMillis(), MILLISECONDS);
+    }
+
+    /** Returns the shard, as this table numbers them, that contains part {@code index} of {@code partCount}. */
+    public int getShard(int index, int partCount) {
+        return (int) ((long) index * ranking.getShardCount() / partCount);
+    }
+
+    /** Returns up to {@code count} ready holders that pass {@code filter}, from other regions only if necessary. */
+    public Selection selectHolders(int shard, int count, Predicate<Holder> filter) {
+        Selection selection = new Selection(new ArrayList<>(count), new ArrayList<>());
+        HolderRanking.Candidates candidates = ranking.getCandidates(shard);
+        searchCandidates(candidates.regional(), shard, count, filter, selection);
+        if (selection.usable().size() < Math.min(count, MIN_REGIONAL_HOLDERS)
+                && selection.unprobed().isEmpty()) {
+            searchCandidates(candidates.remote(), shard, count, filter, selection);
+        }
+        return selection;
+    }
+
+    /** Returns every origin node: the responsive ones first, each group by ascending latency. */
+    public List<Holder> listOrigins() {
+        return sortByLatency(
+                peers.getOrigins().stream().map(this::probeIfDue).toList(),
+                origin -> origin.getReadyShards() != null && origin.acceptsLookups() && isResponsive(origin));
+    }
+
+    /** Returns the origin nodes that had a recent version when last probed, in the order of {@link #listOrigins}. */
+    public List<Holder> listReadyOrigins() {
+        return listOrigins().stream()
+                .filter(origin -> origin.getReadyShards() != null)
+                .toList();
+    }
+
+    /** Returns whether {@code holder} has a warm connection and no overdue request. */
+    public boolean isResponsive(Holder holder) {
+        return !holder.hasOverdueRequest() && transport.isConnected(holder.getUrl());
+    }
+
+    /** Sorts the holders that pass {@code preferred} before the others, on values that cannot change meanwhile. */
+    public static List<Holder> sortByLatency(List<Holder> holders, Predicate<Holder> preferred) {
+        record Keyed(Holder holder, boolean demoted, long latencyNanos) {}
+        return holders.stream()
+                .map(holder -> new Keyed(holder, !preferred.test(holder), holder.getLatencyNanos()))
+                .sorted(Comparator.comparing(Keyed::demoted).thenComparingLong(Keyed::latencyNanos))
+                .map(Keyed::holder)
+                .toList();
+    }
+
+    /** Returns how many online holders of {@code shard} precede this mirror in an order that all mirrors share. */
+    public int getSeedingRank(int shard) {
+        DirectoryEntry ownEntry = peers.getOwnEntry();
+        double ownCost = ownEntry == null ? Double.MAX_VALUE : HolderRanking.computeCost(shard, ownEntry);
+        HolderRanking.Candidates candidates = ranking.getCandidates(shard);
+        return (int) Stream.concat(candidates.regional().stream(), candidates.remote().stream())
+                .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE
+                        && HolderRanking.computeCost(shard, entry) < ownCost)
+                .count();
+    }
+
+    /** Applies a change of the peer table now rather than at the next refresh. */
+    public synchronized void updateRanking() {
+        if (rankedRevision != peers.getRevision()) {
+            rankedRevision = peers.getRevision();
+            ranking = new HolderRanking(peers);
+            holdersByUrl
+                    .keySet()
+                    .retainAll(Stream.concat(peers.getMirrors().stream(), peers.getOrigins().stream())
+                            .map(DirectoryEntry::url)
+                            .collect(Collectors.toSet()));
+        }
+    }
+
+    @Override
+    public void close() {
+        refreshTask.cancel(false);
+    }
+
+    private void refreshHolders() {
+        updateRanking();
+        peers.getOrigins().forEach(this::probeIfDue);
+        for (int shard = ANY_SHARD; shard < ranking.getShardCount(); shard++) {
+            Selection selection = selectHolders(shard, WARM_HOLDER_COUNT, Holder::acceptsLookups);
+            if (selection.unprobed().isEmpty() && selection.usable().stream().noneMatch(Holder::acceptsRepair)) {
+                searchOffsets.merge(shard, SEARCH_WINDOW_SIZE, Integer::sum);
+            }
+        }
+    }
+
+    private void searchCandidates(
+            List<DirectoryEntry> candidates, int shard, int count, Predicate<Holder> filter, Selection selection) {
+        int searchedCount = Math.min(candidates.size(), PREFERRED_CANDIDATE_COUNT + SEARCH_WINDOW_SIZE);
+        for (int position = 0;
+                position < searchedCount
+                        && selection.usable().size() + selection.unprobed().size() < count;
+                position++) {
+            int index = position < PREFERRED_CANDIDATE_COUNT
+                    ? position
+                    : PREFERRED_CANDIDATE_COUNT
+                            + Math.floorMod(
+                                    position - PREFERRED_CANDIDATE_COUNT + searchOffsets.getOrDefault(shard, 0),
+                                    candidates.size() - PREFERRED_CANDIDATE_COUNT);
+            Holder holder = probeIfDue(candidates.get(index));
+            ReadyShards ready = holder.getReadyShards();
+            if (ready != null && (shard == ANY_SHARD || ready.containsShard(shard, ranking.getShardCount()))) {
+                if (filter.test(holder)) {
+                    selection.usable().add(holder);
+                }
+            } else if (!holder.isProbed() && filter.test(holder)) {
+                selection.unprobed().add(holder);
+            }
+        }
+    }
+
+    @CanIgnoreReturnValue
+    private Holder probeIfDue(DirectoryEntry entry) {
+        Holder holder = holdersByUrl.computeIfAbsent(
+                entry.url(),
+                url -> new Holder(
+                        url,
+                        entry.region().equals(peers.getOwnRegion())
+                                ? ASSUMED_REGIONAL_LATENCY
+                                : ASSUMED_REMOTE_LATENCY));
+        if (holder.tryStartProbe()) {
+            boolean warm = transport.isConnected(entry.url());
+            long startNanos = System.nanoTime();
+            HttpRequest request = HttpRequest.get(entry.url() + ReadyShards.PATH)
+                    .withTimeout(PROBE_TIMEOUT)
+                    .withMaxResponseBytes(ReadyShards.MAX_ENCODED_BYTES);
+            var _ = transport
+                    .send(request)
+                    .thenApply(response -> Json.decode(response.body(), ReadyShards.class))
+                    .whenComplete((ready, _) -> {
+                        if (ready != null && warm) {
+                            holder.recordLatency(System.nanoTime() - startNanos);
+                        }
+                        if (ready != null && hasRecentVersion(ready)) {
+                            boolean allReady = entry.shards().stream()
+                                    .allMatch(shard -> ready.containsShard(shard, entry.shardCount()));
+                            holder.finishProbe(true, ready, allReady && warm);
+                        } else {
+                            holder.finishProbe(ready != null, null, false);
+                        }
+                    });
+        }
+        return holder;
+    }
+
+    private boolean hasRecentVersion(ReadyShards ready) {
+        return ready.latestVersion() >= Math.max(0, replica.getLatestVersion() - Replica.WINDOW_SIZE / 4);
+    }
+}

@@ -1,0 +1,301 @@
+package com.finchpost.mirror.repair;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.finchpost.mirror.holder.HolderTable;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.ReadyShards;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.repair.FixedVersionTarget;
+import com.finchpost.replica.repair.RepairJob;
+import com.finchpost.replica.repair.RepairRunner;
+import com.finchpost.replica.repair.TopTreeJob;
+import com.finchpost.server.Metrics;
+import com.finchpost.store.StoreCorruptionException;
+import com.finchpost.store.StoreException;
+import com.finchpost.store.TopTree;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Owns a mirror's store. It applies the versions that sync delivers, and in the background repairs every owned bucket
+ * whose stored hash differs from the top tree's, whatever the cause. Thread-safe, but {@link #resynchronize} and
+ * {@link #applyVersion} must not run concurrently.
+ */
+public final class RepairService implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
+    private static final Duration SCRUB_PERIOD = Duration.ofDays(1);
+    private static final Duration SCRUB_TIME_SLICE = Duration.ofMillis(50);
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+
+    /** Well within the time for which sources keep a version. */
+    private static final Duration RESYNCHRONIZATION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** A bucket hash on a 250 Mbit/s share of the origin's uplink. */
+    private static final Duration HASH_TRANSFER_TIME = Duration.ofNanos(1000);
+
+    private final Replica replica;
+    private final Path storeDirectory;
+    private final HolderTable holders;
+    private final RepairRunner runner;
+    private final SourceSelector topTreeSources;
+    private final Duration scrubPeriod;
+
+    private final Semaphore wakeups = new Semaphore(0);
+    private final Thread thread;
+
+    /** Opened by the first resynchronisation, whose header gives the number of buckets. */
+    private volatile @Nullable StoreWriter writer;
+
+    /** Null until shards are assigned; until then no stored data is dropped. */
+    private volatile @Nullable Ownership ownership;
+
+    /** Replaced after each resynchronisation, since cursors and readiness assume an unbroken delta stream. */
+    private volatile @Nullable ShardRepairer directoryRepairer;
+
+    private volatile List<ShardRepairer> shardRepairers = List.of();
+    private volatile @Nullable TopTree partialTopTree;
+
+    @GuardedBy("this")
+    private boolean closed;
+
+    private record Ownership(int shardCount, Set<Integer> shards) {}
+
+    public RepairService(
+            Replica replica, Path storeDirectory, HolderTable holders, HttpTransport transport, Metrics metrics) {
+        this(replica, storeDirectory, holders, transport, metrics, SCRUB_PERIOD);
+    }
+
+    RepairService(
+            Replica replica,
+            Path storeDirectory,
+            HolderTable holders,
+            HttpTransport transport,
+            Metrics metrics,
+            Duration scrubPeriod) {
+        this.replica = replica;
+        this.storeDirectory = storeDirectory;
+        this.holders = holders;
+        this.scrubPeriod = scrubPeriod;
+        runner = new RepairRunner(transport, metrics);
+        topTreeSources = new SourceSelector(holders);
+        thread = Thread.ofVirtual().name("repair").unstarted(this::runRepairLoop);
+
+        metrics.gauge(
+                "finchpost_repair_remaining_buckets",
+                "Owned buckets that await repair.",
+                () -> getProgress().remainingBucketCount());
+    }
+
+    /**
+     * Fetches the top tree and directory of {@code header}, which the caller has authenticated, and publishes that
+     * version. The caller continues with the next version's deltas, while buckets are repaired in the background.
+     *
+     * @throws IOException if no source supplied the version in time; a call with a newer header keeps the progress
+     */
+    public TopTree resynchronize(VersionHeader header) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + RESYNCHRONIZATION_TIMEOUT.toNanos();
+        StoreWriter opened = openWriter(header.bucketBits());
+        PublishedVersion latest = replica.getLatest();
+        TopTreeJob topTreeJob = new TopTreeJob(
+                header,
+                Objects.requireNonNullElse(
+                        partialTopTree, latest != null ? latest.topTree() : opened.getStoredTree(TreeId.DATA)));
+        try {
+            completeJob(topTreeJob, header, deadlineNanos);
+            completeJob(
+                    new FixedVersionTarget(opened.getStore(), header, topTreeJob.getTopTree()).createDirectoryJob(),
+                    header,
+                    deadlineNanos);
+        } catch (StoreCorruptionException e) {
+            opened.discardCorruptData();
+            throw new IOException("Stored directory was corrupt and has been discarded", e);
+        } finally {
+            partialTopTree = topTreeJob.getTopTree();
+        }
+        partialTopTree = null;
+        topTreeSources.resetWave();
+        synchronized (this) {
+            opened.restartAtVersion(header, topTreeJob.getTopTree());
+            directoryRepairer = new ShardRepairer(TreeId.DIRECTORY, 0, 1, createContext());
+            updateRepairers(List.of());
+        }
+        return topTreeJob.getTopTree();
+    }
+
+    /**
+     * Stores and publishes the version after the last one. The mutations may omit a late delta and include earlier ones,
+     * in order. The published top tree may be another instance with the same contents.
+     */
+    public void applyVersion(
+            VersionHeader header, TopTree topTree, List<Mutation> dataMutations, List<Mutation> directoryMutations) {
+        requireNonNull(writer, "resynchronize must precede applyVersion")
+                .applyVersion(header, topTree, dataMutations, directoryMutations);
+    }
+
+    /** Sets the shards to keep complete. The records of all others are deleted. */
+    public synchronized void setOwnedShards(int shardCount, BitSet shards) {
+        Ownership previous = ownership;
+        ownership = new Ownership(shardCount, shards.stream().boxed().collect(Collectors.toUnmodifiableSet()));
+        updateRepairers(previous != null && previous.shardCount() == shardCount ? shardRepairers : List.of());
+    }
+
+    /** Does not block. */
+    public RepairProgress getProgress() {
+        Ownership owned = Objects.requireNonNullElse(ownership, new Ownership(1, Set.of()));
+        List<ShardRepairer> repairers = shardRepairers;
+        return new RepairProgress(
+                owned.shardCount(),
+                owned.shards(),
+                repairers.stream()
+                        .filter(ShardRepairer::isReady)
+                        .map(ShardRepairer::getShard)
+                        .collect(Collectors.toUnmodifiableSet()),
+                repairers.stream().mapToInt(ShardRepairer::getBucketCount).sum(),
+                repairers.stream()
+                        .mapToInt(ShardRepairer::getRemainingBucketCount)
+                        .sum(),
+                runner.getTransferredBytes());
+    }
+
+    /** Does not block. */
+    public ReadyShards getReadyShards() {
+        RepairProgress progress = getProgress();
+        return ReadyShards.of(replica.getLatestVersion(), progress.shardCount(), progress.readyShards());
+    }
+
+    /** Returns the size of the store's files, or 0 before it is open. Reads the file system. */
+    public long getDiskUsageBytes() {
+        StoreWriter opened = writer;
+        return opened == null ? 0 : opened.getStore().getDiskUsageBytes();
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        StoreWriter opened = writer;
+        if (opened != null) {
+            thread.interrupt();
+            Uninterruptibles.joinUninterruptibly(thread);
+            opened.close();
+        }
+    }
+
+    private synchronized StoreWriter openWriter(int bucketBits) throws IOException {
+        if (closed) {
+            throw new IOException("Repair service is closed");
+        }
+        StoreWriter opened = writer;
+        if (opened == null) {
+            opened = new StoreWriter(replica, storeDirectory, bucketBits);
+            writer = opened;
+            thread.start();
+        }
+        return opened;
+    }
+
+    private ShardRepairer.Context createContext() {
+        return new ShardRepairer.Context(requireNonNull(writer), holders, runner);
+    }
+
+    /** Gives each owned shard a repairer. The order is random, so that new mirrors complete different shards first. */
+    @GuardedBy("this")
+    private void updateRepairers(List<ShardRepairer> reusable) {
+        Ownership owned = ownership;
+        if (owned == null || directoryRepairer == null) {
+            return;
+        }
+        List<Integer> added = new ArrayList<>(owned.shards());
+        added.removeAll(Lists.transform(reusable, ShardRepairer::getShard));
+        Collections.shuffle(added);
+        shardRepairers = Stream.concat(
+                        reusable.stream().filter(repairer -> owned.shards().contains(repairer.getShard())),
+                        added.stream()
+                                .map(shard ->
+                                        new ShardRepairer(TreeId.DATA, shard, owned.shardCount(), createContext())))
+                .toList();
+        wakeups.release();
+    }
+
+    private void completeJob(RepairJob job, VersionHeader header, long deadlineNanos)
+            throws IOException, InterruptedException {
+        Duration transferTime = HASH_TRANSFER_TIME.multipliedBy(1L << header.bucketBits());
+        while (!runner.runJob(
+                job,
+                () -> topTreeSources.acquireSource(HolderTable.ANY_SHARD, transferTime),
+                RESYNCHRONIZATION_TIMEOUT)) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("No source supplied the top tree and directory of version " + header.version()
+                        + " within " + RESYNCHRONIZATION_TIMEOUT.toSeconds() + " s");
+            }
+            Thread.sleep(RETRY_INTERVAL);
+        }
+    }
+
+    private void runRepairLoop() {
+        StoreWriter opened = requireNonNull(writer);
+        Scrubber scrubber = new Scrubber(opened.getStore(), scrubPeriod);
+        try {
+            while (true) {
+                Duration delay = IDLE_INTERVAL;
+                try {
+                    delay = runRepairPass(opened, scrubber);
+                } catch (StoreException e) {
+                    // The next pass starts by discarding any corrupt data.
+                    LOG.warn("Repair could not use the store: {}", e.getMessage());
+                } catch (RuntimeException e) {
+                    LOG.warn("Repair pass failed and will be retried", e);
+                }
+                var _ = wakeups.tryAcquire(delay.toNanos(), NANOSECONDS);
+                wakeups.drainPermits();
+            }
+        } catch (InterruptedException e) {
+            LOG.debug("Repair stopped");
+        }
+    }
+
+    /** Returns the delay before the next pass. */
+    private Duration runRepairPass(StoreWriter opened, Scrubber scrubber) throws InterruptedException {
+        ShardRepairer directory = directoryRepairer;
+        if (directory == null) {
+            return IDLE_INTERVAL;
+        }
+        opened.discardCorruptData();
+        Ownership owned = ownership;
+        if (owned != null) {
+            opened.retainShards(owned.shardCount(), owned.shards());
+        }
+        for (ShardRepairer repairer : Iterables.concat(List.of(directory), shardRepairers)) {
+            if (repairer.repairBuckets()) {
+                return Duration.ZERO;
+            }
+        }
+        scrubber.scrubDueBuckets(SCRUB_TIME_SLICE);
+        return getProgress().isComplete() ? IDLE_INTERVAL : RETRY_INTERVAL;
+    }
+}

@@ -1,0 +1,124 @@
+package com.finchpost.mirror.repair;
+
+import com.finchpost.mirror.holder.HolderTable;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.repair.BucketJob;
+import com.finchpost.replica.repair.RepairRunner;
+import com.finchpost.replica.repair.RepairSource;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
+final class ShardRepairer {
+    /** In a ready shard, a bucket usually differs only because a delta is late. */
+    private static final Duration GRACE_PERIOD = Duration.ofSeconds(4);
+
+    /** Bounds how long other shards, corruption reports and ownership changes wait. */
+    private static final Duration TIME_SLICE = Duration.ofSeconds(2);
+
+    /** An average bucket, compressed, on a 40 Mbit/s link. */
+    private static final Duration BUCKET_TRANSFER_TIME = Duration.ofMillis(8);
+
+    /** A shard stays ready while at most one bucket in this many awaits repair. */
+    private static final int READY_TOLERANCE = 100;
+
+    private final TreeId tree;
+    private final int shard;
+    private final int shardCount;
+    private final Context context;
+    private final SourceSelector sources;
+    private final Map<Integer, RecordKey> cursors = new ConcurrentHashMap<>();
+
+    /** The buckets that have differed in every comparison since {@link #differingSinceNanos}. */
+    private int[] persistentlyDiffering = {};
+
+    private long differingSinceNanos;
+    private volatile boolean ready;
+    private volatile int remainingBucketCount;
+
+    /** What all repairers of a mirror share. */
+    record Context(StoreWriter writer, HolderTable holders, RepairRunner runner) {}
+
+    ShardRepairer(TreeId tree, int shard, int shardCount, Context context) {
+        this.tree = tree;
+        this.shard = shard;
+        this.shardCount = shardCount;
+        this.context = context;
+        this.sources = new SourceSelector(context.holders());
+        remainingBucketCount = findDifferingBuckets().length;
+        ready = remainingBucketCount == 0;
+    }
+
+    int getShard() {
+        return shard;
+    }
+
+    boolean isReady() {
+        return ready;
+    }
+
+    int getRemainingBucketCount() {
+        return remainingBucketCount;
+    }
+
+    int getBucketCount() {
+        return context.writer().getStoredTree(tree).getBucketCount() / shardCount;
+    }
+
+    /** Repairs for at most one time slice, and returns whether it used all of it and should continue at once. */
+    boolean repairBuckets() throws InterruptedException {
+        int[] differing = findDifferingBuckets();
+        if (differing.length == 0) {
+            markComplete();
+            return false;
+        }
+        if (ready && !hasGracePeriodEnded(differing)) {
+            return false;
+        }
+        remainingBucketCount = differing.length;
+        if (differing.length * READY_TOLERANCE > getBucketCount()) {
+            ready = false;
+        }
+        HolderTable holders = context.holders();
+        RepairSource.Selector selector = () -> {
+            holders.updateRanking();
+            return sources.acquireSource(
+                    tree == TreeId.DATA ? holders.getShard(shard, shardCount) : HolderTable.ANY_SHARD,
+                    BUCKET_TRANSFER_TIME.multipliedBy(differing.length));
+        };
+        long startNanos = System.nanoTime();
+        if (context.runner()
+                .runJob(new BucketJob(tree, differing, context.writer()::pinVersion, cursors), selector, TIME_SLICE)) {
+            markComplete();
+            return false;
+        }
+        return System.nanoTime() - startNanos >= TIME_SLICE.toNanos();
+    }
+
+    private int[] findDifferingBuckets() {
+        int firstBucket = shard * getBucketCount();
+        return context.writer().findDifferingBuckets(tree, firstBucket, firstBucket + getBucketCount());
+    }
+
+    private boolean hasGracePeriodEnded(int[] differing) {
+        persistentlyDiffering = Arrays.stream(persistentlyDiffering)
+                .filter(bucketIndex -> Arrays.binarySearch(differing, bucketIndex) >= 0)
+                .toArray();
+        if (persistentlyDiffering.length == 0) {
+            persistentlyDiffering = differing;
+            differingSinceNanos = System.nanoTime();
+        }
+        return System.nanoTime() - differingSinceNanos >= GRACE_PERIOD.toNanos();
+    }
+
+    private void markComplete() {
+        persistentlyDiffering = new int[0];
+        cursors.clear();
+        sources.resetWave();
+        remainingBucketCount = 0;
+        ready = true;
+    }
+}

@@ -1,0 +1,238 @@
+package com.finchpost.mirror.repair;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.repair.FixedVersionTarget;
+import com.finchpost.replica.repair.RepairTarget;
+import com.finchpost.store.Durability;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreCorruptionException;
+import com.finchpost.store.StoreException;
+import com.finchpost.store.StoreOptions;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
+import com.finchpost.store.WriteTransaction;
+import com.google.common.collect.Iterables;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serialises a mirror's two kinds of store write: each version's deltas, and repair patches. Thread-safe.
+ *
+ * <p>A patch holds records of a pinned version, and deltas keep arriving while it is fetched. Since a delta carries
+ * whole records, a key that any later delta has touched is already correct; the patch skips it. So a patched interval
+ * equals the newest version, however old the pin and however busy the bucket.
+ */
+final class StoreWriter implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreWriter.class);
+
+    /** Exceeds the versions that pass during the slowest repair step. */
+    private static final int MAX_TRACKED_VERSIONS = 64;
+
+    /** Repair pins a version this far behind the newest, which sources have certainly applied. */
+    private static final int PIN_LAG_VERSIONS = 2;
+
+    private final Replica replica;
+    private final MerkleStore store;
+
+    /** The applied versions since the last resynchronisation, oldest first. Replaced under the lock. */
+    private volatile List<AppliedVersion> history = List.of();
+
+    private record AppliedVersion(FixedVersionTarget target, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
+        boolean overrides(Mutation patchMutation) {
+            return deletedPartitions.contains(patchMutation.partitionHash())
+                    || touchedKeys.contains(findKey(patchMutation));
+        }
+    }
+
+    /** Opens the store, or replaces it with an empty one if it is too damaged to open. */
+    StoreWriter(Replica replica, Path directory, int bucketBits) {
+        this.replica = replica;
+        this.store = openStore(directory, StoreOptions.forMirror(bucketBits));
+    }
+
+    MerkleStore getStore() {
+        return store;
+    }
+
+    TopTree getStoredTree(TreeId tree) {
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            return snapshot.getTopTree(tree);
+        }
+    }
+
+    /** Returns the buckets in {@code [fromBucket, toBucket)} whose stored hashes differ from the newest version's. */
+    int[] findDifferingBuckets(TreeId tree, int fromBucket, int toBucket) {
+        TopTree stored;
+        FixedVersionTarget newest;
+        synchronized (this) {
+            stored = getStoredTree(tree);
+            newest = history.getLast().target();
+        }
+        if (tree == TreeId.DATA) {
+            return stored.findDifferingBuckets(newest.topTree(), fromBucket, toBucket);
+        }
+        return stored.rootHash().equals(newest.header().directoryRoot()) ? new int[0] : new int[] {0};
+    }
+
+    /** Deletes the records of every shard that is not in {@code shards}. */
+    void retainShards(int shardCount, Set<Integer> shards) {
+        TopTree stored = getStoredTree(TreeId.DATA);
+        TreeLayout layout = new TreeLayout(stored.bucketBits(), shardCount);
+        int shardDepth = Integer.numberOfTrailingZeros(shardCount);
+        Hash emptyShardHash = TopTree.createEmpty(stored.bucketBits()).getNodeHash(shardDepth, 0);
+        for (int shard = 0; shard < shardCount; shard++) {
+            if (!shards.contains(shard)
+                    && !stored.getNodeHash(shardDepth, shard).equals(emptyShardHash)) {
+                clearBuckets(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1));
+            }
+        }
+    }
+
+    /** Publishes a version that follows a gap. Patches that were pinned before the gap are refused. */
+    synchronized void restartAtVersion(VersionHeader header, TopTree topTree) {
+        publishVersion(header, topTree, Stream.empty(), List.of());
+    }
+
+    /** Commits and publishes a version. If the store fails, the version is still published, and served by forwarding. */
+    synchronized void applyVersion(
+            VersionHeader header, TopTree topTree, List<Mutation> dataMutations, List<Mutation> directoryMutations) {
+        try {
+            if (!dataMutations.isEmpty() || !directoryMutations.isEmpty()) {
+                commitTransaction(transaction -> {
+                    dataMutations.forEach(mutation -> transaction.apply(TreeId.DATA, mutation));
+                    directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
+                });
+            }
+        } catch (StoreException e) {
+            LOG.error("Cannot store version {}: {}", header.version(), e.getMessage());
+        }
+        publishVersion(
+                header,
+                topTree,
+                Stream.concat(dataMutations.stream(), directoryMutations.stream()),
+                history.subList(history.size() < MAX_TRACKED_VERSIONS ? 0 : 1, history.size()));
+    }
+
+    /** Empties the buckets in which the store has detected corruption, if any. */
+    synchronized void discardCorruptData() {
+        store.discardCorruptData();
+        replica.replaceLatestSnapshot(store.openSnapshot());
+    }
+
+    /** Pins a recent version for one repair step. A version must have been published. */
+    RepairTarget pinVersion() {
+        List<AppliedVersion> applied = history;
+        AppliedVersion pinned = applied.get(Math.max(0, applied.size() - 1 - PIN_LAG_VERSIONS));
+        return new RepairTarget() {
+            @Override
+            public Hash getBucketHash(TreeId tree, int bucketIndex) {
+                return pinned.target().getBucketHash(tree, bucketIndex);
+            }
+
+            @Override
+            public StoreSnapshot openSnapshot() {
+                return store.openSnapshot();
+            }
+
+            @Override
+            public boolean applyPatch(TreeId tree, List<Mutation> mutations) {
+                return applyPinnedPatch(pinned.target(), tree, mutations);
+            }
+        };
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private synchronized void clearBuckets(int fromBucket, int toBucket) {
+        commitTransaction(transaction -> transaction.clearBuckets(TreeId.DATA, fromBucket, toBucket));
+        replica.replaceLatestSnapshot(store.openSnapshot());
+    }
+
+    private synchronized boolean applyPinnedPatch(FixedVersionTarget pinned, TreeId tree, List<Mutation> mutations) {
+        int pinIndex =
+                Iterables.indexOf(history, applied -> applied.target().header().equals(pinned.header()));
+        if (pinIndex < 0) {
+            return false;
+        }
+        List<AppliedVersion> later = history.subList(pinIndex + 1, history.size());
+        pinned.applyPatch(
+                tree,
+                mutations.stream()
+                        .filter(mutation -> later.stream().noneMatch(applied -> applied.overrides(mutation)))
+                        .toList());
+        replica.replaceLatestSnapshot(store.openSnapshot());
+        return true;
+    }
+
+    private void publishVersion(
+            VersionHeader header, TopTree topTree, Stream<Mutation> mutations, List<AppliedVersion> earlier) {
+        AppliedVersion applied = new AppliedVersion(
+                new FixedVersionTarget(store, header, shareStoredTree(topTree)), new HashSet<>(), new HashSet<>());
+        mutations.forEach(mutation -> {
+            RecordKey key = findKey(mutation);
+            var _ = key == null
+                    ? applied.deletedPartitions().add(mutation.partitionHash())
+                    : applied.touchedKeys().add(key);
+        });
+        history = Stream.concat(earlier.stream(), Stream.of(applied)).toList();
+        replica.publish(header, applied.target().topTree(), store.openSnapshot());
+    }
+
+    /** A complete store's own tree equals the network's, so a full mirror keeps only one in memory. */
+    private TopTree shareStoredTree(TopTree topTree) {
+        TopTree stored = getStoredTree(TreeId.DATA);
+        return stored.rootHash().equals(topTree.rootHash()) ? stored : topTree;
+    }
+
+    private void commitTransaction(Consumer<WriteTransaction> changes) {
+        try {
+            commitOnce(changes);
+        } catch (StoreCorruptionException e) {
+            LOG.warn("Discarding corrupt data: {}", e.getMessage());
+            discardCorruptData();
+            commitOnce(changes);
+        }
+    }
+
+    private void commitOnce(Consumer<WriteTransaction> changes) {
+        try (WriteTransaction transaction = store.beginTransaction()) {
+            changes.accept(transaction);
+            // A write that is lost in a crash is one more differing bucket.
+            transaction.commit(Durability.BUFFERED);
+        }
+    }
+
+    private static @Nullable RecordKey findKey(Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.Put put -> put.key();
+            case Mutation.Delete delete -> delete.key();
+            case Mutation.DeletePartition _ -> null;
+        };
+    }
+
+    private static MerkleStore openStore(Path directory, StoreOptions options) {
+        try {
+            return MerkleStore.open(directory, options);
+        } catch (StoreCorruptionException e) {
+            LOG.warn("Replacing the corrupt store in {} with an empty one: {}", directory, e.getMessage());
+            MerkleStore.destroy(directory);
+            return MerkleStore.open(directory, options);
+        }
+    }
+}

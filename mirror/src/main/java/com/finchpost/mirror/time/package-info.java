@@ -1,0 +1,2 @@
+/** Relays clients' nonce batches to the origin. */
+package com.finchpost.mirror.time;

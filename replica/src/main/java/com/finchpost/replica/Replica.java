@@ -1,0 +1,332 @@
+package com.finchpost.replica;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an origin node or mirror can serve: a window of recent versions, recent store snapshots and the trust chain.
+ *
+ * <p>Versions and snapshots are matched by bucket hash, never by position. A version's top tree names the hash that a
+ * bucket must have, and any snapshot in which the bucket has that hash may supply the data. So an incomplete, outdated
+ * or damaged store causes misses but no wrong answer.
+ *
+ * <p>Thread-safe. Reads take no lock and do no I/O; writers replace immutable lists.
+ */
+public final class Replica implements AutoCloseable {
+    /** Covers the lag of peers that ask by bucket hash, and the duration of a top-tree transfer. */
+    public static final int WINDOW_SIZE = 32;
+
+    private final InstantSource clock;
+    private final List<Consumer<SignedRoot>> rootListeners = new CopyOnWriteArrayList<>();
+    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+
+    /** Verified roots whose versions are not published yet. */
+    @GuardedBy("this")
+    private final NavigableMap<Long, SignedRoot> pendingRoots = new TreeMap<>();
+
+    @GuardedBy("this")
+    private boolean closed;
+
+    // Written under the lock. Both lists are ordered from newest to oldest.
+    private volatile List<PublishedVersion> versions = List.of();
+    private volatile List<StoreSnapshot> snapshots = List.of();
+    private volatile @Nullable PublishedVersion active;
+    private volatile TrustHistory trustHistory;
+    private volatile CorruptionListener corruptionListener = (_, _) -> {};
+
+    private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
+
+    /** Receives the buckets whose stored data could not be read or did not match its hash. Must not block. */
+    @FunctionalInterface
+    public interface CorruptionListener {
+        void onCorruptBucket(TreeId tree, int bucketIndex);
+    }
+
+    /**
+     * Creates a replica without versions.
+     *
+     * @param trustRoots already verified roots of consecutive key epochs
+     * @param clock decides when a root is too old to serve; cluster time on an origin node
+     */
+    public Replica(List<TrustRoot> trustRoots, InstantSource clock) {
+        this.trustHistory = new TrustHistory(trustRoots);
+        this.clock = clock;
+    }
+
+    /**
+     * Adds the newest version and takes ownership of {@code snapshot}. Versions may be skipped. Published versions with
+     * the same or a higher number are replaced. The caller has authenticated {@code header}.
+     */
+    public void publish(VersionHeader header, TopTree topTree, StoreSnapshot snapshot) {
+        checkArgument(
+                topTree.rootHash().equals(header.dataRoot()),
+                "topTree has root %s; version %s has %s",
+                topTree.rootHash(),
+                header.version(),
+                header.dataRoot());
+        SignedRoot activated;
+        synchronized (this) {
+            if (closed) {
+                snapshot.close();
+                return;
+            }
+            PublishedVersion replaced = findVersion(header.version());
+            SignedRoot root = replaced != null ? replaced.root() : pendingRoots.get(header.version());
+            pendingRoots.headMap(header.version(), true).clear();
+            List<PublishedVersion> window = new ArrayList<>();
+            window.add(new PublishedVersion(
+                    header, topTree, root != null && root.header().equals(header) ? root : null, System.nanoTime()));
+            boolean hasRoot = window.getFirst().root() != null;
+            for (PublishedVersion version : versions) {
+                // The active version outlives the window, so that missing roots alone do not stop lookups.
+                boolean retained = window.size() < WINDOW_SIZE || (!hasRoot && version.root() != null);
+                if (retained && version.getVersion() < header.version()) {
+                    window.add(version);
+                    hasRoot |= version.root() != null;
+                }
+            }
+            addSnapshot(snapshot, snapshots.size() < WINDOW_SIZE ? -1 : WINDOW_SIZE - 1);
+            activated = setVersions(window);
+        }
+        notifyChange(activated);
+    }
+
+    /** Replaces the newest snapshot after a store write between versions, and takes ownership of {@code snapshot}. */
+    public synchronized void replaceLatestSnapshot(StoreSnapshot snapshot) {
+        if (snapshots.isEmpty()) {
+            snapshot.close();
+        } else {
+            addSnapshot(snapshot, 0);
+        }
+    }
+
+    /**
+     * Verifies {@code root} and lets clients read its version, now or when it is published. Accepts every key epoch
+     * since the last recovery.
+     */
+    public void activate(SignedRoot root) throws VerificationException {
+        TrustHistory verifiedBy = trustHistory;
+        verifiedBy.verifyRoot(root);
+        SignedRoot activated;
+        synchronized (this) {
+            if (verifiedBy.roots().size() != trustHistory.roots().size()) {
+                trustHistory.verifyRoot(root);
+            }
+            if (versions.isEmpty() || root.getVersion() > versions.getFirst().getVersion()) {
+                pendingRoots.put(root.getVersion(), root);
+                if (pendingRoots.size() > WINDOW_SIZE) {
+                    pendingRoots.pollFirstEntry();
+                }
+                return;
+            }
+            activated = setVersions(versions.stream()
+                    .map(version -> version.root() == null && version.header().equals(root.header())
+                            ? version.withRoot(root)
+                            : version)
+                    .toList());
+        }
+        notifyChange(activated);
+    }
+
+    /** Appends the next key epoch; ignores a known one. A recovery discards the versions of earlier epochs. */
+    public synchronized void addTrustRoot(TrustRoot next) throws VerificationException {
+        if (next.getKeyEpoch() <= getTrustRoot().getKeyEpoch()) {
+            return;
+        }
+        trustHistory = trustHistory.withSuccessor(next);
+        if (next.policy().recovery()) {
+            pendingRoots.clear();
+            setVersions(versions.stream()
+                    .filter(version -> version.header().keyEpoch() >= next.getKeyEpoch())
+                    .toList());
+        }
+    }
+
+    public TrustRoot getTrustRoot() {
+        return trustHistory.roots().getLast();
+    }
+
+    /** Returns the trust root that verifies notes of {@code keyEpoch}, or rejects them if it is unknown or voided. */
+    public TrustRoot selectTrustRoot(long keyEpoch) {
+        return trustHistory.selectRoot(keyEpoch);
+    }
+
+    public TrustChain getTrustChain() {
+        return new TrustChain(trustHistory.roots());
+    }
+
+    /** Returns the window, newest first. */
+    public List<PublishedVersion> getVersions() {
+        return versions;
+    }
+
+    public @Nullable PublishedVersion getLatest() {
+        List<PublishedVersion> window = versions;
+        return window.isEmpty() ? null : window.getFirst();
+    }
+
+    /** Returns the newest published version's number, or -1 if there is none. */
+    public long getLatestVersion() {
+        PublishedVersion latest = getLatest();
+        return latest == null ? -1 : latest.getVersion();
+    }
+
+    public @Nullable PublishedVersion findVersion(long versionNumber) {
+        for (PublishedVersion version : versions) {
+            if (version.getVersion() == versionNumber) {
+                return version;
+            }
+        }
+        return null;
+    }
+
+    /** Returns the newest version that has a signed root, fresh or not. */
+    public @Nullable PublishedVersion getActive() {
+        return active;
+    }
+
+    public @Nullable SignedRoot getActiveRoot() {
+        PublishedVersion version = active;
+        return version == null ? null : version.root();
+    }
+
+    /** Returns whether a client can still accept {@code version}. The monotonic clock covers a slow wall clock. */
+    public boolean isFresh(PublishedVersion version) {
+        long ageMillis = Math.max(
+                clock.millis() - version.header().timestampMillis(),
+                NANOSECONDS.toMillis(System.nanoTime() - version.publishedNanos()));
+        return ageMillis < Limits.MAX_ROOT_AGE_MILLIS;
+    }
+
+    /** Returns the newest hash that a bucket has in the window and that {@code filter} accepts. */
+    public @Nullable Hash findBucketHash(TreeId tree, int bucketIndex, Predicate<Hash> filter) {
+        for (PublishedVersion version : versions) {
+            if (bucketIndex >>> version.header().getBucketBits(tree) == 0) {
+                Hash hash = version.getBucketHash(tree, bucketIndex);
+                if (filter.test(hash)) {
+                    return hash;
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Returns the newest snapshot in which a bucket has {@code bucketHash}. The caller closes it. */
+    public @Nullable StoreSnapshot acquireSnapshot(TreeId tree, int bucketIndex, Hash bucketHash) {
+        return acquireFirstSnapshot(
+                snapshot -> snapshot.getBucketHash(tree, bucketIndex).equals(bucketHash));
+    }
+
+    /** Returns the newest snapshot, or null before the first version. The caller closes it. */
+    public @Nullable StoreSnapshot acquireLatestSnapshot() {
+        return acquireFirstSnapshot(_ -> true);
+    }
+
+    /** Completes with true once a publication or activation makes {@code condition} hold, or false on timeout. */
+    public CompletableFuture<Boolean> waitUntil(BooleanSupplier condition, Duration timeout) {
+        Waiter waiter = new Waiter(condition, new CompletableFuture<>());
+        waiters.add(waiter);
+        if (condition.getAsBoolean()) {
+            waiter.result().complete(true);
+        }
+        return waiter.result()
+                .completeOnTimeout(false, timeout.toNanos(), NANOSECONDS)
+                .whenComplete((_, _) -> waiters.remove(waiter));
+    }
+
+    /** Calls {@code listener} with each root that becomes active, on any thread and in any order. It must not block. */
+    public void addRootListener(Consumer<SignedRoot> listener) {
+        rootListeners.add(listener);
+    }
+
+    public void setCorruptionListener(CorruptionListener listener) {
+        corruptionListener = listener;
+    }
+
+    public void reportCorruption(TreeId tree, int bucketIndex) {
+        corruptionListener.onCorruptBucket(tree, bucketIndex);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        setVersions(List.of());
+        List<StoreSnapshot> released = snapshots;
+        snapshots = List.of();
+        released.forEach(StoreSnapshot::close);
+    }
+
+    private @Nullable StoreSnapshot acquireFirstSnapshot(Predicate<StoreSnapshot> filter) {
+        for (StoreSnapshot snapshot : snapshots) {
+            if (filter.test(snapshot)) {
+                // A snapshot is closed only after it left the list, so the retry reads a newer list.
+                return snapshot.tryRetain() ? snapshot : acquireFirstSnapshot(filter);
+            }
+        }
+        return null;
+    }
+
+    /** Prepends {@code snapshot} and closes the one at {@code evictedIndex}, unless that is negative. */
+    @GuardedBy("this")
+    private void addSnapshot(StoreSnapshot snapshot, int evictedIndex) {
+        List<StoreSnapshot> retained = new ArrayList<>(snapshots);
+        StoreSnapshot evicted = evictedIndex < 0 ? null : retained.remove(evictedIndex);
+        retained.addFirst(snapshot);
+        snapshots = List.copyOf(retained);
+        if (evicted != null) {
+            evicted.close();
+        }
+    }
+
+    /** Returns the active root if it changed. */
+    @CanIgnoreReturnValue
+    @GuardedBy("this")
+    private @Nullable SignedRoot setVersions(List<PublishedVersion> window) {
+        SignedRoot previous = getActiveRoot();
+        versions = List.copyOf(window);
+        active = window.stream()
+                .filter(version -> version.root() != null)
+                .findFirst()
+                .orElse(null);
+        return Objects.equals(previous, getActiveRoot()) ? null : getActiveRoot();
+    }
+
+    private void notifyChange(@Nullable SignedRoot activated) {
+        if (activated != null) {
+            rootListeners.forEach(listener -> listener.accept(activated));
+        }
+        for (Waiter waiter : waiters) {
+            if (waiter.condition().getAsBoolean()) {
+                waiter.result().complete(true);
+            }
+        }
+    }
+}

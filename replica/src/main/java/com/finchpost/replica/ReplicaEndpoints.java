@@ -1,0 +1,105 @@
+package com.finchpost.replica;
+
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.lookup.LookupHandler;
+import com.finchpost.replica.lookup.SectionCache;
+import com.finchpost.replica.lookup.SectionHandler;
+import com.finchpost.replica.lookup.SectionSource;
+import com.finchpost.replica.repair.RepairEndpoints;
+import com.finchpost.replica.time.NonceBatcher;
+import com.finchpost.replica.time.TimeSource;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Registers the routes that every node serves from its {@link Replica}, except the feed. */
+public final class ReplicaEndpoints {
+    /** A query and a signed root in base64url, and the parameter names. */
+    private static final int MAX_PARAMETER_BYTES = (Query.MAX_ENCODED_BYTES + SignedNote.MAX_BYTES) * 4 / 3 + 256;
+
+    private ReplicaEndpoints() {}
+
+    /** Registers the routes of a node that holds every shard and never forwards. */
+    public static void registerOrigin(
+            HttpServer server, NodeRuntime runtime, Replica replica, long cacheBytes, TimeSource timeSource) {
+        registerMirror(
+                server,
+                runtime,
+                replica,
+                cacheBytes,
+                timeSource,
+                SectionSource.NONE,
+                () -> ReadyShards.of(replica.getLatestVersion(), 1, Set.of(0)));
+    }
+
+    /** Registers the routes of a node that asks {@code forwarder} for the buckets that it lacks. */
+    public static void registerMirror(
+            HttpServer server,
+            NodeRuntime runtime,
+            Replica replica,
+            long cacheBytes,
+            TimeSource timeSource,
+            SectionSource forwarder,
+            Supplier<ReadyShards> readyShards) {
+        Router router = server.router();
+        SectionCache sections =
+                new SectionCache(replica, forwarder, cacheBytes, runtime.diskExecutor(), server.metrics());
+        addQueryRoute(
+                router,
+                "/v1/lookup",
+                TrafficClass.CLIENT,
+                new LookupHandler(TreeId.DATA, replica, sections, runtime.scheduler()));
+        addQueryRoute(
+                router,
+                "/v1/directory",
+                TrafficClass.CLIENT,
+                new LookupHandler(TreeId.DIRECTORY, replica, sections, runtime.scheduler()));
+        addQueryRoute(router, SectionHandler.PATH, TrafficClass.FORWARDED, new SectionHandler(replica, sections));
+        router.get("/v1/root", TrafficClass.CLIENT, Handler.immediate(_ -> serveRoot(replica)));
+        router.get(
+                "/v1/trust",
+                TrafficClass.TIME,
+                Handler.immediate(request -> Response.binary(replica.getTrustChain()
+                        .skipThrough(request.requireLongParameter("after"))
+                        .encode())));
+        router.get(
+                ReadyShards.PATH,
+                TrafficClass.SYNC,
+                Handler.immediate(_ -> Response.json(200, Json.encode(readyShards.get()))));
+
+        NonceBatcher batcher = new NonceBatcher(timeSource, runtime.scheduler(), server.metrics());
+        router.get(
+                "/v1/time",
+                TrafficClass.TIME,
+                request -> batcher.proveNonce(BinaryParameters.requireHash(request, "nonce"))
+                        .thenApply(proof -> Response.binary(proof.encode())));
+        new RepairEndpoints(replica, runtime.executor(), server.metrics()).registerRoutes(router);
+    }
+
+    private static void addQueryRoute(Router router, String path, TrafficClass trafficClass, Handler handler) {
+        router.get(path, trafficClass, handler);
+        router.post(
+                path,
+                trafficClass,
+                MAX_PARAMETER_BYTES,
+                request -> handler.handle(request.withQuery(request.bodyText().strip())));
+    }
+
+    private static Response serveRoot(Replica replica) {
+        SignedRoot root = replica.getActiveRoot();
+        if (root == null) {
+            throw new HttpException(503, "node has no signed root yet");
+        }
+        return Response.text(200, root.getEncoded().toUtf8());
+    }
+}

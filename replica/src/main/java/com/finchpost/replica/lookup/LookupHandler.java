@@ -1,0 +1,160 @@
+package com.finchpost.replica.lookup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.AnswerEncoder;
+import com.finchpost.protocol.proof.BucketQuery;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.Replica;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves {@code /v1/lookup} or {@code /v1/directory}. Every section of an answer belongs to one pinned version. */
+public final class LookupHandler implements Handler {
+    /** Longer waits are useless, because the client has hedged to another mirror by then. */
+    private static final Duration MIN_VERSION_TIMEOUT = Duration.ofMillis(200);
+
+    /** A node that is further behind {@code min_version} cannot reach it within the timeout. */
+    private static final int MAX_AWAITED_VERSIONS = 2;
+
+    /** Holders that lack the newest state of a bucket may have the previous one. Older states must be local. */
+    private static final int MAX_FORWARDED_VERSIONS = 2;
+
+    private static final Response NO_FRESH_ROOT = Response.retryLater(503, 1, "node has no fresh signed root");
+    private static final Response NO_SOURCE = Response.retryLater(503, 1, "node has no source for a queried bucket");
+
+    private final TreeId tree;
+    private final Replica replica;
+    private final SectionCache sections;
+    private final Executor eventLoops;
+
+    public LookupHandler(TreeId tree, Replica replica, SectionCache sections, Executor eventLoops) {
+        this.tree = tree;
+        this.replica = replica;
+        this.sections = sections;
+        this.eventLoops = eventLoops;
+    }
+
+    @Override
+    public CompletableFuture<Response> handle(Request request) {
+        String encodedQuery = request.requireParameter("q");
+        long minVersion = request.longParameter("min_version", 0);
+        if (!hasActiveVersion(minVersion) && activateClientRoot(request, minVersion) && !hasActiveVersion(minVersion)) {
+            return replica.waitUntil(() -> hasActiveVersion(minVersion), MIN_VERSION_TIMEOUT)
+                    .thenComposeAsync(_ -> answerQuery(encodedQuery, minVersion), eventLoops);
+        }
+        return answerQuery(encodedQuery, minVersion);
+    }
+
+    static Query decodeQuery(String encodedQuery) {
+        try {
+            return Query.decode(BinaryParameters.decode("q", encodedQuery));
+        } catch (VerificationException e) {
+            throw new HttpException(400, "parameter q: " + e.getMessage());
+        }
+    }
+
+    private boolean hasActiveVersion(long minVersion) {
+        PublishedVersion active = replica.getActive();
+        return active != null && active.getVersion() >= minVersion;
+    }
+
+    /** Returns whether the request has a valid root, whose version is therefore active or about to be published. */
+    private boolean activateClientRoot(Request request, long minVersion) {
+        String encodedRoot = request.parameter("root");
+        if (encodedRoot == null || minVersion - MAX_AWAITED_VERSIONS > replica.getLatestVersion()) {
+            return false;
+        }
+        try {
+            replica.activate(SignedRoot.decode(BinaryParameters.decode("root", encodedRoot)));
+            return true;
+        } catch (VerificationException e) {
+            if (e.getReason().provesMisbehavior()) {
+                throw new HttpException(400, "parameter root: " + e.getMessage());
+            }
+            // The key epochs differ, which the client learns from the root in the 409 response.
+            return false;
+        }
+    }
+
+    private CompletableFuture<Response> answerQuery(String encodedQuery, long minVersion) {
+        PublishedVersion version = replica.getActive();
+        if (version == null || !replica.isFresh(version)) {
+            return NO_FRESH_ROOT.toFuture();
+        }
+        if (version.getVersion() < minVersion) {
+            return Response.text(
+                            409, requireNonNull(version.root()).getEncoded().toUtf8())
+                    .toFuture();
+        }
+        SectionCache.Entry entry = tree == TreeId.DATA ? sections.findEntry(encodedQuery, version) : null;
+        if (entry != null) {
+            return encodeAnswer(version, List.of(entry.bucket()), List.of(entry.section()))
+                    .toFuture();
+        }
+        List<BucketQuery> buckets =
+                decodeQuery(encodedQuery).splitByBucket(version.header().getBucketBits(tree));
+        return answerAtVersion(version, buckets, minVersion, 0);
+    }
+
+    private CompletableFuture<Response> answerAtVersion(
+            PublishedVersion version, List<BucketQuery> buckets, long minVersion, int attemptIndex) {
+        List<CompletableFuture<byte[]>> loads = new ArrayList<>(buckets.size());
+        for (BucketQuery bucket : buckets) {
+            Hash bucketHash = version.getBucketHash(tree, bucket.bucketIndex());
+            loads.add(sections.getSection(tree, bucket, bucketHash, attemptIndex < MAX_FORWARDED_VERSIONS));
+        }
+        return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
+                .handle((_, error) -> error == null)
+                .thenCompose(complete -> {
+                    if (complete) {
+                        return encodeAnswer(version, buckets, Lists.transform(loads, CompletableFuture::join))
+                                .toFuture();
+                    }
+                    PublishedVersion older = findOlderVersion(version, buckets, loads);
+                    return older == null || older.getVersion() < minVersion
+                            ? NO_SOURCE.toFuture()
+                            : answerAtVersion(older, buckets, minVersion, attemptIndex + 1);
+                });
+    }
+
+    /** Returns the newest servable version before {@code failed} that needs none of the bucket states that failed. */
+    private @Nullable PublishedVersion findOlderVersion(
+            PublishedVersion failed, List<BucketQuery> buckets, List<CompletableFuture<byte[]>> loads) {
+        int[] failedBuckets = IntStream.range(0, buckets.size())
+                .filter(index -> loads.get(index).isCompletedExceptionally())
+                .map(index -> buckets.get(index).bucketIndex())
+                .toArray();
+        return replica.getVersions().stream()
+                .filter(version -> version.getVersion() < failed.getVersion() && version.root() != null)
+                .filter(version ->
+                        version.header().keyEpoch() == failed.header().keyEpoch() && replica.isFresh(version))
+                .filter(version -> Arrays.stream(failedBuckets)
+                        .noneMatch(bucketIndex -> version.getBucketHash(tree, bucketIndex)
+                                .equals(failed.getBucketHash(tree, bucketIndex))))
+                .findFirst()
+                .orElse(null);
+    }
+
+    private Response encodeAnswer(PublishedVersion version, List<BucketQuery> buckets, List<byte[]> encodedSections) {
+        return Response.binary(AnswerEncoder.encodeParts(
+                requireNonNull(version.root()), tree, version.topTree(), buckets, encodedSections));
+    }
+}

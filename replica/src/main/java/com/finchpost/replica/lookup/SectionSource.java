@@ -1,0 +1,16 @@
+package com.finchpost.replica.lookup;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.BucketQuery;
+import com.finchpost.server.HttpException;
+import java.util.concurrent.CompletableFuture;
+
+/** Supplies sections of data buckets that the local store lacks. */
+@FunctionalInterface
+public interface SectionSource {
+    SectionSource NONE =
+            (_, _) -> CompletableFuture.failedFuture(new HttpException(503, "node has no source for the bucket"));
+
+    /** Returns a section that has been verified against {@code bucketHash}, within a bounded time. Must not block. */
+    CompletableFuture<byte[]> fetchSection(BucketQuery bucket, Hash bucketHash);
+}

@@ -1,0 +1,2 @@
+/** Answers lookups from cached, stored and forwarded sections. See docs/mirror.md. */
+package com.finchpost.replica.lookup;

@@ -1,0 +1,174 @@
+package com.finchpost.replica.repair;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.CompressedBlock;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.PeerOutcome;
+import com.finchpost.store.StoreSnapshot;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Repairs a set of buckets: many small ones in one step, and a large one in consecutive key intervals. */
+public final class BucketJob implements RepairJob {
+    /** Bounds the fingerprints that are sent in vain, when a response fills up early, to about 5% of its size. */
+    private static final int TARGET_LOCAL_RECORDS = 3072;
+
+    /** The subtree sizes that are compared before single records are. See journal/repair.md. */
+    private static final List<Integer> MATCH_LEAF_COUNTS = List.of(128, 8);
+
+    /** A comparison of fewer subtrees costs more bytes than it saves. */
+    private static final int MIN_COMPARED_SUBTREES = 3;
+
+    private final TreeId tree;
+    private final Supplier<RepairTarget> targets;
+    private final Map<Integer, RecordKey> cursors;
+
+    @GuardedBy("this")
+    private final BitSet pending = new BitSet();
+
+    @GuardedBy("this")
+    private int remainingCount;
+
+    /**
+     * Creates a job.
+     *
+     * @param cursors a thread-safe map with the last repaired key of each partly repaired bucket; a later job that
+     *     receives the same map resumes there
+     */
+    public BucketJob(
+            TreeId tree, int[] bucketIndexes, Supplier<RepairTarget> targets, Map<Integer, RecordKey> cursors) {
+        this.tree = tree;
+        this.targets = targets;
+        this.cursors = cursors;
+        for (int bucketIndex : bucketIndexes) {
+            pending.set(bucketIndex);
+        }
+        remainingCount = bucketIndexes.length;
+    }
+
+    @Override
+    public synchronized boolean isComplete() {
+        return remainingCount == 0;
+    }
+
+    @Override
+    public synchronized boolean hasPendingStep() {
+        return !pending.isEmpty();
+    }
+
+    @Override
+    public synchronized Step takeStep() {
+        // In this order, the snapshot contains every delta up to the pinned version.
+        RepairTarget target = targets.get();
+        try (StoreSnapshot snapshot = target.openSnapshot()) {
+            List<LocalRange> ranges = new ArrayList<>();
+            int recordCount = 0;
+            int bucketIndex = pending.nextSetBit(0);
+            while (bucketIndex >= 0 && ranges.size() < RangeRequest.MAX_RANGES && recordCount < TARGET_LOCAL_RECORDS) {
+                ranges.add(new LocalRange(
+                        bucketIndex,
+                        target.getBucketHash(tree, bucketIndex),
+                        snapshot.getTrie(tree, bucketIndex),
+                        cursors.get(bucketIndex)));
+                recordCount += ranges.getLast().countUnmatchedRecords();
+                bucketIndex = pending.nextSetBit(bucketIndex + 1);
+            }
+            pending.clear(0, ranges.getLast().getBucketIndex() + 1);
+            StoreSnapshot retained = snapshot.retain();
+            return client -> {
+                Set<Integer> finished = new HashSet<>();
+                try (retained) {
+                    repairRanges(client, target, ranges, finished);
+                } finally {
+                    returnRanges(ranges, finished);
+                }
+            };
+        }
+    }
+
+    private synchronized void returnRanges(List<LocalRange> ranges, Set<Integer> finished) {
+        remainingCount -= finished.size();
+        for (LocalRange range : ranges) {
+            pending.set(range.getBucketIndex(), !finished.contains(range.getBucketIndex()));
+        }
+    }
+
+    /** Adds to {@code finished} the buckets that are repaired up to their end. */
+    private void repairRanges(RepairClient client, RepairTarget target, List<LocalRange> ranges, Set<Integer> finished)
+            throws RepairException, VerificationException, InterruptedException {
+        for (int leafCount : MATCH_LEAF_COUNTS) {
+            compareSubtrees(client, ranges, leafCount);
+        }
+        ranges.forEach(range -> range.splitUnmatched(1));
+        byte[] block = client.sendRequest(
+                RepairMethod.RECORDS, RangeRequest.writeAll(client, tree, ranges), RangeProof.MAX_RESPONSE_BYTES);
+        ByteReader response = new ByteReader(CompressedBlock.decode(block, RangeProof.MAX_RESPONSE_BYTES));
+
+        Map<Integer, RangeProofReader.Patch> patches = new LinkedHashMap<>();
+        int answeredCount = 0;
+        do {
+            LocalRange range = ranges.get(answeredCount++);
+            RangeProofReader.Patch patch = RangeProofReader.readPatch(response, range);
+            if (patch != null) {
+                patches.put(range.getBucketIndex(), patch);
+            }
+            boolean truncated = patch != null
+                    && !Objects.equals(patch.cursor(), range.getInterval().through());
+            if (truncated && response.getPosition() < RangeProof.TARGET_RESPONSE_BYTES) {
+                // Otherwise a source could slow repair down to one valid record per round trip.
+                throw VerificationException.badProof("range proof is truncated although the response is not full");
+            }
+        } while (answeredCount < ranges.size() && response.getPosition() < RangeProof.TARGET_RESPONSE_BYTES);
+        response.expectEnd();
+
+        if (target.applyPatch(
+                tree,
+                patches.values().stream()
+                        .flatMap(patch -> patch.mutations().stream())
+                        .toList())) {
+            patches.forEach((bucketIndex, patch) -> {
+                if (patch.cursor() == null) {
+                    cursors.remove(bucketIndex);
+                    finished.add(bucketIndex);
+                } else {
+                    cursors.put(bucketIndex, patch.cursor());
+                }
+            });
+        }
+        if (patches.size() < answeredCount) {
+            throw new RepairException(
+                    PeerOutcome.UNAVAILABLE, "source has " + patches.size() + " of " + answeredCount + " buckets");
+        }
+    }
+
+    private void compareSubtrees(RepairClient client, List<LocalRange> ranges, int leafCount)
+            throws RepairException, InterruptedException {
+        List<LocalRange> compared = ranges.stream()
+                .filter(range -> range.countUnmatchedRecords() > MIN_COMPARED_SUBTREES * leafCount)
+                .toList();
+        if (compared.isEmpty()) {
+            return;
+        }
+        compared.forEach(range -> range.splitUnmatched(leafCount));
+        ByteWriter request = RangeRequest.writeAll(client, tree, compared);
+        BitSet matches =
+                BitSet.valueOf(client.sendRequest(RepairMethod.MATCHES, request, request.size() / Fingerprinter.BYTES));
+        int firstBit = 0;
+        for (LocalRange range : compared) {
+            int endBit = firstBit + range.getSubtrees().size();
+            range.setMatched(matches.get(firstBit, endBit));
+            firstBit = endBit;
+        }
+    }
+}

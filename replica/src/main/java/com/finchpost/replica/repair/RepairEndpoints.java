@@ -1,0 +1,98 @@
+package com.finchpost.replica.repair;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.Replica;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import com.finchpost.store.TopTree;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The serving side of repair. It keeps no state between requests and needs no fresh root. */
+public final class RepairEndpoints {
+    private static final int MAX_CONCURRENT_REQUESTS = 4;
+    private static final long QUEUE_TIMEOUT_MILLIS = 1000;
+
+    /** A requester learns of a version from its manifest, slightly before this node has applied it. */
+    private static final Duration VERSION_TIMEOUT = Duration.ofMillis(1500);
+
+    private final Replica replica;
+    private final Executor executor;
+    private final Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS, true);
+    private final LongAdder sentBytes;
+
+    public RepairEndpoints(Replica replica, Executor executor, Metrics metrics) {
+        this.replica = replica;
+        this.executor = executor;
+        sentBytes = metrics.counter("finchpost_repair_served_bytes_total", "Body bytes of repair responses sent.");
+    }
+
+    public void registerRoutes(Router router) {
+        for (RepairMethod method : RepairMethod.values()) {
+            router.post(
+                    method.getPath(),
+                    TrafficClass.REPAIR,
+                    RepairMethod.MAX_REQUEST_BYTES,
+                    Handler.blocking(executor, request -> handleRequest(method, new ByteReader(request.body()))));
+        }
+    }
+
+    private Response handleRequest(RepairMethod method, ByteReader reader) throws Exception {
+        try {
+            reader.expectFormat("repair request", RepairMethod.FORMAT);
+            Fingerprinter fingerprinter = new Fingerprinter(reader.readLong());
+            RangeServer ranges = new RangeServer(replica, fingerprinter);
+            return switch (method) {
+                case TOP_TREE -> {
+                    TopTree topTree = awaitTopTree(reader.readLong(), reader.readHash());
+                    yield respondWithPermit(() -> TopTreeDiff.answerRequest(reader, fingerprinter, topTree));
+                }
+                case MATCHES -> respondWithPermit(() -> ranges.answerMatches(RangeRequest.readAll(reader)));
+                case RECORDS -> respondWithPermit(() -> ranges.answerRecords(RangeRequest.readAll(reader)));
+            };
+        } catch (VerificationException e) {
+            throw new HttpException(400, e.getMessage());
+        }
+    }
+
+    private Response respondWithPermit(Callable<byte[]> encoder) throws Exception {
+        if (!permits.tryAcquire(QUEUE_TIMEOUT_MILLIS, MILLISECONDS)) {
+            throw new HttpException(503, "node is serving " + MAX_CONCURRENT_REQUESTS + " repair requests");
+        }
+        try {
+            byte[] body = encoder.call();
+            sentBytes.add(body.length);
+            return Response.binary(body);
+        } finally {
+            permits.release();
+        }
+    }
+
+    private TopTree awaitTopTree(long version, Hash dataRoot) {
+        if (findTopTree(dataRoot).isEmpty() && version - Replica.WINDOW_SIZE < replica.getLatestVersion()) {
+            replica.waitUntil(() -> replica.getLatestVersion() >= version, VERSION_TIMEOUT)
+                    .join();
+        }
+        return findTopTree(dataRoot).orElseThrow(() -> new HttpException(404, "node does not have version " + version));
+    }
+
+    private Optional<TopTree> findTopTree(Hash dataRoot) {
+        return replica.getVersions().stream()
+                .map(PublishedVersion::topTree)
+                .filter(tree -> tree.rootHash().equals(dataRoot))
+                .findFirst();
+    }
+}

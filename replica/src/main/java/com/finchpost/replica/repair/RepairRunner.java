@@ -1,0 +1,118 @@
+package com.finchpost.replica.repair;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.replica.PeerOutcome;
+import com.finchpost.server.Metrics;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Throwables;
+import java.time.Duration;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the steps of a {@link RepairJob} in parallel, each against the source that a selector chooses. Thread-safe. */
+public final class RepairRunner {
+    public static final int MAX_PARALLEL_STEPS = 4;
+    private static final Logger LOG = LoggerFactory.getLogger(RepairRunner.class);
+
+    /** How often a free worker looks for a source while other steps are running. */
+    private static final long POLL_INTERVAL_MILLIS = 100;
+
+    private final HttpTransport transport;
+    private final Metrics metrics;
+    private final LongAdder transferredBytes;
+
+    public RepairRunner(HttpTransport transport, Metrics metrics) {
+        this.transport = transport;
+        this.metrics = metrics;
+        transferredBytes = metrics.counter(
+                "finchpost_repair_transferred_bytes_total",
+                "Body bytes of this node's repair requests and their responses.");
+    }
+
+    public long getTransferredBytes() {
+        return transferredBytes.sum();
+    }
+
+    /**
+     * Runs {@code job} until it has no more steps, no source is available, or {@code timeSlice} has passed. No step is
+     * running when this method returns or throws.
+     *
+     * @return whether the job is complete
+     */
+    public boolean runJob(RepairJob job, RepairSource.Selector sources, Duration timeSlice)
+            throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeSlice.toNanos();
+        ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
+        CompletionService<PeerOutcome> completions = new ExecutorCompletionService<>(workers);
+        try {
+            int runningCount = 0;
+            while (true) {
+                boolean mayStart = runningCount < MAX_PARALLEL_STEPS
+                        && System.nanoTime() - deadlineNanos < 0
+                        && job.hasPendingStep();
+                RepairSource source = mayStart ? sources.acquireSource() : null;
+                if (source != null) {
+                    RepairJob.Step step = takeStep(job, source);
+                    var _ = completions.submit(() -> runStep(step, source));
+                    runningCount++;
+                } else if (runningCount == 0) {
+                    return job.isComplete();
+                } else {
+                    Future<PeerOutcome> finished = completions.poll(POLL_INTERVAL_MILLIS, MILLISECONDS);
+                    if (finished != null) {
+                        runningCount--;
+                        metrics.counter(
+                                        "finchpost_repair_steps_total",
+                                        "Repair steps, by outcome.",
+                                        "outcome",
+                                        finished.get().getLabel())
+                                .increment();
+                    }
+                }
+            }
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw new IllegalStateException("Repair step failed", e);
+        } finally {
+            workers.shutdownNow();
+            workers.close();
+        }
+    }
+
+    private static RepairJob.Step takeStep(RepairJob job, RepairSource source) {
+        try {
+            return job.takeStep();
+        } catch (RuntimeException e) {
+            source.release().accept(PeerOutcome.BUSY);
+            throw e;
+        }
+    }
+
+    private PeerOutcome runStep(RepairJob.Step step, RepairSource source) throws InterruptedException {
+        // A local failure is not the source's fault, and BUSY carries no penalty.
+        PeerOutcome outcome = PeerOutcome.BUSY;
+        try {
+            step.run(new RepairClient(transport, source.url(), transferredBytes));
+            outcome = PeerOutcome.VERIFIED;
+        } catch (RepairException e) {
+            LOG.debug("Repair request to {} failed: {}", source.url(), e.getMessage());
+            outcome = e.getOutcome();
+        } catch (VerificationException e) {
+            LOG.warn("Repair data from {} is invalid: {}", source.url(), e.getMessage());
+            outcome = PeerOutcome.INVALID;
+        } finally {
+            source.release().accept(outcome);
+        }
+        return outcome;
+    }
+}

@@ -1,0 +1,16 @@
+package com.finchpost.replica.repair;
+
+import com.finchpost.replica.PeerOutcome;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A node that is reserved for one repair step. {@code release} is called once, with the step's outcome. */
+public record RepairSource(String url, Consumer<PeerOutcome> release) {
+    /** Chooses the source of each step. */
+    @FunctionalInterface
+    public interface Selector {
+        /** Returns null if no source is available now. */
+        @Nullable
+        RepairSource acquireSource();
+    }
+}

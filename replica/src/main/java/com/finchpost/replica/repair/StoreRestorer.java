@@ -1,0 +1,120 @@
+package com.finchpost.replica.repair;
+
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.PeerOutcome;
+import com.finchpost.server.Metrics;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
+import com.finchpost.transport.HttpTransport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/** Rolls a whole store, such as a restored backup, forward to one version that other nodes still have. */
+public final class StoreRestorer {
+    /** A node that answers nothing but "busy" for this many consecutive requests is given up. */
+    private static final int MAX_BUSY_RESPONSES = 100;
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration TIME_SLICE = Duration.ofMinutes(1);
+
+    private final RepairRunner runner;
+    private final List<String> sourceUrls;
+    private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
+
+    /** Creates a restorer. The nodes at {@code sourceUrls} are untrusted, and each may hold only some shards. */
+    public StoreRestorer(HttpTransport transport, List<String> sourceUrls) {
+        this.runner = new RepairRunner(transport, new Metrics());
+        this.sourceUrls = List.copyOf(sourceUrls);
+    }
+
+    /**
+     * Makes both trees of {@code store} equal to the version of {@code header}, which the caller has authenticated, and
+     * syncs it. Metadata is unchanged. Nothing else may write to the store meanwhile.
+     *
+     * @throws IOException if no source supplies some part; the store is then between versions, and another call resumes
+     */
+    public void restoreVersion(MerkleStore store, VersionHeader header) throws IOException, InterruptedException {
+        failureCounts.clear();
+        TopTree stored;
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            stored = snapshot.getTopTree(TreeId.DATA);
+        }
+        TopTreeJob topTreeJob = new TopTreeJob(header, stored);
+        completeJob(topTreeJob, "the top tree", header);
+        FixedVersionTarget target = new FixedVersionTarget(store, header, topTreeJob.getTopTree());
+        completeJob(target.createDirectoryJob(), "the directory", header);
+
+        // No shard is smaller than one part, so a source that holds any of a part holds all of it.
+        int partSize = Math.max(1, stored.getBucketCount() / TreeLayout.MAX_SHARD_COUNT);
+        for (int first = 0; first < stored.getBucketCount(); first += partSize) {
+            int[] differing = stored.findDifferingBuckets(target.topTree(), first, first + partSize);
+            completeJob(
+                    new BucketJob(TreeId.DATA, differing, () -> target, new ConcurrentHashMap<>()),
+                    "buckets " + first + " to " + (first + partSize - 1),
+                    header);
+        }
+        try (StoreSnapshot snapshot = store.openSnapshot()) {
+            for (TreeId tree : TreeId.values()) {
+                if (!snapshot.getTopTree(tree).rootHash().equals(header.getRoot(tree))) {
+                    throw new IOException("Store is corrupt: its " + tree + " tree differs from version "
+                            + header.version() + " after repair");
+                }
+            }
+        }
+        store.sync();
+    }
+
+    /** Returns the body bytes of all requests and responses so far. */
+    public long getTransferredBytes() {
+        return runner.getTransferredBytes();
+    }
+
+    private void completeJob(RepairJob job, String partName, VersionHeader header)
+            throws IOException, InterruptedException {
+        Queue<String> idleUrls = new ConcurrentLinkedQueue<>(sourceUrls.stream()
+                .filter(url -> failureCounts.getOrDefault(url, 0) < MAX_BUSY_RESPONSES)
+                .toList());
+        Queue<String> retryUrls = new ConcurrentLinkedQueue<>();
+        RepairSource.Selector selector = () -> {
+            String url = idleUrls.poll();
+            return url == null
+                    ? null
+                    : new RepairSource(url, outcome -> {
+                        if (outcome == PeerOutcome.VERIFIED) {
+                            failureCounts.remove(url);
+                            idleUrls.add(url);
+                        } else if (outcome != PeerOutcome.UNAVAILABLE
+                                && failureCounts.merge(url, getFailureWeight(outcome), Integer::sum)
+                                        < MAX_BUSY_RESPONSES) {
+                            retryUrls.add(url);
+                        }
+                    });
+        };
+        while (!runner.runJob(job, selector, TIME_SLICE)) {
+            idleUrls.addAll(retryUrls);
+            retryUrls.clear();
+            if (idleUrls.isEmpty()) {
+                throw new IOException("None of " + sourceUrls.size() + " sources supplied " + partName + " of version "
+                        + header.version());
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    /** Returns how many busy responses {@code outcome} counts as. */
+    private static int getFailureWeight(PeerOutcome outcome) {
+        return switch (outcome) {
+            case INVALID -> MAX_BUSY_RESPONSES;
+            case FAILED -> MAX_BUSY_RESPONSES / 2;
+            default -> 1;
+        };
+    }
+}

@@ -1,0 +1,2 @@
+/** Batches clients' nonces into time proofs. */
+package com.finchpost.replica.time;
