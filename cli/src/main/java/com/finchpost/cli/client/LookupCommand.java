@@ -1,0 +1,172 @@
+package com.finchpost.cli.client;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.finchpost.client.ClientBuilder;
+import com.finchpost.client.CompanyPage;
+import com.finchpost.client.FinchpostClient;
+import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.selection.AttemptListener;
+import com.finchpost.client.selection.SearchFailedException;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyHost;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "lookup", description = "Print the verified score and reviews of companies, or their proven absence.")
+public final class LookupCommand implements Callable<Integer> {
+    private static final int MAX_REVIEW_COUNT = Limits.MAX_QUERY_RECORDS - 1;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The network's client.json.")
+    private Path configFile;
+
+    @Option(
+            names = "--state",
+            paramLabel = "FILE",
+            description = "Holds the version floor. Default: a file under ~/.local/state/finchpost.")
+    private @Nullable Path stateFile;
+
+    @Option(names = "--reviews", paramLabel = "COUNT", description = "Reviews per company, 0 to 127.")
+    private int reviewCount = CompanyKeys.DEFAULT_PAGE_SIZE;
+
+    @Option(names = "--after", paramLabel = "KEY", description = "Start after this review key. For one company.")
+    private @Nullable String afterKey;
+
+    @Option(names = "--json", description = "Print one JSON object per company.")
+    private boolean json;
+
+    @Option(names = "--verbose", description = "Report each attempt on standard error.")
+    private boolean verbose;
+
+    @Parameters(arity = "1..*", paramLabel = "COMPANY", description = "A host name or URL.")
+    private List<String> companies;
+
+    /** A line of {@code --json}. {@code truncated} appears only if the byte cap ended the page early. */
+    record PageLine(
+            String company,
+            long version,
+            String signedAt,
+            @JsonInclude @Nullable String score,
+            List<CompanyPage.Review> reviews,
+            @Nullable Boolean truncated) {}
+
+    @Override
+    public Integer call() throws IOException {
+        checkArgument(
+                reviewCount >= 0 && reviewCount <= MAX_REVIEW_COUNT,
+                "--reviews is %s; expected 0 to %s (use --after for further pages)",
+                reviewCount,
+                MAX_REVIEW_COUNT);
+        Bytes cursor = parseCursor();
+        List<String> hosts = companies.stream().map(CompanyHost::normalize).toList();
+        int batchSize = Math.min(CompanyKeys.MAX_BATCH_COMPANIES, Limits.MAX_QUERY_RECORDS / (1 + reviewCount));
+        try (FinchpostClient client = buildClient()) {
+            for (List<String> batch : Lists.partition(hosts, batchSize)) {
+                List<CompanyPage> pages = cursor == null
+                        ? client.lookupCompanies(batch, reviewCount).join()
+                        : List.of(client.lookupPage(batch.getFirst(), reviewCount, cursor)
+                                .join());
+                for (CompanyPage page : pages) {
+                    // The byte cap grows with the limit, so the largest limit fits the most oversized reviews.
+                    printPage(
+                            isTruncated(page)
+                                    ? client.lookupPage(page.company(), MAX_REVIEW_COUNT, cursor)
+                                            .join()
+                                    : page);
+                }
+            }
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof SearchFailedException failure) {
+                throw new IOException(TerminalText.escapeControls(String.valueOf(failure.getMessage())), e);
+            }
+            throw e;
+        }
+        return 0;
+    }
+
+    private @Nullable Bytes parseCursor() {
+        if (afterKey == null) {
+            return null;
+        }
+        checkArgument(companies.size() == 1, "--after needs one company, not %s", companies.size());
+        checkArgument(
+                afterKey.startsWith(CompanyKeys.REVIEW_PREFIX),
+                "--after '%s' must start with '%s'",
+                afterKey,
+                CompanyKeys.REVIEW_PREFIX);
+        return CompanyKeys.parseKey(companies.getFirst(), afterKey).sortKey().appendByte(0);
+    }
+
+    private FinchpostClient buildClient() throws IOException {
+        ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class));
+        if (stateFile != null) {
+            builder.stateFile(stateFile);
+        }
+        if (verbose) {
+            builder.listener(new AttemptPrinter(spec.commandLine().getErr()));
+        }
+        return builder.build();
+    }
+
+    private boolean isTruncated(CompanyPage page) {
+        return page.cursor() != null && page.reviews().size() < reviewCount;
+    }
+
+    private void printPage(CompanyPage page) {
+        PrintWriter output = spec.commandLine().getOut();
+        if (json) {
+            output.println(Json.encodeLine(new PageLine(
+                    page.company(),
+                    page.version(),
+                    page.signedAt().toString(),
+                    page.score(),
+                    page.reviews().stream().limit(reviewCount).toList(),
+                    isTruncated(page) ? true : null)));
+        } else {
+            output.println(PageFormatter.formatPage(page, reviewCount));
+        }
+    }
+
+    private record AttemptPrinter(PrintWriter output) implements AttemptListener {
+        @Override
+        public void onAttemptStarted(Purpose purpose, NodeAddress node) {
+            printEvent(purpose, node, "asking " + node.url());
+        }
+
+        @Override
+        public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {
+            printEvent(purpose, node, "failed: " + failure.getMessage());
+        }
+
+        @Override
+        public void onAttemptAccepted(Purpose purpose, NodeAddress node, Duration responseTime) {
+            printEvent(purpose, node, "accepted after " + responseTime.toMillis() + " ms");
+        }
+
+        private void printEvent(Purpose purpose, NodeAddress node, String event) {
+            output.printf("%-6s %s: %s%n", purpose, node.id(), TerminalText.escapeControls(event));
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package com.finchpost.cli.client;
+
+import com.finchpost.client.CompanyPage;
+import com.finchpost.protocol.codec.Json;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/** Formats a page for people. Record text is indented and escaped, so it cannot imitate the verification line. */
+public final class PageFormatter {
+    private static final String VALUE_INDENT = "    ";
+
+    private PageFormatter() {}
+
+    /** Formats the score and the first {@code reviewCount} reviews, ending with a line feed. */
+    public static String formatPage(CompanyPage page, int reviewCount) {
+        StringBuilder text = new StringBuilder("%s: verified at version %s, signed %s, from %s%n"
+                .formatted(
+                        page.company(),
+                        page.version(),
+                        page.signedAt(),
+                        page.servedBy().id()));
+        if (page.score() == null) {
+            text.append("  no score (proven absent)\n");
+        } else {
+            appendRecord(text, "score", page.score());
+        }
+        List<CompanyPage.Review> reviews =
+                page.reviews().stream().limit(reviewCount).toList();
+        reviews.forEach(review -> appendRecord(text, review.key(), review.value()));
+        if (reviews.isEmpty()) {
+            text.append(reviewCount > 0 ? "  no reviews (proven absent)\n" : "");
+        } else if (page.cursor() != null || page.reviews().size() > reviews.size()) {
+            text.append("  next page: --after ")
+                    .append(TerminalText.escapeControls(reviews.getLast().key()))
+                    .append('\n');
+        }
+        return text.toString();
+    }
+
+    private static void appendRecord(StringBuilder text, String key, String value) {
+        text.append("  ").append(TerminalText.escapeControls(key)).append('\n');
+        splitMembers(value).stream()
+                .flatMap(String::lines)
+                .forEach(line -> text.append(VALUE_INDENT)
+                        .append(TerminalText.escapeControls(line))
+                        .append('\n'));
+    }
+
+    /** Returns {@code name: value} for each member of a JSON object, and any other value unchanged. */
+    private static List<String> splitMembers(String value) {
+        try {
+            JsonNode json = Json.MAPPER.readTree(value);
+            if (!json.isObject() || json.isEmpty()) {
+                return List.of(value);
+            }
+            return json.propertyStream()
+                    .map(member -> member.getKey() + ": "
+                            + (member.getValue().isString() ? member.getValue().stringValue() : member.getValue()))
+                    .toList();
+        } catch (JacksonException _) {
+            return List.of(value);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package com.finchpost.cli.client;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Makes untrusted text safe to print on a terminal. */
+public final class TerminalText {
+    /** C0 and C1 controls, line separators, and the characters that change the direction of text. */
+    private static final Pattern CONTROL =
+            Pattern.compile("[\\p{Cc}\\p{Zl}\\p{Zp}\\x{061C}\\x{200E}\\x{200F}\\x{202A}-\\x{202E}\\x{2066}-\\x{2069}]");
+
+    private TerminalText() {}
+
+    /** Replaces each control character, line feeds included, with a visible escape. */
+    public static String escapeControls(String text) {
+        return CONTROL.matcher(text)
+                .replaceAll(match -> Matcher.quoteReplacement(
+                        "\\u%04x".formatted((int) match.group().charAt(0))));
+    }
+}

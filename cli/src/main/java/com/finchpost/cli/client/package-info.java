@@ -1,0 +1,2 @@
+/** The commands that read and write records. */
+package com.finchpost.cli.client;
