@@ -1,0 +1,57 @@
+package com.finchpost.cli.load;
+
+import com.finchpost.harness.load.LoadReport;
+import com.finchpost.harness.load.LoadResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "report", description = "Merge results and check their answers. Exits 1 if any answer was wrong.")
+final class LoadReportCommand implements Callable<Integer> {
+    private static final int MAX_PRINTED_MISMATCHES = 20;
+
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--json", description = "Print one JSON object. An infinite wait is null.")
+    private boolean json;
+
+    @Option(names = "--timeline", paramLabel = "FILE", description = "Write one JSON line per second to this file.")
+    private @Nullable Path timelineFile;
+
+    @Parameters(
+            arity = "1..*",
+            paramLabel = "FILE",
+            description = "The results of one run's readers, and of every writer since the import.")
+    private List<Path> resultFiles;
+
+    @Override
+    public Integer call() throws IOException {
+        List<LoadResult> results = new ArrayList<>();
+        for (Path file : resultFiles) {
+            results.add(LoadResult.readFile(file));
+        }
+        LoadReport report = new LoadReport(results);
+        spec.commandLine().getOut().println(report.summarize().format(json));
+        report.listMismatches().stream()
+                .limit(MAX_PRINTED_MISMATCHES)
+                .forEach(mismatch -> spec.commandLine().getErr().println("wrong answer: " + mismatch));
+        if (timelineFile != null) {
+            Files.write(
+                    timelineFile,
+                    report.listTimeline().stream()
+                            .map(second -> second.format(true))
+                            .toList());
+        }
+        return report.countWrongAnswers() == 0 ? 0 : 1;
+    }
+}

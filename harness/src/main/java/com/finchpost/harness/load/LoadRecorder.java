@@ -1,0 +1,46 @@
+package com.finchpost.harness.load;
+
+import com.finchpost.transport.ChannelCustomizer;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** One generator's statistics for each measured second. Thread-safe. */
+public final class LoadRecorder {
+    private final long firstSecond;
+    private final List<IntervalStatistics> seconds;
+    private final IntervalStatistics unmeasured = new IntervalStatistics();
+
+    LoadRecorder(LoadSchedule schedule) {
+        firstSecond = schedule.getFirstMeasuredSecond();
+        seconds = Stream.generate(IntervalStatistics::new)
+                .limit(schedule.durationSeconds())
+                .toList();
+    }
+
+    /** Returns a customiser that counts a client's connections and bytes. */
+    public ChannelCustomizer createTrafficCounter() {
+        return (channel, _) -> channel.pipeline().addLast(new TrafficCounter(this));
+    }
+
+    /** Adds to the counter of the current second. */
+    void addCount(LoadCounter counter, long amount) {
+        getSecond(System.currentTimeMillis() / 1000).addCount(counter, amount);
+    }
+
+    /** Counts a wrong answer in the nearest measured second, so that one during the warm-up also fails the run. */
+    void recordWrongAnswer(long second) {
+        seconds.get(Math.clamp(second - firstSecond, 0, seconds.size() - 1)).addCount(LoadCounter.WRONG_ANSWERS, 1);
+    }
+
+    IntervalStatistics getSecond(long second) {
+        long index = second - firstSecond;
+        return index >= 0 && index < seconds.size() ? seconds.get((int) index) : unmeasured;
+    }
+
+    List<IntervalStatistics.Stored> exportSeconds() {
+        return IntStream.range(0, seconds.size())
+                .mapToObj(index -> seconds.get(index).toStored(firstSecond + index))
+                .toList();
+    }
+}

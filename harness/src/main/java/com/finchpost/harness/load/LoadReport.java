@@ -1,0 +1,158 @@
+package com.finchpost.harness.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.check.AnswerChecker;
+import com.finchpost.harness.load.check.WrittenEdit;
+import com.finchpost.protocol.write.WriteResult.Outcome;
+import com.google.common.math.Quantiles;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The merged and checked results of any number of readers and writers. */
+public final class LoadReport {
+    private static final int WINDOW_SECONDS = 10;
+    private static final List<LoadCounter> COST_COUNTERS = List.of(
+            LoadCounter.BYTES_SENT,
+            LoadCounter.LOOKUP_ATTEMPTS,
+            LoadCounter.TIME_ATTEMPTS,
+            LoadCounter.CONNECTS,
+            LoadCounter.HANDSHAKES);
+
+    private final NavigableMap<Long, List<IntervalStatistics.Stored>> seconds;
+    private final List<WrittenEdit> edits;
+    private final IntervalStatistics total;
+    private final AnswerChecker.Verdict verdict;
+
+    /** Checks the answers. {@code results} must include every writer that the network has had since its import. */
+    public LoadReport(List<LoadResult> results) {
+        List<Dataset> datasets =
+                results.stream().map(LoadResult::dataset).distinct().toList();
+        checkArgument(datasets.size() == 1, "the results must have one dataset, but have %s", datasets);
+        seconds = results.stream()
+                .flatMap(result -> result.seconds().stream())
+                .collect(Collectors.groupingBy(IntervalStatistics.Stored::second, TreeMap::new, Collectors.toList()));
+        edits = results.stream().flatMap(result -> result.edits().stream()).toList();
+        total = mergeSeconds(Long.MIN_VALUE, Long.MAX_VALUE);
+        verdict = AnswerChecker.checkAnswers(
+                datasets.getFirst(),
+                edits,
+                results.stream()
+                        .flatMap(result -> Stream.ofNullable(result.answers()))
+                        .toList());
+    }
+
+    public IntervalStatistics getTotal() {
+        return total;
+    }
+
+    /** Returns the number of wrong answers. Identical wrong pages seen by one generator count once. */
+    public long countWrongAnswers() {
+        return total.getCount(LoadCounter.WRONG_ANSWERS) + verdict.mismatches().size();
+    }
+
+    public List<String> listMismatches() {
+        return verdict.mismatches();
+    }
+
+    /** Returns the edits that ended in the measured seconds, or all of them if there are no reads. */
+    public List<WrittenEdit> listMeasuredEdits() {
+        return edits.stream()
+                .filter(edit -> seconds.isEmpty() || edit.finishedAt() / 1000 >= seconds.firstKey())
+                .toList();
+    }
+
+    public Figures summarize() {
+        long lookupCount = total.countLookups(ClientClass.values());
+        Figures figures = new Figures()
+                .putCount("lookups", lookupCount)
+                .putRounded("lookups_per_second", (double) lookupCount / seconds.size())
+                .putCount("wrong_answers", countWrongAnswers())
+                .putCount("unchecked_companies", verdict.uncheckedCompanyCount())
+                .putExact("success_ratio", 1 - total.computePerLookup(LoadCounter.FAILED_LOOKUPS));
+        putWaits(figures, total);
+        figures.putRounded("p999_ms", total.computeWaitMillis(99.9, ClientClass.values()))
+                .putRounded(
+                        "worst_10s_p99_ms",
+                        findWorstWindow(window -> window.computeWaitMillis(99, ClientClass.values())))
+                .putRounded("origin_share", total.computePerLookup(LoadCounter.ORIGIN_ANSWERS))
+                .putRounded(
+                        "worst_10s_origin_share",
+                        findWorstWindow(window -> window.computePerLookup(LoadCounter.ORIGIN_ANSWERS)))
+                .putCount("origin_attempts", total.getCount(LoadCounter.ORIGIN_ATTEMPTS))
+                .putCount("rejected_responses", total.getCount(LoadCounter.REJECTED_RESPONSES))
+                .putCount("unavailable_responses", total.getCount(LoadCounter.UNAVAILABLE_RESPONSES))
+                .putRounded("bytes_per_lookup", total.computePerLookup(LoadCounter.BYTES_RECEIVED));
+        COST_COUNTERS.forEach(
+                counter -> figures.putRounded(formatName(counter) + "_per_lookup", total.computePerLookup(counter)));
+        putWrites(figures);
+        return figures;
+    }
+
+    /** Returns the figures of each second. */
+    public List<Figures> listTimeline() {
+        return seconds.keySet().stream()
+                .map(second -> {
+                    IntervalStatistics statistics = mergeSeconds(second, second + 1);
+                    Figures figures = new Figures()
+                            .putCount("second", second)
+                            .putCount("lookups", statistics.countLookups(ClientClass.values()));
+                    putWaits(figures, statistics);
+                    for (LoadCounter counter : LoadCounter.values()) {
+                        figures.putCount(formatName(counter), statistics.getCount(counter));
+                    }
+                    return figures;
+                })
+                .toList();
+    }
+
+    private static void putWaits(Figures figures, IntervalStatistics statistics) {
+        figures.putRounded("p50_ms", statistics.computeWaitMillis(50, ClientClass.values()))
+                .putRounded("p99_ms", statistics.computeWaitMillis(99, ClientClass.values()));
+        for (ClientClass clientClass : ClientClass.values()) {
+            figures.putRounded(formatName(clientClass) + "_p50_ms", statistics.computeWaitMillis(50, clientClass))
+                    .putRounded(formatName(clientClass) + "_p99_ms", statistics.computeWaitMillis(99, clientClass));
+        }
+    }
+
+    private void putWrites(Figures figures) {
+        List<WrittenEdit> measured = listMeasuredEdits();
+        if (measured.isEmpty()) {
+            return;
+        }
+        for (Outcome outcome : Outcome.values()) {
+            figures.putCount(
+                    "edits_" + formatName(outcome),
+                    measured.stream().filter(edit -> edit.outcome() == outcome).count());
+        }
+        figures.putRounded(
+                "write_p99_ms",
+                Quantiles.percentiles()
+                        .index(99)
+                        .compute(measured.stream().map(WrittenEdit::waitMillis).toList()));
+    }
+
+    private double findWorstWindow(ToDoubleFunction<IntervalStatistics> figure) {
+        return seconds.keySet().stream()
+                .limit(Math.max(1, seconds.size() - WINDOW_SECONDS + 1))
+                .mapToDouble(second -> figure.applyAsDouble(mergeSeconds(second, second + WINDOW_SECONDS)))
+                .max()
+                .orElse(Double.NaN);
+    }
+
+    private IntervalStatistics mergeSeconds(long fromSecond, long toSecond) {
+        IntervalStatistics merged = new IntervalStatistics();
+        seconds.subMap(fromSecond, toSecond).values().forEach(stored -> stored.forEach(merged::addStored));
+        return merged;
+    }
+
+    private static String formatName(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,46 @@
+package com.finchpost.harness.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** A warm-up that starts at {@code startSecond} (since 1970), followed by the measured interval. */
+public record LoadSchedule(long startSecond, int warmupSeconds, int durationSeconds) {
+    public LoadSchedule {
+        checkArgument(warmupSeconds >= 0, "warm-up is %s s; expected at least 0", warmupSeconds);
+        checkArgument(durationSeconds >= 1, "duration is %s s; expected at least 1", durationSeconds);
+    }
+
+    public static LoadSchedule startNow(int warmupSeconds, int durationSeconds) {
+        return new LoadSchedule(System.currentTimeMillis() / 1000 + 1, warmupSeconds, durationSeconds);
+    }
+
+    public long getFirstMeasuredSecond() {
+        return startSecond + warmupSeconds;
+    }
+
+    int getTotalSeconds() {
+        return warmupSeconds + durationSeconds;
+    }
+
+    /** Returns the start on the scale of {@link System#nanoTime}. */
+    long computeStartNanos() {
+        long remainingMillis = startSecond * 1000 - System.currentTimeMillis();
+        checkArgument(
+                remainingMillis > -1000L * Math.max(1, warmupSeconds / 2),
+                "the start time %s passed %s ms ago",
+                startSecond,
+                -remainingMillis);
+        return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
+    }
+
+    static void waitUntil(long nanoTime) throws InterruptedException {
+        for (long remaining = nanoTime - System.nanoTime(); remaining > 0; remaining = nanoTime - System.nanoTime()) {
+            LockSupport.parkNanos(remaining);
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+        }
+    }
+}

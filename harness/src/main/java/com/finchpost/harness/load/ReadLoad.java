@@ -1,0 +1,135 @@
+package com.finchpost.harness.load;
+
+import com.finchpost.client.CompanyPage;
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.check.AnswerLog;
+import com.finchpost.protocol.Limits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Open-loop lookups with Poisson arrivals. A wait counts from the scheduled time, so it includes any lateness of the
+ * generator itself. During the warm-up the rate and the population grow gradually, which gives the JIT compiler time.
+ */
+public final class ReadLoad {
+    private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final double RAMP_SHARE_OF_WARMUP = 0.7;
+    private static final double INITIAL_RATE_SHARE = 0.01;
+
+    private final Dataset dataset;
+    private final ReadTraffic traffic;
+    private final LoadSchedule schedule;
+    private final LoadRecorder recorder;
+    private final AnswerLog answers = new AnswerLog();
+    private final RandomGenerator random = new SplittableRandom();
+    private final Semaphore finishedLookups = new Semaphore(0);
+
+    /** {@code minVersion} is the highest version that the client had returned when the lookup started. */
+    private record Lookup(
+            ClientPopulation.Selection selection,
+            int rank,
+            boolean absent,
+            long minVersion,
+            long scheduledNanos,
+            long second) {}
+
+    private ReadLoad(Dataset dataset, ReadTraffic traffic, LoadSchedule schedule) {
+        this.dataset = dataset;
+        this.traffic = traffic;
+        this.schedule = schedule;
+        recorder = new LoadRecorder(schedule);
+    }
+
+    /**
+     * Blocks until the schedule and its last lookup have ended.
+     *
+     * @param editLimit a bound above the index of every edit that is ever written to the network
+     */
+    public static LoadResult run(
+            Dataset dataset,
+            ReadTraffic traffic,
+            LoadSchedule schedule,
+            SimulatedClient.Factory clients,
+            long editLimit)
+            throws IOException, InterruptedException {
+        ReadLoad load = new ReadLoad(dataset, traffic, schedule);
+        try (ClientPopulation population = new ClientPopulation(clients, load.recorder)) {
+            load.finishedLookups.acquire(load.scheduleLookups(population));
+        }
+        return LoadResult.ofReads(dataset, load.recorder.exportSeconds(), load.answers.compact(dataset, editLimit));
+    }
+
+    private int scheduleLookups(ClientPopulation population) throws IOException, InterruptedException {
+        long startNanos = schedule.computeStartNanos();
+        int lookupCount = 0;
+        for (double offsetSeconds = 0; offsetSeconds < schedule.getTotalSeconds(); lookupCount++) {
+            double rampSeconds = RAMP_SHARE_OF_WARMUP * schedule.warmupSeconds();
+            double progress = offsetSeconds >= rampSeconds ? 1 : Math.pow(offsetSeconds / rampSeconds, 2);
+            long scheduledNanos = startNanos + (long) (offsetSeconds * 1e9);
+            LoadSchedule.waitUntil(scheduledNanos);
+            int populationSize = Math.max(1, (int) (progress * traffic.clientCount()));
+            startLookup(
+                    population.selectClient(drawClientClass(), populationSize, random),
+                    scheduledNanos,
+                    schedule.startSecond() + (long) offsetSeconds);
+            offsetSeconds +=
+                    random.nextExponential() / (traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE));
+        }
+        return lookupCount;
+    }
+
+    private ClientClass drawClientClass() {
+        double draw = random.nextDouble();
+        if (draw < traffic.newShare()) {
+            return ClientClass.NEW;
+        }
+        return draw < traffic.newShare() + traffic.coldShare() ? ClientClass.COLD : ClientClass.WARM;
+    }
+
+    private void startLookup(ClientPopulation.Selection selection, long scheduledNanos, long second) {
+        boolean hot = random.nextDouble() < traffic.hotShare();
+        boolean absent = !hot && random.nextDouble() < ReadTraffic.ABSENCE_SHARE;
+        int rank = hot ? 0 : dataset.sampleRank(random);
+        ClientPopulation.Member member = selection.member();
+        var lookup = new Lookup(selection, rank, absent, member.highestVersion().get(), scheduledNanos, second);
+        member.pendingCount().incrementAndGet();
+        var _ = member.client()
+                .lookup()
+                .apply(absent ? dataset.getAbsentCompany(rank) : dataset.getCompany(rank))
+                .orTimeout(scheduledNanos + DEADLINE_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .whenComplete((page, _) -> {
+                    recordOutcome(lookup, page);
+                    member.pendingCount().decrementAndGet();
+                    finishedLookups.release();
+                });
+    }
+
+    private void recordOutcome(Lookup lookup, @Nullable CompanyPage page) {
+        long waitNanos = System.nanoTime() - lookup.scheduledNanos();
+        IntervalStatistics statistics = recorder.getSecond(lookup.second());
+        if (page == null || waitNanos > DEADLINE_NANOS) {
+            statistics.recordFailure(lookup.selection().clientClass());
+        } else {
+            statistics.recordWait(lookup.selection().clientClass(), waitNanos);
+        }
+        if (page != null) {
+            checkAnswer(lookup, page);
+        }
+    }
+
+    private void checkAnswer(Lookup lookup, CompanyPage page) {
+        lookup.selection().member().highestVersion().accumulateAndGet(page.version(), Math::max);
+        boolean stale = System.currentTimeMillis() - page.signedAt().toEpochMilli() > Limits.MAX_ROOT_AGE_MILLIS;
+        boolean hasRecords = page.score() != null || !page.reviews().isEmpty();
+        if (stale || page.version() < lookup.minVersion() || (lookup.absent() && hasRecords)) {
+            recorder.recordWrongAnswer(lookup.second());
+        } else if (!lookup.absent()) {
+            answers.recordAnswer(lookup.rank(), page);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package com.finchpost.harness.load.check;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.protocol.write.WriteResult.Outcome;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Compares each observed page, at its lowest and highest version, with a replay of the acknowledged edits. */
+public final class AnswerChecker {
+    /**
+     * The result of a check.
+     *
+     * @param mismatches a description of each wrong page
+     * @param uncheckedCompanyCount the observed companies that have an edit with an unknown outcome
+     */
+    public record Verdict(List<String> mismatches, long uncheckedCompanyCount) {}
+
+    private AnswerChecker() {}
+
+    public static Verdict checkAnswers(Dataset dataset, List<WrittenEdit> edits, List<StoredAnswers> answers) {
+        long editCount =
+                edits.stream().mapToLong(edit -> edit.editIndex() + 1).max().orElse(0);
+        answers.forEach(stored -> checkArgument(
+                editCount <= stored.editLimit(),
+                "%s edits were written, but a reader kept its answers only for an edit limit of %s",
+                editCount,
+                stored.editLimit()));
+        Map<Integer, List<WrittenEdit>> acknowledged = groupByRank(dataset, edits, Outcome.ACKNOWLEDGED);
+        Set<Integer> uncertainRanks =
+                groupByRank(dataset, edits, Outcome.UNKNOWN).keySet();
+        Map<Integer, List<Observation>> observations = answers.stream()
+                .flatMap(stored -> stored.listObservations().stream())
+                .collect(Collectors.groupingBy(Observation::rank));
+        List<String> mismatches = observations.entrySet().parallelStream()
+                .filter(company -> !uncertainRanks.contains(company.getKey()))
+                .flatMap(company -> checkCompany(
+                        dataset,
+                        company.getKey(),
+                        acknowledged.getOrDefault(company.getKey(), List.of()),
+                        company.getValue()))
+                .toList();
+        return new Verdict(
+                mismatches,
+                uncertainRanks.stream().filter(observations::containsKey).count());
+    }
+
+    private static Map<Integer, List<WrittenEdit>> groupByRank(
+            Dataset dataset, List<WrittenEdit> edits, Outcome outcome) {
+        return edits.stream()
+                .filter(edit -> edit.outcome() == outcome)
+                .collect(Collectors.groupingBy(
+                        edit -> dataset.getEdit(edit.editIndex()).companyRank()));
+    }
+
+    private static Stream<String> checkCompany(
+            Dataset dataset, int rank, List<WrittenEdit> acknowledged, List<Observation> observations) {
+        NavigableMap<Long, Set<Integer>> expected = CompanyModel.replayEdits(dataset, rank, acknowledged);
+        int importedDigest = CompanyModel.digestImportedPage(dataset, rank);
+        return observations.stream()
+                .flatMap(seen -> LongStream.of(seen.firstVersion(), seen.lastVersion())
+                        .filter(version -> !requireNonNull(expected.floorEntry(version))
+                                .getValue()
+                                .contains(seen.digestDifference() ^ importedDigest))
+                        .limit(1)
+                        .mapToObj(version -> dataset.getCompany(rank) + " at version " + version));
+    }
+}

@@ -1,0 +1,2 @@
+/** Open-loop read and write load, and its mergeable results. */
+package com.finchpost.harness.load;
