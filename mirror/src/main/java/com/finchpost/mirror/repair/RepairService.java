@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.finchpost.mirror.holder.HolderTable;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.ReadyShards;
@@ -191,6 +192,16 @@ public final class RepairService implements AutoCloseable {
     public long getDiskUsageBytes() {
         StoreWriter opened = writer;
         return opened == null ? 0 : opened.getStore().getDiskUsageBytes();
+    }
+
+    /** Estimates the disk bytes of one shard, or returns 0 before the store is open. */
+    public long estimateShardBytes(int shardCount, int shard) {
+        StoreWriter opened = writer;
+        if (opened == null) {
+            return 0;
+        }
+        TreeLayout layout = new TreeLayout(opened.getStoredTree(TreeId.DATA).bucketBits(), shardCount);
+        return opened.getStore().estimateDiskBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1));
     }
 
     @Override
