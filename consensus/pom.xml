@@ -32,8 +32,8 @@
       <version>3.3.1</version>
     </dependency>
     <dependency>
-      <groupId>org.bouncycastle</groupId>
-      <artifactId>bcpkix-jdk18on</artifactId>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-server</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>

@@ -1,6 +1,5 @@
 package com.finchpost.consensus;
 
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -9,9 +8,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.RaftServer.Division;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /** Holds back each vote and acknowledgement until what it states would survive a power loss. */
 final class DurableReplies implements RaftHandler {
@@ -35,40 +34,34 @@ final class DurableReplies implements RaftHandler {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        try {
-            RequestVoteReplyProto reply = delegate.requestVote(request);
-            if (!request.getPreVote()) {
-                directorySync.syncRenames();
-            }
-            return reply;
-        } catch (IOException e) {
-            reportDiskFailure(e);
-            throw e;
+        RequestVoteReplyProto reply = delegate.requestVote(request);
+        if (!request.getPreVote()) {
+            syncOrStop(directorySync::syncRenames);
         }
+        return reply;
     }
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        try {
-            if (request.getEntriesCount() == 0) {
-                return appendAndFlush(request);
-            }
-            synchronized (appendLock) {
-                AppendEntriesReplyProto reply = appendAndFlush(request);
-                directorySync.syncTruncation();
-                return reply;
-            }
-        } catch (IOException e) {
-            reportDiskFailure(e);
-            throw e;
+        if (request.getEntriesCount() == 0) {
+            return appendAndFlush(request);
+        }
+        synchronized (appendLock) {
+            AppendEntriesReplyProto reply = appendAndFlush(request);
+            syncOrStop(directorySync::syncTruncation);
+            return reply;
         }
     }
 
     private AppendEntriesReplyProto appendAndFlush(AppendEntriesRequestProto request) throws IOException {
         AppendEntriesReplyProto reply = delegate.appendEntries(request);
         if (reply.getResult() == AppendResult.SUCCESS) {
+            // After a failed write of the term file, Ratis carries on with the term in memory only (RATIS-2645).
+            if (division.getRaftLog().loadMetadata().getTerm() < request.getLeaderTerm()) {
+                throw new IOException("term " + request.getLeaderTerm() + " is not stored");
+            }
             awaitFlush(RatisTypes.getAcknowledgedPosition(request).index());
-            directorySync.syncTerm(request.getLeaderTerm());
+            syncOrStop(() -> directorySync.syncTerm(request.getLeaderTerm()));
         }
         return reply;
     }
@@ -79,17 +72,19 @@ final class DurableReplies implements RaftHandler {
         long deadline = System.nanoTime() + PeerRaftSender.BATCH_TIMEOUT.toNanos();
         while (log.getFlushIndex() < index) {
             if (!log.isOpened() || System.nanoTime() - deadline > 0) {
-                throw new RaftException("log index " + index + " was not flushed");
+                throw new IOException("log index " + index + " was not flushed");
             }
             LockSupport.parkNanos(200_000);
         }
     }
 
-    /** After a failed write of the term file Ratis keeps the term and vote in memory only (RATIS-2645). */
-    private void reportDiskFailure(IOException failure) {
-        Throwable cause = Throwables.getRootCause(failure);
-        if (cause instanceof IOException && !(cause instanceof RaftException)) {
-            fatalErrorHandler.accept(failure);
+    /** A failed fsync is never retried: the kernel may have dropped the data and would then report success. */
+    private void syncOrStop(CheckedRunnable<IOException> sync) throws IOException {
+        try {
+            sync.run();
+        } catch (IOException e) {
+            fatalErrorHandler.accept(e);
+            throw e;
         }
     }
 }

@@ -32,12 +32,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server, from loading the log until it is closed. As a {@link RaftHandler} it is unguarded. */
 final class RatisServer implements RaftHandler, AutoCloseable {
+    /** About 10 s. Counted in checks, because a pause of the process is no failure. */
+    private static final int MAX_UNSTORED_TERM_CHECK_COUNT = 200;
+
     private final RaftServer server;
     private final Division division;
     private final DirectorySync directorySync;
     private final Consumer<Throwable> fatalErrorHandler;
     private final ClientId clientId = ClientId.randomId();
     private volatile long leaderContactNanos = System.nanoTime();
+    private int unstoredTermCheckCount;
 
     /** Requires {@code state} to hold a state. */
     RatisServer(
@@ -183,16 +187,17 @@ final class RatisServer implements RaftHandler, AutoCloseable {
         }
     }
 
-    /** Detects the failures after which Ratis only logs a message. */
+    /** Detects the failures after which Ratis only logs a message. Call periodically, from one thread. */
     void checkHealth() throws IOException {
         if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
             throw new IOException("the Raft server has stopped: its log failed, or the node is no longer a member");
         }
-        synchronized (division) {
-            long term = division.getInfo().getCurrentTerm();
-            if (division.getRaftLog().loadMetadata().getTerm() < term) {
-                throw new IOException("term " + term + " could not be stored");
-            }
+        // A candidate stores its term outside the division's lock, so only a lasting difference is a failure.
+        long term = division.getInfo().getCurrentTerm();
+        if (division.getRaftLog().loadMetadata().getTerm() >= term) {
+            unstoredTermCheckCount = 0;
+        } else if (++unstoredTermCheckCount > MAX_UNSTORED_TERM_CHECK_COUNT) {
+            throw new IOException("term " + term + " could not be stored");
         }
     }
 

@@ -46,6 +46,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     private final DirectorySync directorySync;
     private final Consumer<Throwable> fatalErrorHandler;
     private final Acknowledgements acknowledgements = new Acknowledgements(System::nanoTime);
+    private long votedTerm;
+    private int voteCount;
+    private long electedTerm;
 
     RatisTransport(RaftSender sender, DirectorySync directorySync, Consumer<Throwable> fatalErrorHandler) {
         this.sender = sender;
@@ -61,6 +64,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     @Override
     public LogAppender newLogAppender(Division division, LeaderState leader, FollowerInfo follower) {
+        checkElected(division);
         return new FollowerReplicator(division, leader, follower, sender, acknowledgements, fatalErrorHandler);
     }
 
@@ -76,7 +80,36 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
         if (acknowledgements.isExpired(startNanos)) {
             throw new IOException("the election of term " + request.getCandidateTerm() + " has expired");
         }
+        if (reply.getServerReply().getSuccess()) {
+            countVote(request.getCandidateTerm());
+        }
         return reply;
+    }
+
+    private synchronized void countVote(long term) {
+        if (term > votedTerm) {
+            votedTerm = term;
+            voteCount = 0;
+        }
+        if (term == votedTerm) {
+            voteCount++;
+        }
+    }
+
+    /**
+     * Ratis promotes an election's winner without rechecking the term, so an election thread that stalls for longer
+     * than an election timeout can make the node the leader of a later term.
+     */
+    private synchronized void checkElected(Division division) {
+        long term = division.getInfo().getCurrentTerm();
+        int requiredCount = division.getRaftConf().getCurrentPeers().size() / 2;
+        if (term != electedTerm && (term == votedTerm ? voteCount : 0) < requiredCount) {
+            IllegalStateException failure =
+                    new IllegalStateException("became leader of term " + term + " without a majority of votes");
+            fatalErrorHandler.accept(failure);
+            throw failure;
+        }
+        electedTerm = term;
     }
 
     @Override

@@ -1,0 +1,98 @@
+package com.finchpost.consensus;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.finchpost.protocol.codec.Json;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Keeps entries as a list of strings, and loses those after the last {@link #makeDurable} when it is recreated. */
+final class ListStateMachine implements StateMachine {
+    static final String IMPORTED = "imported";
+    static final String FAILING_ENTRY = "failing entry";
+
+    record State(LogPosition position, List<String> entries) {}
+
+    final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    final AtomicInteger installCount = new AtomicInteger();
+    private final Path file;
+    private final List<String> entries = new ArrayList<>();
+    private LogPosition position;
+
+    ListStateMachine(Path directory) throws IOException {
+        file = Files.createDirectories(directory).resolve("state.json");
+        if (Files.exists(file)) {
+            loadState();
+        }
+    }
+
+    static void importInitialState(Path directory) throws IOException {
+        Files.write(
+                Files.createDirectories(directory).resolve("state.json"),
+                Json.encode(new State(LogPosition.INITIAL, List.of(IMPORTED))));
+    }
+
+    private void loadState() throws IOException {
+        State state = Json.decode(Files.readAllBytes(file), State.class);
+        position = state.position();
+        entries.clear();
+        entries.addAll(state.entries());
+    }
+
+    synchronized List<String> getEntries() {
+        return List.copyOf(entries);
+    }
+
+    @Override
+    public synchronized byte[] apply(LogPosition next, byte[] entry) {
+        String text = new String(entry, StandardCharsets.UTF_8);
+        checkState(position.index() < next.index() && !text.equals(FAILING_ENTRY), "cannot apply %s", next);
+        position = next;
+        entries.add(text);
+        return Longs.toByteArray(entries.size() - 1L);
+    }
+
+    @Override
+    public synchronized Optional<LogPosition> getLastApplied() {
+        return Optional.ofNullable(position);
+    }
+
+    @Override
+    public synchronized LogPosition makeDurable() throws IOException {
+        Files.write(file, Json.encode(new State(position, entries)));
+        return position;
+    }
+
+    @Override
+    public synchronized void createCheckpoint(Path directory) throws IOException {
+        Files.copy(file, Files.createDirectories(directory.resolve("nested")).resolve("state.json"));
+        Files.createFile(directory.resolve("empty"));
+    }
+
+    @Override
+    public synchronized void installCheckpoint(Path directory) throws IOException {
+        Files.delete(directory.resolve("empty"));
+        Files.move(directory.resolve("nested/state.json"), file, StandardCopyOption.ATOMIC_MOVE);
+        loadState();
+        installCount.incrementAndGet();
+    }
+
+    @Override
+    public byte[] handlePeerRequest(byte[] request) {
+        return (file + new String(request, StandardCharsets.UTF_8)).getBytes(StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public void handleFatalError(Throwable cause) {
+        fatalError.complete(cause);
+    }
+}

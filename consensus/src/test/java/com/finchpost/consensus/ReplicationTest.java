@@ -1,0 +1,146 @@
+package com.finchpost.consensus;
+
+import static com.finchpost.consensus.TestGroup.awaitCondition;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.consensus.TestGroup.Node;
+import com.google.common.primitives.Longs;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplicationTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void everyNodeAppendsAndAppliesOnTopOfTheImportedState(int nodeCount) throws Exception {
+        try (TestGroup group = new TestGroup(root, nodeCount)) {
+            group.formatAndStart();
+            for (Node node : group.nodes) {
+                byte[] reply = awaitCondition()
+                        .ignoreExceptions()
+                        .until(() -> node.log.append(node.id.getBytes(UTF_8)).get(), Objects::nonNull);
+                assertThat(group.awaitIdenticalEntries())
+                        .startsWith(ListStateMachine.IMPORTED)
+                        .element((int) Longs.fromByteArray(reply))
+                        .isEqualTo(node.id);
+                assertThat(group.nodes
+                                .getFirst()
+                                .log
+                                .sendRequest(node.id, "?".getBytes(UTF_8), Duration.ofSeconds(30))
+                                .get())
+                        .asString(UTF_8)
+                        .endsWith(node.id + "/state.json?");
+            }
+            List<String> expected = group.awaitIdenticalEntries();
+
+            for (Node node : group.nodes) {
+                node.stopAndDeleteMarker();
+            }
+            group.startStoppedNodes();
+
+            assertThat(group.awaitIdenticalEntries()).containsSequence(expected);
+        }
+    }
+
+    @Test
+    void wideAreaGroupReplicatesTheLargestEntryAndSurvivesAOneWayPartition() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.oneWayDelay = Duration.ofMillis(75);
+            group.formatAndStart();
+            group.append("x".repeat(ReplicatedLog.MAX_ENTRY_BYTES));
+            Node leader = group.awaitLeader();
+            assertThatThrownBy(leader.log.append(new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1])::get)
+                    .hasCauseInstanceOf(AppendException.Refused.class);
+
+            group.blockCallsFrom(leader);
+            group.append("during the partition");
+            group.unblockLinks();
+
+            List<String> entries = group.awaitIdenticalEntries();
+            assertThat(entries.get(1).length()).isEqualTo(ReplicatedLog.MAX_ENTRY_BYTES);
+            assertThat(entries.contains("during the partition")).isTrue();
+        }
+    }
+
+    @Test
+    void isolatedLeaderRefusesAndTheRefusedEntryNeverAppears() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            group.isolateNode(leader);
+            awaitCondition().until(() -> !leader.log.hasQuorum());
+
+            assertThat(leader.log.append("refused".getBytes(UTF_8)).exceptionNow())
+                    .isInstanceOf(AppendException.Refused.class);
+            assertThat(leader.log.isCaughtUp()).isTrue();
+
+            group.unblockLinks();
+            assertThat(group.awaitIdenticalEntries()).doesNotContain("refused");
+        }
+    }
+
+    @Test
+    void compactionRemovesOldBytesAndALaggingFollowerGetsACheckpoint() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.retainedEntryCount = 10;
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            Node lagging = group.getPeers(leader).getFirst();
+            lagging.stop();
+            group.append("first entry");
+            for (int i = 0; i < 60; i++) {
+                group.append(i + "x".repeat(50_000));
+            }
+            awaitCondition().ignoreExceptions().untilAsserted(() -> {
+                for (Path segment : leader.listFiles("log_")) {
+                    assertThat(Files.readString(segment, StandardCharsets.ISO_8859_1)
+                                    .contains("first entry"))
+                            .isFalse();
+                }
+            });
+
+            lagging.start();
+
+            assertThat(group.awaitIdenticalEntries().get(1)).isEqualTo("first entry");
+            assertThat(lagging.state.installCount).hasValue(1);
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> leader.listFiles("export-").isEmpty());
+        }
+    }
+
+    @Test
+    void deadMemberIsReplacedByANewOneThatVotes() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.append("before");
+            Node dead = group.awaitLeader();
+            dead.stop();
+            group.members.remove(dead);
+            group.addNode().start();
+
+            List<Member> members = group.members.stream().map(Node::toMember).toList();
+            awaitCondition()
+                    .ignoreExceptions()
+                    .untilAsserted(() ->
+                            group.members.getFirst().log.changeMembers(members).get());
+            group.awaitCaughtUp();
+            group.members.getFirst().stop();
+
+            assertThat(group.awaitIdenticalEntries()).contains("before");
+            assertThat(group.awaitLeader().log.getStatus().members()).isEqualTo(members);
+        }
+    }
+}
