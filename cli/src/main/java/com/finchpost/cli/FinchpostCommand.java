@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.cli.bench.BenchCommand;
+import com.finchpost.cli.client.LookupCommand;
+import com.finchpost.cli.client.WriteCommand;
 import com.finchpost.cli.harness.GenerateCommand;
+import com.finchpost.cli.load.LoadCommand;
 import com.google.common.base.Throwables;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -24,7 +28,11 @@ import picocli.CommandLine.Command;
         showDefaultValues = true,
         scope = CommandLine.ScopeType.INHERIT,
         subcommands = {
+            LookupCommand.class,
+            WriteCommand.class,
             GenerateCommand.class,
+            LoadCommand.class,
+            BenchCommand.class,
         })
 public final class FinchpostCommand {
     private FinchpostCommand() {}
