@@ -9,9 +9,12 @@ import com.finchpost.mirror.sync.SyncConfig;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.ServerConfig;
+import com.finchpost.transport.AddressPolicy;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +127,16 @@ public record MirrorConfig(
         } catch (VerificationException e) {
             throw new IllegalArgumentException("trust_root: " + e.getMessage(), e);
         }
+    }
+
+    public SigningKey readKey() throws IOException {
+        return SigningKey.parsePrivate(Files.readString(resolvePath(KEY_FILE_NAME)));
+    }
+
+    /** Exempts the configured origin nodes from the ban on private addresses, but no mirror: volunteers chose those URLs. */
+    public AddressPolicy createAddressPolicy() {
+        return AddressPolicy.of(
+                allowPrivateAddresses, origins.stream().map(NodeAddress::url).toList());
     }
 
     public Path resolvePath(String fileName) {

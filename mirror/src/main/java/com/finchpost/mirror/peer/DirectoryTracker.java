@@ -3,6 +3,7 @@ package com.finchpost.mirror.peer;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.finchpost.files.JsonFiles;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -58,9 +59,11 @@ public final class DirectoryTracker {
         return peers;
     }
 
-    public void replaceDirectory(List<? extends Mutation> records) {
+    public void replaceDirectory(Map<RecordKey, Bytes> records) {
         entries.clear();
-        applyMutations(records);
+        applyMutations(records.entrySet().stream()
+                .map(entry -> new Mutation.Put(entry.getKey(), entry.getValue()))
+                .toList());
     }
 
     public void applyMutations(List<? extends Mutation> mutations) {

@@ -1,0 +1,160 @@
+package com.finchpost.mirror;
+
+import com.finchpost.mirror.enrolment.Enroller;
+import com.finchpost.mirror.forward.Forwarder;
+import com.finchpost.mirror.holder.HolderTable;
+import com.finchpost.mirror.peer.DirectoryTracker;
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.mirror.repair.RepairService;
+import com.finchpost.mirror.status.MirrorStatus;
+import com.finchpost.mirror.status.StatusService;
+import com.finchpost.mirror.storage.ShardOwnership;
+import com.finchpost.mirror.storage.StoreSink;
+import com.finchpost.mirror.sync.Synchronizer;
+import com.finchpost.mirror.sync.TrustChainStore;
+import com.finchpost.mirror.time.TimeRelay;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.ReplicaEndpoints;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * A running mirror. It starts with no version and serves nothing until a peer supplies a current manifest, so whatever a
+ * crash or an old backup left on disk is only material for repair. Thread-safe.
+ */
+public final class MirrorNode implements AutoCloseable {
+    /** Leaves time to close the store within the usual 10 s between SIGTERM and SIGKILL. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
+
+    private final Closer resources;
+    private final HttpServer server;
+    private final Replica replica;
+    private final StatusService statusService;
+
+    private MirrorNode(MirrorConfig config, NodeRuntime runtime, Closer resources) throws IOException {
+        this.resources = resources;
+        TrustRoot trustRoot = config.decodeTrustRoot();
+        SigningKey key = config.readKey();
+        lockDataDirectory(config, resources);
+        server = HttpServer.create(config.server(), Path.of(config.dataDirectory()), runtime);
+        resources.register(server::close);
+
+        HttpTransport transport = server.createTransport(config.caCertificate(), config.createAddressPolicy());
+        var directory = new DirectoryTracker(
+                config.resolvePath("peers.json"), config.id(), config.region(), config.mirrors(), config.origins());
+        PeerTable peers = directory.getPeerTable();
+
+        replica = new Replica(List.of(trustRoot), runtime.clock());
+        var trustStore = new TrustChainStore(config.resolvePath("trust.json"), trustRoot, replica::addTrustRoot);
+        var holders = new HolderTable(peers, replica, transport, runtime);
+        resources.register(holders::close);
+        var repair = new RepairService(replica, config.resolvePath("store"), holders, transport, server.metrics());
+        resources.register(repair::close);
+        resources.register(replica::close);
+        ReplicaEndpoints.registerMirror(
+                server,
+                runtime,
+                replica,
+                config.cacheBytes(),
+                new TimeRelay(peers, holders, replica, transport, runtime, server.metrics()),
+                new Forwarder(holders, transport, runtime, server.metrics()),
+                repair::getReadyShards);
+
+        var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), repair);
+        var sink = new StoreSink(replica, repair, directory, ownership);
+        server.router().get("/v1/manifest", TrafficClass.CLIENT, Handler.immediate(sink::serveManifest));
+        var synchronizer = new Synchronizer(
+                config.sync(),
+                new Synchronizer.Identity(trustRoot.policy().networkId(), key, config.computeUplinkMbps()),
+                peers,
+                trustStore,
+                sink,
+                server,
+                transport,
+                runtime);
+        resources.register(synchronizer::close);
+        var enroller = new Enroller(config, key, transport, runtime.clock());
+        statusService = new StatusService(
+                config, key.getVerifierKey(), server, replica, peers, synchronizer, ownership, enroller, runtime);
+        statusService.registerRoutes();
+
+        server.start();
+        synchronizer.start();
+        if (config.url() != null) {
+            resources.register(Thread.ofVirtual().start(() -> enroller.updateEntry(peers))::interrupt);
+        }
+    }
+
+    /** Starts to listen and returns at once. The mirror synchronises in the background. */
+    public static MirrorNode start(MirrorConfig config, NodeRuntime runtime) throws IOException {
+        Closer resources = Closer.create();
+        try {
+            return new MirrorNode(config, runtime, resources);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Returns the base URL of the listen address. */
+    public String getUrl() {
+        return server.localUrl();
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    /** Returns the version that clients get, or -1 if there is none. */
+    public long getServedVersion() {
+        SignedRoot root = replica.getActiveRoot();
+        return root == null ? -1 : root.getVersion();
+    }
+
+    /** Returns whether the mirror serves a fresh root and every shard that it holds is ready. */
+    public boolean isSynced() {
+        return statusService.isSynced();
+    }
+
+    /** Reads the file system. */
+    public MirrorStatus getStatus() {
+        return statusService.buildStatus();
+    }
+
+    @Override
+    public void close() {
+        close(DRAIN_TIMEOUT);
+    }
+
+    /** Stops listening, waits up to {@code drainTimeout} for requests in progress, and closes the store. */
+    public synchronized void close(Duration drainTimeout) {
+        server.close(drainTimeout);
+        try {
+            resources.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void lockDataDirectory(MirrorConfig config, Closer resources) throws IOException {
+        FileChannel channel = resources.register(
+                FileChannel.open(config.resolvePath("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        if (channel.tryLock() == null) {
+            throw new IOException("another mirror is running in " + config.dataDirectory());
+        }
+    }
+}

@@ -1,0 +1,151 @@
+package com.finchpost.mirror.enrolment;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.finchpost.files.JsonFiles;
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.replica.enrolment.EnrolmentRequest;
+import com.finchpost.replica.enrolment.MirrorStatement;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Declares a mirror's URL, region, disk quota and uplink to the origin. */
+public final class Enroller {
+    private static final Logger LOG = LoggerFactory.getLogger(Enroller.class);
+    private static final long MIN_RETRY_DELAY_MILLIS = 2_000;
+    private static final long MAX_RETRY_DELAY_MILLIS = 600_000;
+
+    /** The origin rejected the statement, so the directory is unchanged. */
+    public static final class RefusedException extends IOException {
+        private static final long serialVersionUID = 1L;
+
+        RefusedException(String reason) {
+            super("the origin refused the enrolment: " + reason);
+        }
+    }
+
+    /** The last statement that the origin accepted. */
+    record EnrolmentFile(int format, MirrorStatement statement) {
+        static final int FORMAT = 1;
+
+        EnrolmentFile {
+            ConfigFormat.checkFormat(format, FORMAT);
+        }
+    }
+
+    private final MirrorConfig config;
+    private final SigningKey key;
+    private final HttpTransport transport;
+    private final Clock clock;
+    private final Path file;
+    private volatile @Nullable String lastFailure;
+
+    public Enroller(MirrorConfig config, SigningKey key, HttpTransport transport, Clock clock) {
+        this.config = config;
+        this.key = key;
+        this.transport = transport;
+        this.clock = clock;
+        this.file = config.resolvePath("enrolment.json");
+    }
+
+    /** Sends the mirror's statement to the first origin node that can process it. Repeating the call is harmless. */
+    public DirectoryEntry submitStatement(List<String> originUrls, @Nullable String invitationSecret)
+            throws IOException, InterruptedException {
+        MirrorStatement accepted = readAcceptedStatement();
+        MirrorStatement statement =
+                createStatement(Math.max(clock.millis(), accepted == null ? 0 : accepted.sequence() + 1));
+        byte[] body = EnrolmentRequest.sign(
+                        statement, config.decodeTrustRoot().policy().networkId(), key, invitationSecret)
+                .encode();
+        List<String> failures = new ArrayList<>();
+        for (String url : originUrls) {
+            try {
+                HttpResponse response = transport
+                        .send(HttpRequest.post(url + EnrolmentRequest.PATH, body)
+                                .withHeader("content-type", "application/json"))
+                        .get();
+                if (response.status() == 200) {
+                    JsonFiles.writeFile(file, new EnrolmentFile(EnrolmentFile.FORMAT, statement));
+                    return DirectoryEntry.decode(Bytes.wrap(response.body()));
+                }
+                if (response.status() != 429 && response.status() < 500) {
+                    throw new RefusedException(response.bodyText().strip());
+                }
+                failures.add(url + ": " + response.bodyText().strip());
+            } catch (ExecutionException e) {
+                failures.add(url + ": " + requireNonNull(e.getCause()).getMessage());
+            }
+        }
+        throw new IOException("no origin node processed the enrolment: " + String.join("; ", failures));
+    }
+
+    /** If the configuration has changed since the last accepted statement, sends a new one until it is accepted. */
+    public void updateEntry(PeerTable peers) {
+        try {
+            for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
+                    !tryUpdateEntry(peers);
+                    delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+                Thread.sleep(delayMillis);
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Returns why {@link #updateEntry} has not succeeded yet. Thread-safe. */
+    public @Nullable String getLastFailure() {
+        return lastFailure;
+    }
+
+    private boolean tryUpdateEntry(PeerTable peers) throws InterruptedException {
+        try {
+            MirrorStatement accepted = readAcceptedStatement();
+            if (accepted == null || !accepted.equals(createStatement(accepted.sequence()))) {
+                submitStatement(
+                        peers.getOrigins().stream().map(DirectoryEntry::url).toList(), null);
+            }
+            lastFailure = null;
+            return true;
+        } catch (IOException | IllegalArgumentException e) {
+            LOG.warn("Cannot update the directory entry: {}", e.getMessage());
+            lastFailure = e.getMessage();
+            return false;
+        }
+    }
+
+    private MirrorStatement createStatement(long sequence) {
+        return new MirrorStatement(
+                config.id(),
+                key.getVerifierKey().toString(),
+                requireNonNull(config.url()),
+                config.region(),
+                requireNonNullElse(config.diskQuotaBytes(), Long.MAX_VALUE),
+                config.computeUplinkMbps(),
+                sequence);
+    }
+
+    /** A missing or damaged file only causes one more statement. */
+    private @Nullable MirrorStatement readAcceptedStatement() {
+        try {
+            return JsonFiles.readFile(file, EnrolmentFile.class).statement();
+        } catch (IOException | IllegalArgumentException e) {
+            return null;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Registers a mirror in the directory. */
+package com.finchpost.mirror.enrolment;

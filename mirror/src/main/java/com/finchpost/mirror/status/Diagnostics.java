@@ -1,0 +1,143 @@
+package com.finchpost.mirror.status;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+
+import com.finchpost.mirror.status.MirrorStatus.Problem;
+import com.finchpost.mirror.sync.SyncStatus;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Explains why a mirror gets no traffic, or less than it could, and what its operator should change. */
+final class Diagnostics {
+    /** Far above the age of a root on a working mirror, and far below the age at which clients reject it. */
+    private static final long MAX_NORMAL_ROOT_AGE_MILLIS = 30_000;
+
+    /** Shorter than the remaining lifetime at which even a 6-day certificate is renewed. */
+    private static final long CERTIFICATE_WARNING_MILLIS = DAYS.toMillis(2);
+
+    private final MirrorStatus status;
+    private final List<Problem> problems = new ArrayList<>();
+
+    private Diagnostics(MirrorStatus status) {
+        this.status = status;
+    }
+
+    static List<Problem> findProblems(MirrorStatus status, @Nullable String enrolmentFailure) {
+        Diagnostics diagnostics = new Diagnostics(status);
+        if (status.traffic().monthlyCapExhausted()) {
+            // Every other symptom follows from this one.
+            return List.of(new Problem(
+                    "monthly_cap",
+                    "The monthly traffic cap is exhausted, so the mirror neither serves nor syncs.",
+                    "Raise server.monthly_traffic_gb and restart, or wait for the next UTC month."));
+        }
+        diagnostics.checkCertificate();
+        diagnostics.checkFreshness();
+        if (status.storage().assigned()) {
+            diagnostics.checkDirectoryEntry();
+        }
+        if (enrolmentFailure != null) {
+            diagnostics.addProblem(
+                    "update_failed",
+                    "The directory entry does not match the configuration: " + enrolmentFailure,
+                    "Correct the named setting and restart. The mirror retries by itself.");
+        }
+        diagnostics.checkCapacity();
+        return diagnostics.problems;
+    }
+
+    private void checkCertificate() {
+        Long expiryMillis = status.certificateExpiryMillis();
+        if (expiryMillis != null && expiryMillis - status.timeMillis() < CERTIFICATE_WARNING_MILLIS) {
+            addProblem(
+                    "certificate",
+                    "The TLS certificate is valid only until " + Instant.ofEpochMilli(expiryMillis) + ".",
+                    "Replace the PEM files or, with ACME, make the challenge port reachable. No restart is needed.");
+        }
+    }
+
+    private void checkFreshness() {
+        SyncStatus sync = status.sync();
+        Long signedAtMillis = status.signedAtMillis();
+        long ageMillis = signedAtMillis == null ? Long.MAX_VALUE : status.timeMillis() - signedAtMillis;
+        if (sync.applyFailure() != null) {
+            addProblem(
+                    "apply_failed",
+                    "The newest version cannot be applied: " + sync.applyFailure(),
+                    "Check free disk space, permissions and outbound connections. The mirror retries by itself.");
+        } else if (sync.starved() && (!status.fresh() || ageMillis > MAX_NORMAL_ROOT_AGE_MILLIS)) {
+            addProblem(
+                    "no_updates",
+                    "No peer or origin node supplies new versions"
+                            + (sync.originFailure() == null ? "." : " (" + sync.originFailure() + ")."),
+                    "Check DNS and outbound HTTPS. HTTP status 403 means that the mirror is not enrolled. Otherwise the origin is not signing.");
+        } else if (signedAtMillis == null) {
+            addProblem(
+                    "starting",
+                    "The mirror is downloading the current top tree and directory.",
+                    "Wait; it answers as soon as it has them.");
+        } else if (Math.abs(ageMillis) > MAX_NORMAL_ROOT_AGE_MILLIS) {
+            addProblem(
+                    "clock",
+                    "Versions arrive, but by this machine's clock the served one is " + ageMillis / 1000 + " s old.",
+                    "Enable time synchronisation (NTP). If the clock is right, the disk or processor cannot keep up.");
+        }
+    }
+
+    private void checkDirectoryEntry() {
+        DirectoryEntry entry = status.directoryEntry();
+        if (entry == null || !entry.key().equals(status.key())) {
+            addProblem(
+                    "not_enrolled",
+                    "The directory does not list this mirror with its key: it was revoked or never enrolled.",
+                    "Ask the network's operator for an invitation, and run finchpost mirror join.");
+            return;
+        }
+        switch (entry.status()) {
+            case OFFLINE ->
+                addProblem(
+                        "offline",
+                        "The origin has not reached " + entry.url() + ", so clients try this mirror last.",
+                        "If this lasts more than 2 minutes, check DNS, the firewall, port forwarding and the certificate of that URL.");
+            case DELISTED ->
+                addProblem(
+                        "delisted",
+                        "The origin received an invalid answer from " + entry.url() + ".",
+                        "Remove any proxy or cache that changes responses, then contact the network's operator.");
+            case ONLINE -> {}
+        }
+        int heldCount = status.storage().heldShards().size();
+        if (heldCount < entry.shards().size()) {
+            addProblem(
+                    "disk_quota",
+                    "The disk quota holds " + heldCount + " of the "
+                            + entry.shards().size() + " assigned shards.",
+                    "Raise disk_quota_bytes and restart, or remove other files from the data directory.");
+        }
+    }
+
+    private void checkCapacity() {
+        MirrorStatus.Storage storage = status.storage();
+        if (!storage.readyShards().containsAll(storage.heldShards())) {
+            addProblem(
+                    "repairing",
+                    storage.remainingBucketCount() + " of " + storage.heldBucketCount()
+                            + " buckets remain to be downloaded.",
+                    "Wait; the mirror answers by forwarding meanwhile.");
+        }
+        MirrorStatus.Traffic traffic = status.traffic();
+        if (traffic.shedRequestCount() > 100 + traffic.clientRequestCount() / 20) {
+            addProblem(
+                    "overloaded",
+                    traffic.shedRequestCount() + " requests were shed since the start.",
+                    "Set server.uplink_mbps to the rate that the line sustains, or provide more processor time.");
+        }
+    }
+
+    private void addProblem(String code, String cause, String remedy) {
+        problems.add(new Problem(code, cause, remedy));
+    }
+}

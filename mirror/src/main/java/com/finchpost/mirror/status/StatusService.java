@@ -1,0 +1,166 @@
+package com.finchpost.mirror.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.mirror.enrolment.Enroller;
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.mirror.repair.RepairProgress;
+import com.finchpost.mirror.storage.ShardOwnership;
+import com.finchpost.mirror.sync.Synchronizer;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.note.VerifierKey;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.Replica;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Response;
+import com.finchpost.server.TrafficClass;
+import com.finchpost.server.admission.MonthlyTraffic;
+import com.google.common.base.Suppliers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Builds a mirror's status, and serves it as JSON, as a page, as metrics and as readiness. Thread-safe. */
+public final class StatusService {
+    private final MirrorConfig config;
+    private final VerifierKey key;
+    private final HttpServer server;
+    private final Replica replica;
+    private final PeerTable peers;
+    private final Synchronizer synchronizer;
+    private final ShardOwnership ownership;
+    private final Enroller enroller;
+    private final NodeRuntime runtime;
+    private final long startNanos = System.nanoTime();
+
+    /** Cached, because anyone can request the status. */
+    private final Supplier<Long> diskUsage;
+
+    public StatusService(
+            MirrorConfig config,
+            VerifierKey key,
+            HttpServer server,
+            Replica replica,
+            PeerTable peers,
+            Synchronizer synchronizer,
+            ShardOwnership ownership,
+            Enroller enroller,
+            NodeRuntime runtime) {
+        this.config = config;
+        this.key = key;
+        this.server = server;
+        this.replica = replica;
+        this.peers = peers;
+        this.synchronizer = synchronizer;
+        this.ownership = ownership;
+        this.enroller = enroller;
+        this.runtime = runtime;
+        this.diskUsage = Suppliers.memoizeWithExpiration(ownership::measureDiskUsage, Duration.ofSeconds(1));
+    }
+
+    public void registerRoutes() {
+        server.router()
+                .get(
+                        MirrorStatus.PATH,
+                        TrafficClass.OPERATIONS,
+                        Handler.blocking(runtime.executor(), _ -> Response.json(200, Json.encode(buildStatus()))));
+        server.router().get("/", TrafficClass.OPERATIONS, Handler.blocking(runtime.executor(), _ -> buildPage()));
+        server.setReadinessCheck(() -> isFresh() ? Optional.empty() : Optional.of("the mirror has no fresh root"));
+        Metrics metrics = server.metrics();
+        metrics.gauge(
+                "finchpost_mirror_synced",
+                "1 if the root is fresh and all held shards are ready.",
+                () -> isSynced() ? 1 : 0);
+        metrics.gauge(
+                "finchpost_mirror_disk_bytes",
+                "Size of the data directory.",
+                () -> diskUsage.get().doubleValue());
+        metrics.gauge("finchpost_mirror_root_age_seconds", "Age of the served root by the local clock.", () -> {
+            PublishedVersion active = replica.getActive();
+            return active == null
+                    ? Double.NaN
+                    : (runtime.clock().millis() - active.header().timestampMillis()) / 1e3;
+        });
+    }
+
+    public boolean isSynced() {
+        if (!isFresh() || !ownership.isAssigned()) {
+            return false;
+        }
+        RepairProgress progress = ownership.getProgress();
+        return progress.readyShards().containsAll(progress.ownedShards());
+    }
+
+    public MirrorStatus buildStatus() {
+        PublishedVersion active = replica.getActive();
+        MirrorStatus.Storage storage = describeStorage();
+        MirrorStatus status = new MirrorStatus(
+                MirrorStatus.FORMAT,
+                config.id(),
+                key.toString(),
+                runtime.clock().millis(),
+                NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+                active == null ? null : active.getVersion(),
+                active == null ? null : active.header().timestampMillis(),
+                active != null && replica.isFresh(active),
+                active != null && isSynced(),
+                peers.getOwnEntry(),
+                storage,
+                describeTraffic(),
+                synchronizer.getStatus(),
+                server.certificateExpiry().map(Instant::toEpochMilli).orElse(null),
+                List.of());
+        return status.withProblems(Diagnostics.findProblems(status, enroller.getLastFailure()));
+    }
+
+    private boolean isFresh() {
+        PublishedVersion active = replica.getActive();
+        return active != null && replica.isFresh(active);
+    }
+
+    private MirrorStatus.Storage describeStorage() {
+        boolean assigned = ownership.isAssigned();
+        RepairProgress progress = ownership.getProgress();
+        return new MirrorStatus.Storage(
+                assigned,
+                progress.ownedShards().stream().sorted().toList(),
+                progress.readyShards().stream().sorted().toList(),
+                progress.ownedBucketCount(),
+                progress.remainingBucketCount(),
+                diskUsage.get(),
+                config.diskQuotaBytes());
+    }
+
+    private MirrorStatus.Traffic describeTraffic() {
+        MonthlyTraffic monthly = server.monthlyTraffic();
+        return new MirrorStatus.Traffic(
+                readClientCounter("finchpost_http_requests_total"),
+                (long) server.metrics().getTotal("finchpost_http_shed_requests_total"),
+                server.trafficMeter().sentBytes(),
+                server.trafficMeter().receivedBytes(),
+                monthly.usedBytes(),
+                monthly.capBytes().isPresent() ? monthly.capBytes().getAsLong() : null,
+                monthly.isExhausted());
+    }
+
+    private long readClientCounter(String name) {
+        return server.metrics()
+                .counter(name, "", "class", TrafficClass.CLIENT.label())
+                .sum();
+    }
+
+    private Response buildPage() {
+        return Response.of(
+                        200,
+                        "text/html; charset=utf-8",
+                        StatusFormatter.formatPage(buildStatus()).getBytes(UTF_8))
+                .withHeader("content-security-policy", "default-src 'none'; style-src 'unsafe-inline'");
+    }
+}

@@ -1,0 +1,2 @@
+/** What a mirror tells its operator. */
+package com.finchpost.mirror.status;

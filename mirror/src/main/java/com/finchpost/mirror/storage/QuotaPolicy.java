@@ -1,0 +1,64 @@
+package com.finchpost.mirror.storage;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Decides how many shards fit in a disk quota. The origin normally assigns few enough; this covers a lowered quota, a
+ * wrong estimate and other files in the data directory. Not thread-safe.
+ */
+final class QuotaPolicy {
+    /** The rest of the quota is for compaction output and the write-ahead log. */
+    private static final double MAX_SHARD_FILL = 0.8;
+
+    private static final double MAX_TOTAL_FILL = 0.95;
+
+    /** The gap to the limits above keeps a shard from being downloaded and deleted repeatedly. */
+    private static final double MAX_FILL_TO_ADD = 0.6;
+
+    /** The store needs time to erase a dropped shard. */
+    private static final long DROP_INTERVAL_NANOS = SECONDS.toNanos(60);
+
+    private static final long ADD_INTERVAL_NANOS = MINUTES.toNanos(10);
+
+    private final long quotaBytes;
+    private int shardLimit = Integer.MAX_VALUE;
+    private long shardBytes;
+    private long previousUsedBytes = Long.MAX_VALUE;
+    private long nextDropNanos;
+    private long nextAddNanos;
+
+    QuotaPolicy(long quotaBytes, long nowNanos) {
+        this.quotaBytes = quotaBytes;
+        this.nextDropNanos = nowNanos;
+    }
+
+    /**
+     * Returns the most shards to hold.
+     *
+     * @param usedBytes the size of all files in the data directory
+     */
+    int updateShardLimit(int ownedCount, long largestShardBytes, long usedBytes, long nowNanos) {
+        if (ownedCount > 0) {
+            shardBytes = largestShardBytes;
+        }
+        long growthBytes = Math.max(0, usedBytes - previousUsedBytes);
+        previousUsedBytes = usedBytes;
+        long fittingCount = (long) (MAX_SHARD_FILL * quotaBytes / Math.max(1, shardBytes));
+        boolean growsQuickly = growthBytes > quotaBytes / 100;
+        if (usedBytes + growthBytes > MAX_TOTAL_FILL * quotaBytes && (growsQuickly || nowNanos - nextDropNanos >= 0)) {
+            fittingCount = Math.min(fittingCount, Math.max(0, ownedCount - 1));
+        }
+        if (fittingCount < ownedCount) {
+            shardLimit = (int) fittingCount;
+            nextDropNanos = nowNanos + DROP_INTERVAL_NANOS;
+            nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
+        } else if (shardLimit == ownedCount
+                && nowNanos - nextAddNanos >= 0
+                && usedBytes + shardBytes < MAX_FILL_TO_ADD * quotaBytes) {
+            shardLimit++;
+            nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
+        }
+        return shardLimit;
+    }
+}

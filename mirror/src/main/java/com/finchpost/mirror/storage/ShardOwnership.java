@@ -1,0 +1,83 @@
+package com.finchpost.mirror.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import com.finchpost.mirror.repair.RepairProgress;
+import com.finchpost.mirror.repair.RepairService;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the shards that a mirror holds: those that the directory assigns, as far as the disk quota allows. */
+public final class ShardOwnership {
+    private static final long QUOTA_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(900);
+
+    private final Path dataDirectory;
+    private final RepairService repair;
+    private final @Nullable QuotaPolicy quotaPolicy;
+    private long nextQuotaCheckNanos = System.nanoTime();
+    private Map<Integer, Long> bytesByShard = Map.of();
+    private int shardLimit = Integer.MAX_VALUE;
+    private volatile int shardCount;
+    private volatile Set<Integer> ownedShards = Set.of();
+
+    public ShardOwnership(Path dataDirectory, @Nullable Long quotaBytes, RepairService repair) {
+        this.dataDirectory = dataDirectory;
+        this.repair = repair;
+        this.quotaPolicy = quotaBytes == null ? null : new QuotaPolicy(quotaBytes, System.nanoTime());
+    }
+
+    /** Returns whether a directory has assigned shards, possibly none, since the start. Thread-safe. */
+    public boolean isAssigned() {
+        return shardCount > 0;
+    }
+
+    /** Returns the state of the owned shards. Thread-safe. */
+    public RepairProgress getProgress() {
+        return repair.getProgress();
+    }
+
+    /** Returns the size of all files in the data directory. One that is deleted meanwhile counts as empty. Thread-safe. */
+    public long measureDiskUsage() {
+        return Streams.stream(Files.fileTraverser().breadthFirst(dataDirectory.toFile()))
+                .mapToLong(File::length)
+                .sum();
+    }
+
+    Set<Integer> getOwnedShards() {
+        return ownedShards;
+    }
+
+    /** Called by one thread, after each version. Over the quota, the shards with the least stored data go first. */
+    void updateShards(int newShardCount, List<Integer> assignedShards) {
+        long now = System.nanoTime();
+        if (quotaPolicy != null && isAssigned() && now - nextQuotaCheckNanos >= 0) {
+            nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
+            bytesByShard = Maps.toMap(ownedShards, shard -> repair.estimateShardBytes(shardCount, shard));
+            long largestShardBytes =
+                    bytesByShard.values().stream().max(Long::compare).orElse(0L);
+            shardLimit = quotaPolicy.updateShardLimit(ownedShards.size(), largestShardBytes, measureDiskUsage(), now);
+        }
+        Set<Integer> selected = assignedShards.stream()
+                .filter(shard -> shard < newShardCount)
+                .sorted(Comparator.comparingLong(shard -> -bytesByShard.getOrDefault(shard, -1L)))
+                .limit(shardLimit)
+                .collect(toUnmodifiableSet());
+        if (newShardCount != shardCount || !selected.equals(ownedShards)) {
+            BitSet shardBits = new BitSet();
+            selected.forEach(shardBits::set);
+            repair.setOwnedShards(newShardCount, shardBits);
+            ownedShards = selected;
+            shardCount = newShardCount;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package com.finchpost.mirror.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.mirror.peer.DirectoryTracker;
+import com.finchpost.mirror.repair.RepairService;
+import com.finchpost.mirror.sync.VersionSink;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.Replica;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Passes verified versions to the store and the replica, and their directory to the peer table and shard ownership. */
+public final class StoreSink implements VersionSink {
+    private final Replica replica;
+    private final RepairService repair;
+    private final DirectoryTracker directory;
+    private final ShardOwnership ownership;
+    private volatile @Nullable VersionManifest appliedManifest;
+
+    public StoreSink(Replica replica, RepairService repair, DirectoryTracker directory, ShardOwnership ownership) {
+        this.replica = replica;
+        this.repair = repair;
+        this.directory = directory;
+        this.ownership = ownership;
+    }
+
+    @Override
+    public void resynchronize(VersionManifest manifest) throws IOException, InterruptedException {
+        repair.resynchronize(manifest.header());
+        try (StoreSnapshot snapshot = requireNonNull(replica.acquireLatestSnapshot())) {
+            directory.replaceDirectory(snapshot.readRecords(TreeId.DIRECTORY, 0));
+        }
+        finishVersion(manifest);
+    }
+
+    @Override
+    public void applyVersion(VersionManifest manifest, VersionSummary summary, List<Mutation> mutations)
+            throws VerificationException {
+        PublishedVersion previous = replica.getLatest();
+        if (previous == null) {
+            throw new IllegalStateException("a key recovery voided the version before " + manifest.getVersion());
+        }
+        TopTree topTree = previous.topTree().withBucketHashes(summary.bucketHashes());
+        if (!topTree.rootHash().equals(manifest.header().dataRoot())) {
+            throw VerificationException.badProof(
+                    "the summary of version " + manifest.getVersion() + " does not yield its data root");
+        }
+        repair.applyVersion(manifest.header(), topTree, mutations, summary.directoryMutations());
+        directory.applyMutations(summary.directoryMutations());
+        finishVersion(manifest);
+    }
+
+    @Override
+    public void activateRoot(SignedRoot root) throws VerificationException {
+        replica.activate(root);
+    }
+
+    @Override
+    public @Nullable SignedRoot getActiveRoot() {
+        return replica.getActiveRoot();
+    }
+
+    @Override
+    public Set<Integer> getOwnedShards() {
+        return ownership.getOwnedShards();
+    }
+
+    /** Answers {@code GET /v1/manifest}, from which a restored origin learns of versions whose roots were never released. */
+    public Response serveManifest(Request request) {
+        VersionManifest manifest = appliedManifest;
+        if (manifest == null) {
+            throw new HttpException(503, "the mirror has no version yet");
+        }
+        return Response.text(200, manifest.getEncoded().toUtf8());
+    }
+
+    private void finishVersion(VersionManifest manifest) {
+        appliedManifest = manifest;
+        DirectoryEntry ownEntry = directory.getPeerTable().getOwnEntry();
+        ownership.updateShards(manifest.shardDeltas().size(), ownEntry == null ? List.of() : ownEntry.shards());
+    }
+}
