@@ -1,0 +1,26 @@
+package com.finchpost.cli.operator;
+
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.protocol.config.AdminConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The option that names a credential file. */
+final class AdminOptions {
+    @Option(
+            names = "--config",
+            required = true,
+            paramLabel = "FILE",
+            description = "The admin.json with your credential.")
+    Path file;
+
+    AdminConfig readConfig() throws IOException {
+        return JsonFiles.readFile(file, AdminConfig.class);
+    }
+
+    AdminClient openClient() throws IOException {
+        return new AdminClient(readConfig());
+    }
+}

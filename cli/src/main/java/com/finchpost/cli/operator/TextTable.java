@@ -1,0 +1,32 @@
+package com.finchpost.cli.operator;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Rows printed in aligned columns. */
+final class TextTable {
+    private final List<List<String>> rows = new ArrayList<>();
+
+    TextTable(String... headings) {
+        rows.add(List.of(headings));
+    }
+
+    void addRow(Object... cells) {
+        rows.add(Stream.of(cells).map(Object::toString).toList());
+    }
+
+    void printTo(PrintWriter output) {
+        String format = IntStream.range(0, rows.getFirst().size())
+                .mapToObj(column -> "%-"
+                        + rows.stream()
+                                .mapToInt(row -> row.get(column).length())
+                                .max()
+                                .orElseThrow() + "s")
+                .collect(Collectors.joining("  "));
+        rows.forEach(row -> output.println(format.formatted(row.toArray()).stripTrailing()));
+    }
+}

@@ -1,0 +1,2 @@
+/** The commands for operators and moderators. */
+package com.finchpost.cli.operator;

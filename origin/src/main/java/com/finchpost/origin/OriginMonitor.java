@@ -1,0 +1,134 @@
+package com.finchpost.origin;
+
+import com.finchpost.consensus.LogStatus;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.TrafficClass;
+import java.time.InstantSource;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Status, readiness and gauges. */
+final class OriginMonitor {
+    /** Several of the longest version intervals, and a tenth of a root's lifetime. */
+    private static final long MAX_SIGNING_AGE_MILLIS = 30_000;
+
+    private final ReplicatedState state;
+    private final VersionPublisher publisher;
+    private final ClusterTime time;
+    private final InstantSource wallClock;
+
+    OriginMonitor(ReplicatedState state, VersionPublisher publisher, ClusterTime time, InstantSource wallClock) {
+        this.state = state;
+        this.publisher = publisher;
+        this.time = time;
+        this.wallClock = wallClock;
+    }
+
+    void register(HttpServer server, Executor executor) {
+        server.router()
+                .get(
+                        OriginStatus.PATH,
+                        TrafficClass.OPERATIONS,
+                        Handler.blocking(executor, _ -> JsonBodies.createResponse(getStatus())));
+        server.setReadinessCheck(() -> Optional.ofNullable(getStatus().problem()));
+        Metrics metrics = server.metrics();
+        metrics.gauge(
+                "finchpost_origin_ready",
+                "1 if this node serves reads and accepts writes.",
+                () -> getStatus().ready() ? 1 : 0);
+        metrics.gauge(
+                "finchpost_origin_leader",
+                "1 if this node leads the Raft group.",
+                () -> state.log().isLeader() ? 1 : 0);
+        metrics.gauge(
+                "finchpost_origin_quorum",
+                "1 if this node is in contact with a majority.",
+                () -> state.log().hasQuorum() ? 1 : 0);
+        metrics.gauge("finchpost_origin_raft_term", "The Raft term.", () ->
+                (double) state.log().getStatus().term());
+        metrics.gauge("finchpost_origin_signed_version", "The latest version that this node signed.", () ->
+                (double) getStatus().signedVersion());
+        metrics.gauge(
+                "finchpost_origin_signing_age_seconds",
+                "Time since this node signed a version, or since it started.",
+                () -> publisher.getSigningAgeMillis() / 1e3);
+        metrics.gauge("finchpost_origin_key_epoch", "The key epoch of the served root.", () ->
+                (double) getStatus().keyEpoch());
+        metrics.gauge(
+                "finchpost_origin_clock_offset_seconds",
+                "This node's wall clock minus cluster time.",
+                () -> measureClockOffset().map(millis -> millis / 1e3).orElse(Double.NaN));
+        metrics.gauge(
+                "finchpost_origin_store_bytes",
+                "Disk usage of the store.",
+                () -> state.machine()
+                        .getStore()
+                        .map(store -> (double) store.records().getDiskUsageBytes())
+                        .orElse(0.0));
+        for (DirectoryEntry.Status status : DirectoryEntry.Status.values()) {
+            metrics.gauge(
+                    "finchpost_origin_mirrors",
+                    "Mirrors in the directory.",
+                    () -> (double) state.machine().getControl().listMirrorEntries().stream()
+                            .filter(mirror -> mirror.status() == status)
+                            .count(),
+                    "status",
+                    status.name().toLowerCase(Locale.ROOT));
+        }
+    }
+
+    OriginStatus getStatus() {
+        LogStatus log = state.log().getStatus();
+        Optional<VersionHeader> served = publisher.getServedHeader();
+        String problem = findProblem(log, served.isPresent());
+        return new OriginStatus(
+                log.nodeId(),
+                "origin",
+                problem == null,
+                problem,
+                state.log().isLeader(),
+                served.map(VersionHeader::version).orElse(0L),
+                publisher.getSignedVersions().getVersion(),
+                publisher.getSigningAgeMillis(),
+                served.map(VersionHeader::keyEpoch).orElse(0L),
+                measureClockOffset().orElse(null),
+                log);
+    }
+
+    private Optional<Long> measureClockOffset() {
+        return time.readMillis().stream()
+                .mapToObj(clusterMillis -> wallClock.millis() - clusterMillis)
+                .findFirst();
+    }
+
+    private @Nullable String findProblem(LogStatus log, boolean hasReleasedRoot) {
+        if (log.waitReason() != null) {
+            return log.waitReason();
+        }
+        if (!state.log().hasQuorum()) {
+            return "no leader is in contact with a majority of the origin nodes";
+        }
+        if (!state.log().isCaughtUp()) {
+            return "the node is replaying the log";
+        }
+        if (time.readMillis().isEmpty()) {
+            return "no cluster time: too few clocks are reachable, or the only two disagree";
+        }
+        if (!hasReleasedRoot) {
+            return "no root has been released yet";
+        }
+        long ageMillis = publisher.getSigningAgeMillis();
+        return ageMillis > MAX_SIGNING_AGE_MILLIS
+                ? "the latest version was signed " + ageMillis / 1000 + " s ago"
+                : null;
+    }
+}

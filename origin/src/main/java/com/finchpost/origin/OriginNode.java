@@ -1,0 +1,189 @@
+package com.finchpost.origin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.origin.admin.AdminEndpoints;
+import com.finchpost.origin.admin.BackupEndpoints;
+import com.finchpost.origin.config.NodeFiles;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.directory.EnrolmentEndpoint;
+import com.finchpost.origin.directory.MirrorAuditor;
+import com.finchpost.origin.directory.ShardRebalancer;
+import com.finchpost.origin.state.OriginStateMachine;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.state.SealedVersion;
+import com.finchpost.origin.time.ClusterClock;
+import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.origin.write.WriteEndpoint;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.ReplicaEndpoints;
+import com.finchpost.replica.feed.OriginFeed;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Router;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
+public final class OriginNode implements AutoCloseable {
+    private static final long LOOKUP_CACHE_BYTES = 64L << 20;
+    private static final int AUDIT_ROUNDS_PER_INTERVAL = 30;
+    private static final Duration BACKUP_CLEANUP_INTERVAL = Duration.ofMinutes(1);
+
+    private final OriginConfig config;
+    private final NodeRuntime runtime;
+    private final Closer resources;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final PeriodicTasks tasks = new PeriodicTasks();
+    private final ClusterSecret secret;
+    private final HttpServer server;
+    private final ClusterClock clock;
+    private final Replica replica;
+    private final VersionPublisher publisher;
+    private final ReplicatedState state;
+    private final ClusterTime time;
+    private final OriginMonitor monitor;
+
+    /** {@code resources} closes in reverse order: the apply thread must stop before the publisher that it feeds. */
+    private OriginNode(OriginConfig config, NodeRuntime runtime, Closer resources) throws IOException {
+        this.config = config;
+        this.runtime = runtime;
+        this.resources = resources;
+        NodeFiles files = config.getFiles();
+        TrustRoot trustRoot = config.decodeTrustRoot();
+        secret = ClusterSecret.readFile(files.getClusterSecretFile());
+        server = HttpServer.create(config.server(), files.directory(), runtime);
+        clock = new ClusterClock(runtime.clock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
+        OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.metrics());
+        feed.register(server.router());
+        publisher = new VersionPublisher(replica, feed, config.settings());
+
+        OriginStateMachine machine = new OriginStateMachine(files.getStoreDirectory(), secret, new MachineListener());
+        resources.register(machine::close);
+        resources.register(publisher::close);
+        resources.register(tasks::close);
+        ReplicatedLog log = ReplicatedLog.start(config.toLogConfig(), machine);
+        resources.register(log::close);
+        resources.register(server::close);
+        state = new ReplicatedState(machine, log);
+        time = new ClusterTime(clock, log);
+        monitor = new OriginMonitor(state, publisher, time, runtime.clock());
+    }
+
+    /** Starts a node and returns without waiting for its peers. */
+    public static OriginNode start(OriginConfig config, NodeRuntime runtime) throws IOException {
+        checkArgument(
+                !Files.exists(config.getFiles().getGenesisFile()),
+                "node %s has not imported the initial records; run 'finchpost origin import' first",
+                config.id());
+        Closer resources = Closer.create();
+        try {
+            OriginNode node = new OriginNode(config, runtime, resources);
+            node.startTasks();
+            node.startServer();
+            return node;
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    public String getUrl() {
+        return server.localUrl();
+    }
+
+    public OriginStatus getStatus() {
+        return monitor.getStatus();
+    }
+
+    /** Completes when the node is closed. It fails if the log stopped for good, after which the process should exit. */
+    public CompletableFuture<Void> getTermination() {
+        return termination;
+    }
+
+    /** Lets requests in progress finish, then stops. */
+    @Override
+    public synchronized void close() throws IOException {
+        resources.close();
+        termination.complete(null);
+    }
+
+    private void startTasks() {
+        tasks.startTask(
+                "publisher",
+                Duration.ZERO,
+                () -> publisher.publishNext(state.log().isCaughtUp()));
+        tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
+        tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);
+        Duration auditInterval = Duration.ofMillis(config.settings().auditIntervalMillis());
+        if (auditInterval.isPositive()) {
+            HttpTransport transport = server.createTransport(
+                    config.caCertificate(), AddressPolicy.of(config.allowPrivateAddresses(), List.of()));
+            MirrorAuditor auditor =
+                    new MirrorAuditor(state, time, transport, runtime.executor(), auditInterval, server.metrics());
+            tasks.startTask("auditor", auditInterval.dividedBy(AUDIT_ROUNDS_PER_INTERVAL), auditor::runRound);
+            tasks.startTask("rebalancer", auditInterval, new ShardRebalancer(state, time)::rebalanceShards);
+        }
+    }
+
+    private void startServer() throws IOException {
+        Router router = server.router();
+        ExecutorService writeExecutor = Executors.newWorkStealingPool();
+        var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
+        new WriteEndpoint(state, publisher.getSignedVersions(), writeExecutor, server.metrics()).register(router);
+        new EnrolmentEndpoint(state, config, time).register(router, runtime.executor());
+        new AdminEndpoints(state, config, secret).register(router, runtime.executor());
+        BackupEndpoints backups = new BackupEndpoints(state, config.getFiles().getBackupDirectory());
+        backups.register(router, runtime.executor());
+        tasks.startTask("backup-cleanup", BACKUP_CLEANUP_INTERVAL, backups::deleteIdleBackups);
+        ReplicaEndpoints.registerOrigin(
+                server,
+                runtime,
+                replica,
+                LOOKUP_CACHE_BYTES,
+                batchRoot -> CompletableFuture.completedFuture(
+                        publisher.requireTimeSigner().signTime(time.requireMillis(), batchRoot)));
+        monitor.register(server, runtime.executor());
+        server.start();
+    }
+
+    private void proposeSeal() throws InterruptedException {
+        if (state.log().isLeader()) {
+            state.commitEntry(state.machine().createSeal(time.requireMillis()));
+        }
+    }
+
+    private final class MachineListener implements OriginStateMachine.Listener {
+        @Override
+        public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
+            clock.raiseFloor(version.root().header().timestampMillis());
+            publisher.enqueueVersion(version, snapshot);
+        }
+
+        @Override
+        public byte[] handlePeerRequest(byte[] request) {
+            return Json.encode(clock.createReport());
+        }
+
+        @Override
+        public void handleFatalError(Throwable cause) {
+            termination.completeExceptionally(cause);
+        }
+    }
+}

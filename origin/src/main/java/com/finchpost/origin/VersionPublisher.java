@@ -1,0 +1,150 @@
+package com.finchpost.origin;
+
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.state.OnlineSigner;
+import com.finchpost.origin.state.SealedVersion;
+import com.finchpost.origin.write.SignedVersionWatch;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.feed.OriginFeed;
+import com.finchpost.server.HttpException;
+import com.finchpost.store.StoreSnapshot;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Publishes each sealed version's data at once and its root after a delay, so that no client can be shown a version that
+ * honest mirrors lack. Runs on its own thread, because compressing deltas would slow the apply thread.
+ */
+final class VersionPublisher implements AutoCloseable {
+    private static final int MAX_QUEUED_VERSIONS = 4;
+    private static final long POLL_MILLIS = 50;
+
+    private final Replica replica;
+    private final OriginFeed feed;
+    private final long rootDelayNanos;
+
+    /** A root is released this much early or late to share an announcement with a version. */
+    private final long slackNanos;
+
+    private final SignedVersionWatch signedVersions = new SignedVersionWatch();
+    private final BlockingQueue<QueuedVersion> queue = new ArrayBlockingQueue<>(MAX_QUEUED_VERSIONS);
+    private volatile long lastSealNanos = System.nanoTime();
+    private volatile @Nullable DelayedRoot released;
+
+    // Used only by the thread that calls publishNext.
+    private final Deque<DelayedRoot> delayedRoots = new ArrayDeque<>();
+    private ControlState publishedControl = ControlState.EMPTY;
+
+    private record QueuedVersion(SealedVersion version, StoreSnapshot snapshot) {}
+
+    private record DelayedRoot(SignedRoot root, OnlineSigner signer, long publishedNanos) {}
+
+    VersionPublisher(Replica replica, OriginFeed feed, OriginSettings settings) {
+        this.replica = replica;
+        this.feed = feed;
+        rootDelayNanos = TimeUnit.MILLISECONDS.toNanos(settings.rootDelayMillis());
+        slackNanos =
+                TimeUnit.MILLISECONDS.toNanos(Math.min(settings.versionIntervalMillis(), settings.rootDelayMillis()))
+                        / 4;
+    }
+
+    /** Accepts a version from the apply thread, and blocks it while publication lags. */
+    void enqueueVersion(SealedVersion version, StoreSnapshot snapshot) {
+        lastSealNanos = System.nanoTime();
+        Uninterruptibles.putUninterruptibly(queue, new QueuedVersion(version, snapshot));
+        signedVersions.advanceTo(version.root().getVersion());
+    }
+
+    /** Waits briefly for a version, and releases due roots. A node that is not {@code caughtUp} releases none. */
+    void publishNext(boolean caughtUp) throws InterruptedException {
+        QueuedVersion next = queue.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
+        try {
+            if (caughtUp) {
+                // Without a next version, as after the loss of the quorum, acknowledged writes still become visible.
+                releaseRoots(next == null ? rootDelayNanos + slackNanos : rootDelayNanos - slackNanos);
+            } else if (next != null) {
+                delayedRoots.clear();
+            }
+            if (next != null) {
+                publishVersion(next.version(), next.snapshot());
+            }
+        } catch (VerificationException e) {
+            throw new IllegalStateException(
+                    "trust_root in origin.json does not lead to the signing key: " + e.getMessage(), e);
+        }
+    }
+
+    SignedVersionWatch getSignedVersions() {
+        return signedVersions;
+    }
+
+    long getSigningAgeMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastSealNanos);
+    }
+
+    Optional<VersionHeader> getServedHeader() {
+        return Optional.ofNullable(replica.getActiveRoot()).map(SignedRoot::header);
+    }
+
+    /** Returns the key for time proofs. A client adopts a key epoch only with a root, so it follows the released root. */
+    OnlineSigner requireTimeSigner() {
+        DelayedRoot current = released;
+        if (current == null) {
+            throw new HttpException(503, "this origin node is catching up");
+        }
+        return current.signer();
+    }
+
+    @Override
+    public void close() {
+        queue.forEach(queued -> queued.snapshot().close());
+        replica.close();
+    }
+
+    private void publishVersion(SealedVersion version, StoreSnapshot snapshot) throws VerificationException {
+        replica.publish(version.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot);
+        if (!version.control().equals(publishedControl)) {
+            publishControl(version.control());
+        }
+        feed.offerVersion(version.manifest(), version.summary(), version.deltas());
+        delayedRoots.add(new DelayedRoot(version.root(), version.signer(), System.nanoTime()));
+    }
+
+    private void publishControl(ControlState control) throws VerificationException {
+        TrustChain added = new TrustChain(control.listTrustRoots())
+                .skipThrough(replica.getTrustRoot().getKeyEpoch());
+        for (TrustRoot trustRoot : added.roots()) {
+            replica.addTrustRoot(trustRoot);
+        }
+        if (added.containsRecovery()) {
+            delayedRoots.clear();
+        }
+        feed.setDirectory(
+                control.listMirrorEntries(), List.copyOf(control.origins().values()));
+        publishedControl = control;
+    }
+
+    private void releaseRoots(long minAgeNanos) throws VerificationException {
+        while (!delayedRoots.isEmpty()
+                && System.nanoTime() - delayedRoots.getFirst().publishedNanos() >= minAgeNanos) {
+            DelayedRoot due = delayedRoots.removeFirst();
+            replica.activate(due.root());
+            released = due;
+            feed.offerRoot(due.root());
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package com.finchpost.origin.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.consensus.Member;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.InvitationRecord;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.replica.enrolment.Invitation;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The paths and JSON bodies of the admin API; see docs/operator.md. */
+public final class AdminApi {
+    static final String OVERVIEW_PATH = "/v1/admin/overview";
+    static final String COMMANDS_PATH = "/v1/admin/commands";
+    static final String KEYS_PATH = "/v1/admin/keys";
+    static final String MEMBERS_PATH = "/v1/admin/members";
+    static final String GATE_OVERRIDE_PATH = "/v1/admin/gate-override";
+    static final String BACKUPS_PATH = "/v1/admin/backups";
+    static final int BACKUP_CHUNK_BYTES = 4 << 20;
+
+    private AdminApi() {}
+
+    /** The control state without private keys. A moderator gets no {@code credentials} or {@code invitations}. */
+    public record Overview(
+            List<String> trustRoots,
+            @Nullable String caCertificate,
+            boolean allowPrivateAddresses,
+            List<Member> members,
+            List<NodeAddress> origins,
+            List<MirrorRecord> mirrors,
+            List<Credential> credentials,
+            List<InvitationRecord> invitations) {
+        public TrustRoot decodeLatestTrustRoot() {
+            return KeyEpoch.parseTrustRoot(trustRoots.getLast());
+        }
+
+        /** Returns a current {@code client.json}. */
+        public ClientConfig toClientConfig() {
+            return ClientConfig.of(
+                    decodeLatestTrustRoot(),
+                    origins,
+                    mirrors.stream().map(mirror -> mirror.entry().toAddress()).toList(),
+                    caCertificate,
+                    allowPrivateAddresses);
+        }
+
+        /** An invitation carries the first trust root, because a mirror must be able to relay the whole chain. */
+        public Invitation toInvitation(String secret) {
+            return new Invitation(
+                    secret,
+                    ClientConfig.of(
+                            KeyEpoch.parseTrustRoot(trustRoots.getFirst()),
+                            origins,
+                            List.of(),
+                            caCertificate,
+                            allowPrivateAddresses));
+        }
+    }
+
+    /** The next trust root and the private form of its online key. */
+    record KeyChange(String trustRoot, String onlineKey) {
+        @Override
+        public String toString() {
+            return "KeyChange[" + trustRoot + "]";
+        }
+    }
+
+    /** The Raft members, and the same nodes' public addresses. */
+    public record Membership(List<Member> members, List<NodeAddress> origins) {
+        public Membership {
+            List<String> ids = members.stream().map(Member::id).sorted().toList();
+            checkArgument(
+                    !ids.isEmpty() && Set.copyOf(ids).size() == ids.size(),
+                    "members must have distinct ids, but has %s",
+                    ids);
+            checkArgument(
+                    ids.equals(origins.stream().map(NodeAddress::id).sorted().toList()),
+                    "origins must have the ids %s",
+                    ids);
+        }
+    }
+
+    /** A checkpoint that waits on one node to be downloaded. */
+    record Backup(String id, Map<String, Long> fileSizes) {
+        Backup {
+            fileSizes
+                    .keySet()
+                    .forEach(name ->
+                            checkArgument(name.matches("\\w[\\w.-]*"), "backup file name '%s' is invalid", name));
+        }
+    }
+}

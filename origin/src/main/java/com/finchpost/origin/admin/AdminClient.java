@@ -1,0 +1,213 @@
+package com.finchpost.origin.admin;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.origin.OriginStatus;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.InvitationRecord;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.control.Tokens;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.replica.enrolment.Invitation;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+
+/** Calls the admin API. A refused request throws {@link IllegalArgumentException} with the node's reason. */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Outlasts a leader election. */
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(15);
+
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final int MAX_RESPONSE_BYTES = 64 << 20;
+
+    private final AdminConfig config;
+    private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
+    private final HttpTransport transport;
+
+    private record Reply(String baseUrl, Bytes body) {}
+
+    public AdminClient(AdminConfig config) {
+        this.config = config;
+        transport = runtime.createTransport(config.caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+    }
+
+    public OriginStatus fetchStatus(String baseUrl) throws IOException, InterruptedException {
+        return Json.decode(
+                sendRequest(HttpRequest.get(baseUrl + OriginStatus.PATH), STATUS_TIMEOUT), OriginStatus.class);
+    }
+
+    public AdminApi.Overview fetchOverview() throws IOException, InterruptedException {
+        return Json.decode(
+                sendWithFailover(
+                                config.origins(),
+                                url -> HttpRequest.get(url + AdminApi.OVERVIEW_PATH),
+                                FAILOVER_TIMEOUT)
+                        .body()
+                        .array(),
+                AdminApi.Overview.class);
+    }
+
+    public void executeCommand(OperatorCommand command) throws IOException, InterruptedException {
+        postJson(AdminApi.COMMANDS_PATH, command, FAILOVER_TIMEOUT);
+    }
+
+    /** Returns the new credential's {@code admin.json}. Its token is generated here and never sent. */
+    public AdminConfig createCredential(String name, Credential.Role role) throws IOException, InterruptedException {
+        String token = Tokens.generateToken();
+        executeCommand(new OperatorCommand.AddCredential(new Credential(name, role, Tokens.hashToken(token))));
+        return new AdminConfig(AdminConfig.FORMAT, config.origins(), token, config.caCertificate());
+    }
+
+    public Invitation createInvitation(String operator, int mirrorCount, Instant expiry)
+            throws IOException, InterruptedException {
+        String secret = Tokens.generateToken();
+        executeCommand(new OperatorCommand.AddInvitation(
+                new InvitationRecord(operator, Tokens.hashToken(secret), mirrorCount, expiry.toEpochMilli())));
+        return fetchOverview().toInvitation(secret);
+    }
+
+    public void rotateKey(TrustRoot next, SigningKey onlineKey) throws IOException, InterruptedException {
+        // Checked here as well, so that an offline key that is passed by mistake never leaves this machine.
+        KeyEpoch.checkOnlineKey(next, onlineKey);
+        postJson(
+                AdminApi.KEYS_PATH,
+                new AdminApi.KeyChange(next.getEncoded().toUtf8(), onlineKey.encodePrivate()),
+                FAILOVER_TIMEOUT);
+    }
+
+    /** Retries until the added nodes have copied the data, for at most {@code timeout}. */
+    public void changeMembers(AdminApi.Membership membership, Duration timeout)
+            throws IOException, InterruptedException {
+        postJson(AdminApi.MEMBERS_PATH, membership, timeout);
+    }
+
+    public void overrideGate(String baseUrl) throws IOException, InterruptedException {
+        sendRequest(HttpRequest.post(baseUrl + AdminApi.GATE_OVERRIDE_PATH, new byte[0]), REQUEST_TIMEOUT);
+    }
+
+    /** Downloads a checkpoint into the new {@code directory}, reporting the completed and total bytes. */
+    public void downloadBackup(Path directory, BiConsumer<Long, Long> progressListener)
+            throws IOException, InterruptedException {
+        checkArgument(!Files.exists(directory), "%s already exists", directory);
+        Reply reply = sendWithFailover(
+                config.origins(), url -> HttpRequest.post(url + AdminApi.BACKUPS_PATH, new byte[0]), FAILOVER_TIMEOUT);
+        AdminApi.Backup backup = Json.decode(reply.body().array(), AdminApi.Backup.class);
+        long totalBytes =
+                backup.fileSizes().values().stream().mapToLong(Long::longValue).sum();
+        AtomicLong completedBytes = new AtomicLong();
+        Path parent = requireNonNull(directory.toAbsolutePath().getParent());
+        DurableFiles.createDirectories(parent);
+        Path temporaryDirectory = Files.createTempDirectory(parent, directory.getFileName() + ".partial");
+        try {
+            for (Map.Entry<String, Long> file : backup.fileSizes().entrySet()) {
+                downloadFile(
+                        reply.baseUrl() + AdminApi.BACKUPS_PATH + "/" + backup.id() + "/" + file.getKey(),
+                        file.getValue(),
+                        temporaryDirectory.resolve(file.getKey()),
+                        chunkBytes -> progressListener.accept(completedBytes.addAndGet(chunkBytes), totalBytes));
+            }
+            DurableFiles.syncPath(temporaryDirectory);
+            Files.move(temporaryDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+            DurableFiles.syncPath(parent);
+        } finally {
+            DurableFiles.deleteRecursively(temporaryDirectory);
+        }
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+        runtime.close();
+    }
+
+    private void downloadFile(String fileUrl, long size, Path file, LongConsumer chunkListener)
+            throws IOException, InterruptedException {
+        try (OutputStream output = Files.newOutputStream(file)) {
+            for (long offset = 0; offset < size; offset += AdminApi.BACKUP_CHUNK_BYTES) {
+                Bytes chunk = sendWithFailover(
+                                List.of(fileUrl + "?offset=" + offset), HttpRequest::get, FAILOVER_TIMEOUT)
+                        .body();
+                if (chunk.length() != Math.min(size - offset, AdminApi.BACKUP_CHUNK_BYTES)) {
+                    throw new IOException(
+                            fileUrl + " returned " + chunk.length() + " bytes at offset " + offset + " of " + size);
+                }
+                output.write(chunk.array());
+                chunkListener.accept(chunk.length());
+            }
+        }
+        DurableFiles.syncPath(file);
+    }
+
+    private void postJson(String path, Object body, Duration timeout) throws IOException, InterruptedException {
+        sendWithFailover(config.origins(), url -> HttpRequest.post(url + path, Json.encode(body)), timeout);
+    }
+
+    private Reply sendWithFailover(List<String> urls, Function<String, HttpRequest> requestFactory, Duration timeout)
+            throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (true) {
+            List<String> failures = new ArrayList<>();
+            for (String url : urls) {
+                try {
+                    return new Reply(url, Bytes.wrap(sendRequest(requestFactory.apply(url), REQUEST_TIMEOUT)));
+                } catch (IOException e) {
+                    failures.add(url + ": " + e.getMessage());
+                }
+            }
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("no origin node completed the request\n" + String.join("\n", failures));
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    private byte[] sendRequest(HttpRequest request, Duration timeout) throws IOException, InterruptedException {
+        HttpResponse response;
+        try {
+            response = transport
+                    .send(request.withHeader("authorization", "Bearer " + config.token())
+                            .withTimeout(timeout)
+                            .withMaxResponseBytes(MAX_RESPONSE_BYTES))
+                    .get();
+        } catch (ExecutionException e) {
+            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+        }
+        if (response.status() < 300) {
+            return response.body();
+        }
+        String message = response.bodyText().strip() + " (status " + response.status() + ")";
+        if (response.status() == 429 || response.status() >= 500) {
+            throw new IOException(message);
+        }
+        throw new IllegalArgumentException(message);
+    }
+}

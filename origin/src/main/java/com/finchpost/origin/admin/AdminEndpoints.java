@@ -1,0 +1,107 @@
+package com.finchpost.origin.admin;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.control.Authenticator;
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+
+/** The admin API apart from backups. */
+public final class AdminEndpoints {
+    private static final int MAX_BODY_BYTES = 64 * 1024;
+
+    private final ReplicatedState state;
+    private final OriginConfig config;
+    private final ClusterSecret secret;
+
+    public AdminEndpoints(ReplicatedState state, OriginConfig config, ClusterSecret secret) {
+        this.state = state;
+        this.config = config;
+        this.secret = secret;
+    }
+
+    public void register(Router router, Executor executor) {
+        router.get(AdminApi.OVERVIEW_PATH, TrafficClass.OPERATIONS, Handler.blocking(executor, this::getOverview));
+        Map.<String, Handler.Synchronous>of(
+                        AdminApi.COMMANDS_PATH, this::executeCommand,
+                        AdminApi.KEYS_PATH, this::rotateKey,
+                        AdminApi.MEMBERS_PATH, this::changeMembers,
+                        AdminApi.GATE_OVERRIDE_PATH, this::overrideGate)
+                .forEach((path, handler) -> router.post(
+                        path, TrafficClass.OPERATIONS, MAX_BODY_BYTES, Handler.blocking(executor, handler)));
+    }
+
+    private Response getOverview(Request request) {
+        boolean isOperator =
+                state.authenticate(request, Credential.Role.MODERATOR).role() == Credential.Role.OPERATOR;
+        ControlState control = state.requireControl();
+        return JsonBodies.createResponse(new AdminApi.Overview(
+                control.keyEpochs().stream().map(KeyEpoch::trustRoot).toList(),
+                config.caCertificate(),
+                config.allowPrivateAddresses(),
+                state.log().getStatus().members(),
+                control.origins().values().stream()
+                        .map(DirectoryEntry::toAddress)
+                        .toList(),
+                List.copyOf(control.mirrors().values()),
+                isOperator ? List.copyOf(control.credentials().values()) : List.of(),
+                isOperator ? List.copyOf(control.invitations().values()) : List.of()));
+    }
+
+    private Response executeCommand(Request request) throws InterruptedException {
+        state.authenticate(request, Credential.Role.OPERATOR);
+        state.commitCommand(JsonBodies.decodeRequest(request, OperatorCommand.class));
+        return Response.noContent();
+    }
+
+    private Response rotateKey(Request request) throws InterruptedException {
+        state.authenticate(request, Credential.Role.OPERATOR);
+        AdminApi.KeyChange change = JsonBodies.decodeRequest(request, AdminApi.KeyChange.class);
+        KeyEpoch next = JsonBodies.validateInput(() -> KeyEpoch.of(
+                KeyEpoch.parseTrustRoot(change.trustRoot()), SigningKey.parsePrivate(change.onlineKey()), secret));
+        state.commitCommand(new ControlCommand.RotateKey(next));
+        return Response.noContent();
+    }
+
+    /** Both steps are idempotent, so a caller that times out while a new node copies the data repeats the request. */
+    private Response changeMembers(Request request) throws InterruptedException {
+        state.authenticate(request, Credential.Role.OPERATOR);
+        AdminApi.Membership membership = JsonBodies.decodeRequest(request, AdminApi.Membership.class);
+        if (membership.members().stream().noneMatch(member -> member.id().equals(config.id()))) {
+            throw new HttpException(503, "a node cannot remove itself; send the request to a remaining node");
+        }
+        try {
+            state.log().changeMembers(membership.members()).get();
+        } catch (ExecutionException e) {
+            throw new HttpException(503, requireNonNull(e.getCause()).getMessage());
+        }
+        state.commitCommand(new ControlCommand.SetOrigins(membership.origins()));
+        return Response.noContent();
+    }
+
+    /** A gated node has no quorum, so this accepts the credentials that its own disk knows. */
+    private Response overrideGate(Request request) {
+        Authenticator.requireRole(request, state.machine().getControl(), Credential.Role.OPERATOR);
+        state.log().overrideGate();
+        return Response.noContent();
+    }
+}

@@ -1,0 +1,58 @@
+package com.finchpost.origin.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.transport.AddressPolicy;
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.stream.Stream;
+
+/** Checks a URL before the signed directory makes browsers, mirrors and the origin call it. */
+public final class AdvertisedUrl {
+    private AdvertisedUrl() {}
+
+    /** Accepts only forms that Java and browsers parse alike, and plain HTTP only on loopback. */
+    public static void checkSyntax(String url) {
+        checkArgument(
+                url.matches(
+                                "https?://([a-z0-9.-]+|\\[[0-9a-f:]+])(:[1-9][0-9]{0,4})?(/[A-Za-z0-9_~-][A-Za-z0-9._~-]*)*")
+                        && URI.create(url).getHost() != null
+                        && URI.create(url).getPort() <= 65_535,
+                "url '%s' must have the form https://host[:port][/path], with the host in lower-case ASCII",
+                url);
+        String host = extractHost(url);
+        // Browsers read 0x7f000001 and 0177.0.0.1 as IPv4 addresses.
+        checkArgument(
+                InetAddresses.isInetAddress(host) || !host.matches("(.*\\.)?([0-9]+|0x[0-9a-f]*)\\.?"),
+                "url '%s' must write an IPv4 address as four decimal numbers",
+                url);
+        checkArgument(
+                url.startsWith("https:")
+                        || host.equals("localhost")
+                        || (InetAddresses.isInetAddress(host)
+                                && InetAddresses.forString(host).isLoopbackAddress()),
+                "url '%s' must use https, because its host is not loopback",
+                url);
+    }
+
+    /** Resolves the host, blocking, and requires every address to be public. Transports check again as they connect. */
+    public static void checkPublic(String url) {
+        String host = extractHost(url);
+        checkArgument(!host.matches("(.*\\.)?localhost\\.?"), "url '%s' names a private address", url);
+        try {
+            checkArgument(
+                    Stream.of(InetAddress.getAllByName(host)).allMatch(AddressPolicy::isPublic),
+                    "url '%s' names a private address",
+                    url);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException("the host of url '" + url + "' does not resolve", e);
+        }
+    }
+
+    private static String extractHost(String url) {
+        return HostAndPort.fromString(URI.create(url).getHost()).getHost();
+    }
+}

@@ -1,0 +1,99 @@
+package com.finchpost.origin.config;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.NoteFields;
+import com.finchpost.protocol.tree.TreeLayout;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operator's description of a network; see docs/operator.md. Null selects the default.
+ *
+ * @param origins the first one imports the records
+ * @param mirrors initial directory entries, whose shards stay fixed until the mirror itself sends an update
+ * @param bucketBits by default chosen from the number of imported records
+ * @param peerTls whether Raft traffic uses mutual TLS; false is accepted only on loopback
+ */
+public record NetworkSpec(
+        int format,
+        String networkId,
+        List<NodeSpec> origins,
+        List<DirectoryEntry> mirrors,
+        @Nullable Integer bucketBits,
+        Integer shardCount,
+        Integer offlineKeyCount,
+        Integer offlineThreshold,
+        @Nullable String caCertificate,
+        Boolean allowPrivateAddresses,
+        Boolean peerTls,
+        OriginSettings settings) {
+    public static final int FORMAT = 1;
+
+    public NetworkSpec(
+            int format,
+            String networkId,
+            List<NodeSpec> origins,
+            @Nullable List<DirectoryEntry> mirrors,
+            @Nullable Integer bucketBits,
+            @Nullable Integer shardCount,
+            @Nullable Integer offlineKeyCount,
+            @Nullable Integer offlineThreshold,
+            @Nullable String caCertificate,
+            @Nullable Boolean allowPrivateAddresses,
+            @Nullable Boolean peerTls,
+            @Nullable OriginSettings settings) {
+        ConfigFormat.checkFormat(format, FORMAT);
+        this.format = format;
+        this.networkId = networkId;
+        this.origins = List.copyOf(origins);
+        this.mirrors = List.copyOf(requireNonNullElse(mirrors, List.of()));
+        this.bucketBits = bucketBits;
+        this.shardCount = requireNonNullElse(shardCount, TreeLayout.DEFAULT_SHARD_COUNT);
+        this.offlineKeyCount = requireNonNullElse(offlineKeyCount, 3);
+        this.offlineThreshold = requireNonNullElse(offlineThreshold, this.offlineKeyCount / 2 + 1);
+        this.caCertificate = caCertificate;
+        this.allowPrivateAddresses = requireNonNullElse(allowPrivateAddresses, false);
+        this.peerTls = requireNonNullElse(peerTls, true);
+        this.settings = requireNonNullElse(settings, OriginSettings.DEFAULT);
+
+        checkArgument(
+                NoteFields.isName(networkId),
+                "network_id '%s' must be up to 64 of a-z, 0-9, '.', '/' and '-'",
+                networkId);
+        checkArgument(!origins.isEmpty(), "origins is empty");
+        var _ = new TreeLayout(requireNonNullElse(bucketBits, Limits.MAX_BUCKET_BITS), this.shardCount);
+        checkDistinct(
+                "id",
+                Stream.concat(
+                        origins.stream().map(NodeSpec::id),
+                        this.mirrors.stream().map(DirectoryEntry::id)));
+        checkDistinct("url", origins.stream().map(NodeSpec::url));
+        checkDistinct("peer_address", origins.stream().map(NodeSpec::peerAddress));
+        for (DirectoryEntry mirror : this.mirrors) {
+            checkArgument(
+                    mirror.shardCount() == this.shardCount
+                            && mirror.shards().stream().allMatch(shard -> shard >= 0 && shard < mirror.shardCount()),
+                    "the shards of mirror '%s' do not match shard_count %s",
+                    mirror.id(),
+                    this.shardCount);
+        }
+    }
+
+    public List<NodeAddress> listOriginAddresses() {
+        return origins.stream().map(NodeSpec::toAddress).toList();
+    }
+
+    private static void checkDistinct(String key, Stream<String> values) {
+        Set<String> seen = new HashSet<>();
+        values.forEach(value -> checkArgument(seen.add(value), "two nodes have the %s '%s'", key, value));
+    }
+}

@@ -1,0 +1,29 @@
+package com.finchpost.origin.control;
+
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+
+/** Checks a request's bearer token against the replicated credentials. */
+public final class Authenticator {
+    private static final String SCHEME = "Bearer ";
+
+    private Authenticator() {}
+
+    /** Throws status 401 or 403 unless the request's credential has at least the {@code required} role. */
+    public static Credential requireRole(Request request, ControlState state, Credential.Role required) {
+        String header = request.header("authorization");
+        if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+            throw new HttpException(401, "the header 'Authorization: Bearer TOKEN' is missing");
+        }
+        // Hashes are compared, so timing reveals nothing about a token.
+        String tokenHash = Tokens.hashToken(header.substring(SCHEME.length()).strip());
+        Credential credential = state.credentials().values().stream()
+                .filter(candidate -> candidate.tokenHash().equals(tokenHash))
+                .findFirst()
+                .orElseThrow(() -> new HttpException(401, "the credential's token is unknown or revoked"));
+        if (required == Credential.Role.OPERATOR && credential.role() != required) {
+            throw new HttpException(403, "credential '" + credential.name() + "' lacks the operator role");
+        }
+        return credential;
+    }
+}

@@ -1,0 +1,127 @@
+package com.finchpost.origin.control;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable value, so request threads read it without locks and a seal finds the changes by comparing two. */
+public record ControlState(
+        List<KeyEpoch> keyEpochs,
+        Map<String, Credential> credentials,
+        Map<String, InvitationRecord> invitations,
+        Map<String, MirrorRecord> mirrors,
+        Map<String, DirectoryEntry> origins) {
+    public static final ControlState EMPTY = new ControlState(List.of(), Map.of(), Map.of(), Map.of(), Map.of());
+
+    public ControlState {
+        keyEpochs = List.copyOf(keyEpochs);
+        // Sorted, because iteration order reaches signed bytes.
+        credentials = ImmutableSortedMap.copyOf(credentials);
+        invitations = ImmutableSortedMap.copyOf(invitations);
+        mirrors = ImmutableSortedMap.copyOf(mirrors);
+        origins = ImmutableSortedMap.copyOf(origins);
+    }
+
+    public List<TrustRoot> listTrustRoots() {
+        return keyEpochs.stream().map(KeyEpoch::decodeTrustRoot).toList();
+    }
+
+    public List<DirectoryEntry> listMirrorEntries() {
+        return mirrors.values().stream().map(MirrorRecord::entry).toList();
+    }
+
+    /** Returns the unexpired invitation whose token has the hash {@code tokenHash}. */
+    public Optional<InvitationRecord> findInvitation(@Nullable String tokenHash, long nowMillis) {
+        return Optional.ofNullable(tokenHash)
+                .map(hash -> invitations.get(InvitationRecord.deriveId(hash)))
+                .filter(invitation ->
+                        invitation.tokenHash().equals(tokenHash) && nowMillis < invitation.expiresAtMillis());
+    }
+
+    /** Returns the mutations that turn the directory tree of {@code previous} into this state's. */
+    public List<Mutation> diffDirectory(ControlState previous) {
+        List<Mutation> mutations = new ArrayList<>();
+        diffPartition(
+                DirectoryEntry.MIRROR_PARTITION,
+                Maps.transformValues(previous.mirrors, MirrorRecord::entry),
+                Maps.transformValues(mirrors, MirrorRecord::entry),
+                mutations);
+        diffPartition(DirectoryEntry.ORIGIN_PARTITION, previous.origins, origins, mutations);
+        return mutations;
+    }
+
+    /** Appends an epoch, and discards the private keys of the earlier ones. */
+    ControlState withKeyEpoch(KeyEpoch next) {
+        List<KeyEpoch> extended = Stream.concat(
+                        keyEpochs.stream().map(epoch -> new KeyEpoch(epoch.trustRoot(), null)), Stream.of(next))
+                .toList();
+        return new ControlState(extended, credentials, invitations, mirrors, origins);
+    }
+
+    ControlState withCredential(String name, @Nullable Credential credential) {
+        return new ControlState(keyEpochs, putOrRemove(credentials, name, credential), invitations, mirrors, origins);
+    }
+
+    ControlState withInvitation(String id, @Nullable InvitationRecord invitation) {
+        return new ControlState(keyEpochs, credentials, putOrRemove(invitations, id, invitation), mirrors, origins);
+    }
+
+    ControlState withMirror(String id, @Nullable MirrorRecord mirror) {
+        return withMirrors(putOrRemove(mirrors, id, mirror));
+    }
+
+    ControlState withMirrors(Map<String, MirrorRecord> newMirrors) {
+        return new ControlState(keyEpochs, credentials, invitations, newMirrors, origins);
+    }
+
+    public ControlState withOrigins(List<NodeAddress> addresses) {
+        Map<String, DirectoryEntry> entries = Maps.transformValues(
+                Maps.uniqueIndex(addresses, NodeAddress::id),
+                node -> new DirectoryEntry(
+                        node.id(),
+                        node.region(),
+                        node.url(),
+                        node.weight(),
+                        DirectoryEntry.Status.ONLINE,
+                        "",
+                        "origin",
+                        1,
+                        List.of(0)));
+        return new ControlState(keyEpochs, credentials, invitations, mirrors, entries);
+    }
+
+    private static <V> Map<String, V> putOrRemove(Map<String, V> table, String key, @Nullable V value) {
+        Map<String, V> copy = new TreeMap<>(table);
+        copy.compute(key, (_, _) -> value);
+        return copy;
+    }
+
+    private static void diffPartition(
+            Hash partition,
+            Map<String, DirectoryEntry> before,
+            Map<String, DirectoryEntry> after,
+            List<Mutation> mutations) {
+        before.forEach((id, entry) -> {
+            DirectoryEntry successor = after.get(id);
+            if (successor == null || !successor.region().equals(entry.region())) {
+                mutations.add(new Mutation.Delete(entry.toKey(partition)));
+            }
+        });
+        after.forEach((id, entry) -> {
+            if (!entry.equals(before.get(id))) {
+                mutations.add(entry.toMutation(partition));
+            }
+        });
+    }
+}

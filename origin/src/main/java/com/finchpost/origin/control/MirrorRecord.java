@@ -1,0 +1,48 @@
+package com.finchpost.origin.control;
+
+import com.finchpost.protocol.directory.DirectoryEntry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A mirror's public directory entry, and what only the origin knows about it.
+ *
+ * @param enrolment null for a mirror that was listed at creation or restore and has sent no statement since; its shards
+ *     are never reassigned
+ * @param statusReason the audit result or operator action that set the status
+ */
+public record MirrorRecord(
+        DirectoryEntry entry, @Nullable Enrolment enrolment, long statusSinceMillis, String statusReason) {
+    /** The private part of the latest statement, and the invitation that admitted the mirror. */
+    public record Enrolment(
+            long diskQuotaBytes, long sequence, @Nullable String invitationId) {}
+
+    public static MirrorRecord ofListed(DirectoryEntry entry, long nowMillis) {
+        return new MirrorRecord(entry, null, nowMillis, "listed by the operator");
+    }
+
+    MirrorRecord withStatus(DirectoryEntry.Status status, long nowMillis, String reason) {
+        return new MirrorRecord(
+                copyEntry(status, entry.shards()),
+                enrolment,
+                status == entry.status() ? statusSinceMillis : nowMillis,
+                reason);
+    }
+
+    MirrorRecord withShards(List<Integer> shards) {
+        return new MirrorRecord(copyEntry(entry.status(), shards), enrolment, statusSinceMillis, statusReason);
+    }
+
+    private DirectoryEntry copyEntry(DirectoryEntry.Status status, List<Integer> shards) {
+        return new DirectoryEntry(
+                entry.id(),
+                entry.region(),
+                entry.url(),
+                entry.weight(),
+                status,
+                entry.key(),
+                entry.operator(),
+                entry.shardCount(),
+                shards);
+    }
+}

@@ -1,0 +1,121 @@
+package com.finchpost.origin.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.origin.config.AdvertisedUrl;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.InvitationRecord;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.RegisterMirror;
+import com.finchpost.origin.control.Tokens;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.replica.enrolment.EnrolmentRequest;
+import com.finchpost.replica.enrolment.MirrorStatement;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+
+/** {@code POST /v1/mirrors}: enrols a mirror by invitation, or updates it by its own key. */
+public final class EnrolmentEndpoint {
+    /** Every update reaches every mirror, so one mirror may not send them at will. */
+    private static final Duration MIN_UPDATE_INTERVAL = Duration.ofSeconds(2);
+
+    private final ReplicatedState state;
+    private final String networkId;
+    private final boolean allowPrivateAddresses;
+    private final ClusterTime time;
+    private final Cache<String, Boolean> recentlyUpdatedKeys =
+            Caffeine.newBuilder().expireAfterWrite(MIN_UPDATE_INTERVAL).build();
+
+    public EnrolmentEndpoint(ReplicatedState state, OriginConfig config, ClusterTime time) {
+        this.state = state;
+        this.time = time;
+        networkId = config.decodeTrustRoot().policy().networkId();
+        allowPrivateAddresses = config.allowPrivateAddresses();
+    }
+
+    public void register(Router router, Executor executor) {
+        router.post(
+                EnrolmentRequest.PATH,
+                TrafficClass.SYNC,
+                EnrolmentRequest.MAX_BODY_BYTES,
+                Handler.blocking(executor, this::handleEnrolment));
+    }
+
+    private Response handleEnrolment(Request request) throws InterruptedException {
+        EnrolmentRequest body = JsonBodies.decodeRequest(request, EnrolmentRequest.class);
+        MirrorStatement statement;
+        try {
+            statement = body.verifyStatement(networkId);
+        } catch (VerificationException e) {
+            throw new HttpException(400, e.getMessage());
+        }
+        ControlState control = state.requireControl();
+        long nowMillis = time.requireMillis();
+        String invitationHash = body.invitationSecret() == null ? null : Tokens.hashToken(body.invitationSecret());
+        String operator = authorizeMirror(control, statement, control.findInvitation(invitationHash, nowMillis));
+        checkUrl(statement.url());
+
+        ShardBudget budget = ShardBudget.of(state.requireStore());
+        RegisterMirror command = new RegisterMirror(
+                statement,
+                invitationHash,
+                budget.shardCount(),
+                budget.planMirror(control, statement, operator, nowMillis),
+                nowMillis);
+        MirrorRecord result;
+        try {
+            // A dry run keeps refused and replayed statements out of the log.
+            result = requireNonNull(command.applyTo(control).mirrors().get(statement.id()));
+        } catch (IllegalArgumentException e) {
+            throw new HttpException(409, e.getMessage());
+        }
+        MirrorRecord existing = control.mirrors().get(statement.id());
+        if (!result.equals(existing)) {
+            if (existing != null && recentlyUpdatedKeys.asMap().putIfAbsent(statement.key(), true) != null) {
+                throw new HttpException(
+                        429, "a mirror may send one update in " + MIN_UPDATE_INTERVAL.toSeconds() + " s");
+            }
+            state.commitCommand(command);
+        }
+        return JsonBodies.createResponse(result.entry());
+    }
+
+    /** Returns the mirror's operator. */
+    private static String authorizeMirror(
+            ControlState control, MirrorStatement statement, Optional<InvitationRecord> invitation) {
+        MirrorRecord existing = control.mirrors().get(statement.id());
+        if (existing != null && existing.entry().key().equals(statement.key())) {
+            return existing.entry().operator();
+        }
+        return invitation
+                .map(InvitationRecord::operator)
+                .orElseThrow(
+                        () -> new HttpException(
+                                403,
+                                "the mirror's key is not enrolled, and the invitation is missing, exhausted, expired or revoked"));
+    }
+
+    private void checkUrl(String url) {
+        try {
+            AdvertisedUrl.checkSyntax(url);
+            if (!allowPrivateAddresses) {
+                AdvertisedUrl.checkPublic(url);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new HttpException(400, e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,152 @@
+package com.finchpost.origin.directory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.origin.control.AuditResult;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.Tokens;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.server.Metrics;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.Maps;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Audits every mirror once per interval while this node leads, and commits the changes of status. A mirror is offline
+ * after three consecutive failures, online after one success, and delisted after one forged answer.
+ */
+public final class MirrorAuditor {
+    private static final int FAILURES_UNTIL_OFFLINE = 3;
+
+    private final ReplicatedState state;
+    private final ClusterTime time;
+    private final MirrorProbe probe;
+    private final Executor executor;
+    private final long intervalNanos;
+    private final Map<DirectoryEntry.Status, LongAdder> auditCounts;
+    private final Queue<AuditResult> finishedAudits = new ConcurrentLinkedQueue<>();
+
+    // Used only by the thread that calls runRound.
+    private final Map<String, Schedule> schedules = new HashMap<>();
+
+    private static final class Schedule {
+        long dueNanos;
+        int failureCount;
+
+        Schedule(long dueNanos) {
+            this.dueNanos = dueNanos;
+        }
+    }
+
+    public MirrorAuditor(
+            ReplicatedState state,
+            ClusterTime time,
+            HttpTransport transport,
+            Executor executor,
+            Duration interval,
+            Metrics metrics) {
+        this.state = state;
+        this.time = time;
+        this.executor = executor;
+        probe = new MirrorProbe(transport);
+        intervalNanos = interval.toNanos();
+        auditCounts = Maps.toMap(
+                List.of(DirectoryEntry.Status.values()),
+                status -> metrics.counter(
+                        "finchpost_origin_audits_total",
+                        "Audits of mirrors by this node.",
+                        "result",
+                        status.name().toLowerCase(Locale.ROOT)));
+    }
+
+    /** Starts the audits that are due and commits the finished ones. Call it many times per interval. */
+    public void runRound() throws InterruptedException {
+        if (!state.log().isLeader()) {
+            schedules.clear();
+            finishedAudits.clear();
+            return;
+        }
+        ControlState control = state.requireControl();
+        long nowMillis = time.requireMillis();
+        schedules.keySet().retainAll(control.mirrors().keySet());
+        List<AuditResult> changes = collectChanges(control);
+        control.listMirrorEntries().stream()
+                .filter(mirror -> mirror.status() != DirectoryEntry.Status.DELISTED)
+                .forEach(mirror -> startAuditIfDue(mirror, control, nowMillis));
+        if (!changes.isEmpty()) {
+            state.commitCommand(new ControlCommand.RecordAudits(changes, nowMillis));
+        }
+    }
+
+    private void startAuditIfDue(DirectoryEntry mirror, ControlState control, long nowMillis) {
+        long nowNanos = System.nanoTime();
+        Schedule schedule = schedules.computeIfAbsent(
+                mirror.id(),
+                _ -> new Schedule(nowNanos + ThreadLocalRandom.current().nextLong(intervalNanos)));
+        if (nowNanos - schedule.dueNanos < 0) {
+            return;
+        }
+        schedule.dueNanos = nowNanos + intervalNanos;
+        Query query = sampleQuery();
+        executor.execute(() -> {
+            try {
+                finishedAudits.add(probe.auditMirror(mirror, query, control, nowMillis));
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+            }
+        });
+    }
+
+    private List<AuditResult> collectChanges(ControlState control) {
+        List<AuditResult> changes = new ArrayList<>();
+        for (AuditResult result = finishedAudits.poll(); result != null; result = finishedAudits.poll()) {
+            requireNonNull(auditCounts.get(result.status())).increment();
+            Schedule schedule = schedules.get(result.mirrorId());
+            if (schedule == null) {
+                continue;
+            }
+            schedule.failureCount = result.status() == DirectoryEntry.Status.OFFLINE ? schedule.failureCount + 1 : 0;
+            if (schedule.failureCount > 0 && schedule.failureCount < FAILURES_UNTIL_OFFLINE) {
+                schedule.dueNanos = System.nanoTime() + intervalNanos / 4;
+            } else if (result.status()
+                            != requireNonNull(control.mirrors().get(result.mirrorId()))
+                                    .entry()
+                                    .status()
+                    // This replaces "not audited yet" with the reason why a new mirror fails.
+                    || schedule.failureCount == FAILURES_UNTIL_OFFLINE) {
+                changes.add(result);
+            }
+        }
+        return changes;
+    }
+
+    /** Returns the first page of a random existing company, in any shard, so that forwarding is audited too. */
+    private Query sampleQuery() {
+        Hash start = Hash.digest(Tokens.generateToken().getBytes(UTF_8));
+        try (StoreSnapshot snapshot = state.requireStore().records().openSnapshot()) {
+            RecordKey key = snapshot.findFirstKey(TreeId.DATA, start);
+            return CompanyKeys.createPageQuery(
+                    key == null ? start : key.partitionHash(), CompanyKeys.DEFAULT_PAGE_SIZE);
+        }
+    }
+}

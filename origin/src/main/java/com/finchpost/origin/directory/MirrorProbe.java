@@ -1,0 +1,92 @@
+package com.finchpost.origin.directory;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.origin.control.AuditResult;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.proof.Answer;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.BinaryParameters;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Ascii;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+
+/** One audit: the lookup that a client would send, verified as a client would verify it. */
+final class MirrorProbe {
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** An honest mirror is seconds behind. Beyond this it is of little use, although clients still accept its root. */
+    private static final Duration MAX_LAG = Duration.ofSeconds(60);
+
+    private final HttpTransport transport;
+
+    MirrorProbe(HttpTransport transport) {
+        this.transport = transport;
+    }
+
+    AuditResult auditMirror(DirectoryEntry mirror, Query query, ControlState control, long nowMillis)
+            throws InterruptedException {
+        String url = mirror.url() + "/v1/lookup?q=" + BinaryParameters.encode(query.encode());
+        HttpResponse response;
+        try {
+            response = transport
+                    .send(HttpRequest.get(url).withTimeout(TIMEOUT).withMaxResponseBytes(query.getMaxAnswerBytes()))
+                    .get();
+        } catch (ExecutionException e) {
+            return createResult(
+                    mirror,
+                    DirectoryEntry.Status.OFFLINE,
+                    "unreachable: " + requireNonNull(e.getCause()).getMessage());
+        }
+        return response.status() == 200
+                ? checkAnswer(mirror, response.body(), query, control, nowMillis)
+                : createResult(mirror, DirectoryEntry.Status.OFFLINE, "lookup ended with status " + response.status());
+    }
+
+    private static AuditResult checkAnswer(
+            DirectoryEntry mirror, byte[] body, Query query, ControlState control, long nowMillis) {
+        Answer answer;
+        try {
+            answer = Answer.decode(body);
+        } catch (VerificationException _) {
+            // More likely a misconfigured reverse proxy than a forgery, so the mirror can return by itself.
+            return createResult(mirror, DirectoryEntry.Status.OFFLINE, "the response is not an answer");
+        }
+        VersionHeader header = answer.getRoot().header();
+        try {
+            List<TrustRoot> trustRoots = control.listTrustRoots();
+            trustRoots.stream()
+                    .filter(root -> root.getKeyEpoch() == header.keyEpoch())
+                    .findFirst()
+                    .orElse(trustRoots.getLast())
+                    .verifyRoot(answer.getRoot());
+            answer.verifyProof(TreeId.DATA, query);
+            // Checked after the proof, so that naming an old epoch does not excuse a forgery.
+            trustRoots.getLast().verifyRoot(answer.getRoot());
+        } catch (VerificationException e) {
+            return createResult(
+                    mirror,
+                    e.getReason().provesMisbehavior() ? DirectoryEntry.Status.DELISTED : DirectoryEntry.Status.OFFLINE,
+                    e.getReason().getWireName() + ": " + e.getMessage());
+        }
+        long lagMillis = nowMillis - header.timestampMillis();
+        return lagMillis > MAX_LAG.toMillis()
+                ? createResult(mirror, DirectoryEntry.Status.OFFLINE, "the root is " + lagMillis / 1000 + " s old")
+                : createResult(mirror, DirectoryEntry.Status.ONLINE, "audit passed");
+    }
+
+    /** The reason may quote the mirror and is shown in terminals, so it is bounded and has no control characters. */
+    private static AuditResult createResult(DirectoryEntry mirror, DirectoryEntry.Status status, String reason) {
+        return new AuditResult(
+                mirror.id(), mirror.url(), status, Ascii.truncate(reason.replaceAll("[^ -~]", "?"), 200, "..."));
+    }
+}

@@ -1,0 +1,2 @@
+/** Enrolment, shard assignment and audits of mirrors. */
+package com.finchpost.origin.directory;

@@ -1,0 +1,24 @@
+package com.finchpost.origin.state;
+
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.time.SignedTime;
+import com.finchpost.protocol.time.TimeProof;
+import com.finchpost.protocol.trust.TrustPolicy;
+import java.util.List;
+
+/** The online key of one key epoch. */
+public record OnlineSigner(String networkId, long keyEpoch, SigningKey key) {
+    static OnlineSigner of(ControlState control, ClusterSecret secret) {
+        KeyEpoch epoch = control.keyEpochs().getLast();
+        TrustPolicy policy = epoch.decodeTrustRoot().policy();
+        return new OnlineSigner(policy.networkId(), policy.keyEpoch(), secret.decryptOnlineKey(epoch));
+    }
+
+    public TimeProof signTime(long timestampMillis, Hash batchRoot) {
+        return new TimeProof(SignedTime.sign(networkId, keyEpoch, timestampMillis, batchRoot, key), List.of());
+    }
+}

@@ -1,0 +1,218 @@
+package com.finchpost.origin.state;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.consensus.StateMachine;
+import com.finchpost.files.DurableFiles;
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreSnapshot;
+import com.google.common.collect.EvictingQueue;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the log. It reads no clock and draws no random number, so a replay signs exactly what was signed before. */
+public final class OriginStateMachine implements StateMachine, AutoCloseable {
+    /** A version is sealed early at this size, which bounds memory here and on mirrors. Part of the log format. */
+    static final int MAX_VERSION_BYTES = 16 << 20;
+
+    private static final int COMPARED_VERSION_COUNT = 256;
+    private static final byte[] EMPTY_REPLY = {};
+
+    private final Path directory;
+    private final ClusterSecret secret;
+    private final Listener listener;
+
+    @GuardedBy("this")
+    private final Queue<StateHead> recentHeads = EvictingQueue.create(COMPARED_VERSION_COUNT);
+
+    // The next three are null while the node has no state.
+    @GuardedBy("this")
+    private @Nullable VersionBuilder builder;
+
+    private volatile @Nullable StateStore store;
+    private volatile @Nullable StateHead head;
+    private volatile ControlState control = ControlState.EMPTY;
+
+    /** The effects outside the replicated state. */
+    public interface Listener {
+        /** Called on the apply thread, also during a replay. The listener owns {@code snapshot}. */
+        void handleSeal(SealedVersion version, StoreSnapshot snapshot);
+
+        byte[] handlePeerRequest(byte[] request);
+
+        void handleFatalError(Throwable cause);
+    }
+
+    public OriginStateMachine(Path directory, ClusterSecret secret, Listener listener) throws IOException {
+        this.directory = directory;
+        this.secret = secret;
+        this.listener = listener;
+        if (Files.exists(directory)) {
+            openStore();
+        }
+    }
+
+    /** Returns the state after the latest applied command, which may not be sealed yet. */
+    public ControlState getControl() {
+        return control;
+    }
+
+    public Optional<StateStore> getStore() {
+        return Optional.ofNullable(store);
+    }
+
+    public LogEntry.Seal createSeal(long timestampMillis) {
+        StateHead current = requireNonNull(head);
+        return new LogEntry.Seal(timestampMillis, current.version(), current.manifestHash());
+    }
+
+    @Override
+    public synchronized byte[] apply(LogPosition position, byte[] entry) {
+        try {
+            return switch (LogEntry.decode(entry)) {
+                case LogEntry.Transactions batch -> applyTransactions(position, batch.transactions());
+                case LogEntry.Control wrapper -> applyCommand(wrapper.command());
+                case LogEntry.Seal seal -> {
+                    checkSameHistory(seal);
+                    sealVersion(position, seal.timestampMillis());
+                    yield EMPTY_REPLY;
+                }
+            };
+        } catch (VerificationException e) {
+            throw new IllegalStateException(
+                    "this release cannot apply the log entry at " + position + ": " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public Optional<LogPosition> getLastApplied() {
+        return Optional.ofNullable(head).map(StateHead::position);
+    }
+
+    @Override
+    public synchronized LogPosition makeDurable() {
+        requireNonNull(store).records().sync();
+        return requireNonNull(head).position();
+    }
+
+    @Override
+    public void createCheckpoint(Path checkpointDirectory) throws IOException {
+        requireNonNull(store).createCheckpoint(checkpointDirectory);
+    }
+
+    /** A crash between the two steps leaves no state, so the node fetches a checkpoint again. */
+    @Override
+    public synchronized void installCheckpoint(Path checkpointDirectory) throws IOException {
+
+        close();
+        MerkleStore.destroy(directory);
+        Files.move(checkpointDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.syncPath(requireNonNull(directory.getParent()));
+        openStore();
+    }
+
+    @Override
+    public byte[] handlePeerRequest(byte[] request) {
+        return listener.handlePeerRequest(request);
+    }
+
+    @Override
+    public void handleFatalError(Throwable cause) {
+        listener.handleFatalError(cause);
+    }
+
+    @Override
+    public synchronized void close() {
+        if (builder != null) {
+            builder.close();
+            builder = null;
+        }
+        getStore().ifPresent(StateStore::close);
+        store = null;
+    }
+
+    private synchronized void openStore() throws IOException {
+        StateStore opened = StateStore.open(directory);
+        try {
+            builder = new VersionBuilder(opened, secret);
+        } catch (RuntimeException e) {
+            opened.close();
+            throw e;
+        }
+        store = opened;
+        control = builder.getControl();
+        recordHead(builder.getHead());
+    }
+
+    @GuardedBy("this")
+    private byte[] applyTransactions(LogPosition position, List<EncodedTransaction> transactions)
+            throws VerificationException {
+        ByteWriter reply = new ByteWriter();
+        for (EncodedTransaction transaction : transactions) {
+            getBuilder().applyTransaction(transaction).write(reply);
+        }
+        if (getBuilder().getPendingBytes() >= MAX_VERSION_BYTES) {
+            // Reusing the previous timestamp can only make the version look older than it is.
+            sealVersion(position, getBuilder().getHead().timestampMillis());
+        }
+        return reply.toByteArray();
+    }
+
+    @GuardedBy("this")
+    private byte[] applyCommand(ControlCommand command) {
+        try {
+            getBuilder().applyCommand(command);
+            control = getBuilder().getControl();
+            return EMPTY_REPLY;
+        } catch (IllegalArgumentException e) {
+            return String.valueOf(e.getMessage()).getBytes(UTF_8);
+        }
+    }
+
+    @GuardedBy("this")
+    private void sealVersion(LogPosition position, long timestampMillis) {
+        SealedVersion version = getBuilder().sealVersion(position, timestampMillis);
+        recordHead(getBuilder().getHead());
+        listener.handleSeal(version, requireNonNull(store).records().openSnapshot());
+    }
+
+    /** A root is released two seals after it is signed, so a node whose state differs stops before it releases one. */
+    @GuardedBy("this")
+    private void checkSameHistory(LogEntry.Seal seal) {
+        for (StateHead own : recentHeads) {
+            checkState(
+                    own.version() != seal.proposerVersion()
+                            || own.manifestHash().equals(seal.proposerManifestHash()),
+                    "version %s has manifest %s here and %s on the leader; this node's state has diverged",
+                    own.version(),
+                    own.manifestHash(),
+                    seal.proposerManifestHash());
+        }
+    }
+
+    @GuardedBy("this")
+    private void recordHead(StateHead latest) {
+        head = latest;
+        recentHeads.add(latest);
+    }
+
+    @GuardedBy("this")
+    private VersionBuilder getBuilder() {
+        return requireNonNull(builder, "the state machine is closed");
+    }
+}

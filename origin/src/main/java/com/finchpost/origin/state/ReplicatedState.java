@@ -1,0 +1,60 @@
+package com.finchpost.origin.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.origin.control.Authenticator;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+import java.util.concurrent.ExecutionException;
+
+/** What request handlers and background tasks use: this node's copy of the state, and the log that changes it. */
+public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
+    /** Throws status 503 while the state may be older than what this node once served. */
+    public ControlState requireControl() {
+        if (!log.isCaughtUp()) {
+            throw new HttpException(503, "this origin node is catching up");
+        }
+        return machine.getControl();
+    }
+
+    public StateStore requireStore() {
+        return machine.getStore()
+                .orElseThrow(() -> new HttpException(503, "this origin node is fetching a checkpoint"));
+    }
+
+    /** Checks a request's credential. Without a quorum the credentials may be outdated, so that is status 503. */
+    public Credential authenticate(Request request, Credential.Role required) {
+        requireQuorum();
+        return Authenticator.requireRole(request, requireControl(), required);
+    }
+
+    /** Throws status 503 if an entry would probably stay uncommitted, so that the caller gets a definite answer. */
+    public void requireQuorum() {
+        if (!log.hasQuorum()) {
+            throw new HttpException(503, "this origin node is not in contact with a majority");
+        }
+    }
+
+    /** Blocks until {@code command} is committed. Throws status 409 if it is refused, and 503 if it may be retried. */
+    public void commitCommand(ControlCommand command) throws InterruptedException {
+        byte[] refusal = commitEntry(new LogEntry.Control(command));
+        if (refusal.length > 0) {
+            throw new HttpException(409, new String(refusal, UTF_8));
+        }
+    }
+
+    /** Blocks until {@code entry} is committed and returns the reply, or throws status 503. */
+    public byte[] commitEntry(LogEntry entry) throws InterruptedException {
+        requireQuorum();
+        try {
+            return log.append(entry.encode()).get();
+        } catch (ExecutionException e) {
+            throw new HttpException(503, requireNonNull(e.getCause()).getMessage());
+        }
+    }
+}

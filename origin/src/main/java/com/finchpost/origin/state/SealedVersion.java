@@ -1,0 +1,17 @@
+package com.finchpost.origin.state;
+
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.protocol.version.ShardDelta;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
+import java.util.List;
+
+/** A committed, signed version. Its root has not been released yet. */
+public record SealedVersion(
+        VersionManifest manifest,
+        SignedRoot root,
+        VersionSummary summary,
+        List<ShardDelta> deltas,
+        ControlState control,
+        OnlineSigner signer) {}

@@ -1,0 +1,39 @@
+package com.finchpost.origin.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.store.StoreReader;
+import com.finchpost.store.WriteTransaction;
+
+/** Where the stored state stands: the log entry that it includes last, and what the next version builds on. */
+record StateHead(
+        int format,
+        LogPosition position,
+        long version,
+        long timestampMillis,
+        Hash manifestHash,
+        OutcomeTable outcomes) {
+    static final int FORMAT = 1;
+
+    private static final Bytes KEY = Bytes.ofUtf8("head");
+
+    StateHead {
+        ConfigFormat.checkFormat(format, FORMAT);
+    }
+
+    static StateHead read(StoreReader store) {
+        return Json.decode(
+                requireNonNull(store.getMetadata(KEY), "the store has no origin state")
+                        .array(),
+                StateHead.class);
+    }
+
+    void write(WriteTransaction store) {
+        store.putMetadata(KEY, Bytes.wrap(Json.encode(this)));
+    }
+}

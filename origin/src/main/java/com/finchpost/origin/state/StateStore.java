@@ -1,0 +1,102 @@
+package com.finchpost.origin.state;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.store.Durability;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreOptions;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.WriteTransaction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+
+/** A store directory that also records its layout. A checkpoint and a backup have the same form. Thread-safe. */
+public record StateStore(MerkleStore records, TreeLayout layout) implements AutoCloseable {
+    /** Written last, so a directory that has it is complete. */
+    public static final String LAYOUT_FILE = "layout.json";
+
+    private record LayoutFile(int format, TreeLayout layout) {
+        static final int FORMAT = 1;
+
+        LayoutFile {
+            ConfigFormat.checkFormat(format, FORMAT);
+        }
+    }
+
+    public static StateStore open(Path directory) throws IOException {
+        checkArgument(
+                Files.exists(directory.resolve(LAYOUT_FILE)),
+                "%s is not a complete origin store or backup: %s is missing",
+                directory,
+                LAYOUT_FILE);
+        TreeLayout layout = JsonFiles.readFile(directory.resolve(LAYOUT_FILE), LayoutFile.class)
+                .layout();
+        return new StateStore(MerkleStore.open(directory, StoreOptions.forOrigin(layout.bucketBits())), layout);
+    }
+
+    /** Opens the result of a bulk import. {@link #writeInitialState} must follow. */
+    public static StateStore adoptImport(Path directory, TreeLayout layout) throws IOException {
+        writeLayout(directory, layout);
+        return open(directory);
+    }
+
+    public ControlState readControlState() {
+        try (StoreSnapshot snapshot = records.openSnapshot()) {
+            return ControlTables.readState(snapshot);
+        }
+    }
+
+    /** Makes the records and {@code control} the start of a new log, whose first seal is {@code version + 1}. */
+    public void writeInitialState(ControlState control, long version, long timestampMillis) {
+        try (WriteTransaction transaction = records.beginTransaction()) {
+            ControlTables.writeChanges(transaction, readControlState(), control);
+            transaction.clearBuckets(TreeId.DIRECTORY, 0, 1);
+            control.diffDirectory(ControlState.EMPTY)
+                    .forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
+            OutcomeTable outcomes = version == 0
+                    ? new OutcomeTable(0, timestampMillis)
+                    : StateHead.read(transaction).outcomes();
+            new StateHead(
+                            StateHead.FORMAT,
+                            LogPosition.INITIAL,
+                            version,
+                            timestampMillis,
+                            VersionManifest.NO_PREVIOUS,
+                            outcomes)
+                    .write(transaction);
+            transaction.commit(Durability.SYNC);
+        }
+    }
+
+    /** Creates {@code directory} with hard links to the state at the latest seal. */
+    public void createCheckpoint(Path directory) throws IOException {
+        records.createCheckpoint(directory);
+        writeLayout(directory, layout);
+    }
+
+    public long estimateLargestShardBytes() {
+        return IntStream.range(0, layout.shardCount())
+                .mapToLong(shard ->
+                        records.estimateDiskBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)))
+                .max()
+                .orElseThrow();
+    }
+
+    @Override
+    public void close() {
+        records.close();
+    }
+
+    private static void writeLayout(Path directory, TreeLayout layout) throws IOException {
+        JsonFiles.writeFile(directory.resolve(LAYOUT_FILE), new LayoutFile(LayoutFile.FORMAT, layout));
+    }
+}

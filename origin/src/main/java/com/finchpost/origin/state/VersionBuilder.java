@@ -1,0 +1,150 @@
+package com.finchpost.origin.state;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.PayloadDigest;
+import com.finchpost.protocol.version.ShardDelta;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.store.Durability;
+import com.finchpost.store.WriteTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Applies entries to an uncommitted store transaction, and commits it as a version at each seal. The disk therefore
+ * always holds a whole version, and a restart replays the entries since. Not thread-safe.
+ */
+final class VersionBuilder implements AutoCloseable {
+    private final StateStore store;
+    private final ClusterSecret secret;
+    private final List<List<Mutation>> mutationsByShard;
+    private WriteTransaction transaction;
+    private StateHead head;
+    private ControlState sealedControl;
+    private ControlState control;
+    private OnlineSigner signer;
+    private long pendingBytes;
+
+    VersionBuilder(StateStore store, ClusterSecret secret) {
+        this.store = store;
+        this.secret = secret;
+        mutationsByShard = Stream.<List<Mutation>>generate(ArrayList::new)
+                .limit(store.layout().shardCount())
+                .toList();
+        sealedControl = store.readControlState();
+        control = sealedControl;
+        signer = OnlineSigner.of(control, secret);
+        transaction = store.records().beginTransaction();
+        head = StateHead.read(transaction);
+    }
+
+    StateHead getHead() {
+        return head;
+    }
+
+    ControlState getControl() {
+        return control;
+    }
+
+    long getPendingBytes() {
+        return pendingBytes;
+    }
+
+    Outcome applyTransaction(EncodedTransaction candidate) throws VerificationException {
+        Outcome outcome = head.outcomes().findOutcome(transaction, candidate);
+        if (outcome == null) {
+            outcome = executeTransaction(candidate);
+            // A refusal is stored too: otherwise a delayed duplicate could apply after the caller was told "refused".
+            head.outcomes().putOutcome(transaction, candidate, outcome);
+            pendingBytes += candidate.getEncodedBytes();
+        }
+        return outcome;
+    }
+
+    /** Throws {@link IllegalArgumentException}, and changes nothing, if the command is refused. */
+    void applyCommand(ControlCommand command) {
+        control = command.applyTo(control);
+    }
+
+    /** Commits the next version. Timestamps ascend strictly, which bounds how many versions a period can have. */
+    SealedVersion sealVersion(LogPosition position, long proposedMillis) {
+        long timestampMillis = Math.max(proposedMillis, head.timestampMillis() + 1);
+        List<Mutation> directoryMutations = writeControlChanges();
+        VersionSummary summary = new VersionSummary(transaction.computeChangedBuckets(TreeId.DATA), directoryMutations);
+        List<ShardDelta> deltas = mutationsByShard.stream().map(ShardDelta::new).toList();
+        VersionHeader header = new VersionHeader(
+                signer.networkId(),
+                signer.keyEpoch(),
+                head.version() + 1,
+                timestampMillis,
+                store.layout().bucketBits(),
+                transaction.computeTopTree(TreeId.DATA).rootHash(),
+                transaction.computeTopTree(TreeId.DIRECTORY).rootHash());
+        VersionManifest manifest = VersionManifest.sign(
+                header,
+                head.manifestHash(),
+                PayloadDigest.of(summary.encode()),
+                deltas.stream().map(delta -> PayloadDigest.of(delta.encode())).toList(),
+                signer.key());
+
+        head = new StateHead(
+                StateHead.FORMAT,
+                position,
+                header.version(),
+                timestampMillis,
+                manifest.computeHash(),
+                head.outcomes().expireOutcomes(transaction, timestampMillis));
+        head.write(transaction);
+        // The log is already fsynced, and replaying it reproduces this commit.
+        transaction.commit(Durability.BUFFERED);
+
+        transaction = store.records().beginTransaction();
+        mutationsByShard.forEach(List::clear);
+        pendingBytes = 0;
+        return new SealedVersion(manifest, SignedRoot.sign(header, signer.key()), summary, deltas, control, signer);
+    }
+
+    @Override
+    public void close() {
+        transaction.close();
+    }
+
+    private Outcome executeTransaction(EncodedTransaction candidate) {
+        for (int index = 0; index < candidate.conditions().size(); index++) {
+            if (!candidate.conditions().get(index).isMetIn(transaction)) {
+                return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
+            }
+        }
+        for (Mutation mutation : candidate.mutations()) {
+            transaction.apply(TreeId.DATA, mutation);
+            mutationsByShard
+                    .get(store.layout().getShardOfPartition(mutation.partitionHash()))
+                    .add(mutation);
+        }
+        return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
+    }
+
+    /** Returns the mutations of the directory tree. */
+    private List<Mutation> writeControlChanges() {
+        if (control.equals(sealedControl)) {
+            return List.of();
+        }
+        List<Mutation> mutations = control.diffDirectory(sealedControl);
+        mutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
+        ControlTables.writeChanges(transaction, sealedControl, control);
+        if (!control.keyEpochs().equals(sealedControl.keyEpochs())) {
+            signer = OnlineSigner.of(control, secret);
+        }
+        sealedControl = control;
+        return mutations;
+    }
+}

@@ -1,0 +1,2 @@
+/** The deterministic state machine: the same log yields the same versions and signatures on every node. */
+package com.finchpost.origin.state;

@@ -1,0 +1,101 @@
+package com.finchpost.origin.write;
+
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.origin.state.EncodedTransaction;
+import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.Outcome;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Merges concurrent requests into few log entries, because an entry costs an fsync and a replication round whatever its
+ * size. An idle node adds no delay: batches form only while {@link #MAX_CONCURRENT_APPENDS} are in progress.
+ */
+final class WriteBatcher {
+    /** An entry exceeds this only if a single transaction does. */
+    static final int TARGET_ENTRY_BYTES = 2 << 20;
+
+    private static final int MAX_CONCURRENT_APPENDS = 4;
+
+    private final ReplicatedLog log;
+    private final Executor executor;
+
+    @GuardedBy("this")
+    private final Deque<Submission> queue = new ArrayDeque<>();
+
+    @GuardedBy("this")
+    private int appendCount;
+
+    private record Submission(
+            List<EncodedTransaction> transactions, int byteCount, CompletableFuture<List<Outcome>> outcomes) {}
+
+    WriteBatcher(ReplicatedLog log, Executor executor) {
+        this.log = log;
+        this.executor = executor;
+    }
+
+    /** Appends {@code transactions} within one entry. The future fails with an {@link AppendException}. */
+    CompletableFuture<List<Outcome>> submitTransactions(List<EncodedTransaction> transactions) {
+        Submission submission = new Submission(
+                transactions,
+                transactions.stream()
+                        .mapToInt(EncodedTransaction::getEncodedBytes)
+                        .sum(),
+                new CompletableFuture<>());
+        synchronized (this) {
+            queue.add(submission);
+            if (appendCount < MAX_CONCURRENT_APPENDS) {
+                appendCount++;
+                executor.execute(this::appendNextBatch);
+            }
+        }
+        return submission.outcomes();
+    }
+
+    private void appendNextBatch() {
+        List<Submission> batch = takeBatch();
+        if (batch.isEmpty()) {
+            return;
+        }
+        LogEntry entry = new LogEntry.Transactions(batch.stream()
+                .flatMap(submission -> submission.transactions().stream())
+                .toList());
+        var _ = log.append(entry.encode())
+                .thenApply(Outcome::decodeAll)
+                .whenCompleteAsync(
+                        (outcomes, failure) -> {
+                            int offset = 0;
+                            for (Submission submission : batch) {
+                                int end = offset + submission.transactions().size();
+                                if (failure == null) {
+                                    submission.outcomes().complete(outcomes.subList(offset, end));
+                                } else {
+                                    submission.outcomes().completeExceptionally(failure);
+                                }
+                                offset = end;
+                            }
+                            appendNextBatch();
+                        },
+                        executor);
+    }
+
+    /** Returns the next entry's submissions, or none after giving up the caller's append slot. */
+    private synchronized List<Submission> takeBatch() {
+        List<Submission> batch = new ArrayList<>();
+        int byteCount = 0;
+        while (!queue.isEmpty()
+                && (batch.isEmpty() || byteCount + queue.getFirst().byteCount() <= TARGET_ENTRY_BYTES)) {
+            byteCount += queue.getFirst().byteCount();
+            batch.add(queue.removeFirst());
+        }
+        if (batch.isEmpty()) {
+            appendCount--;
+        }
+        return batch;
+    }
+}

@@ -1,0 +1,68 @@
+package com.finchpost.origin.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.protocol.write.WriteResponse;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.TrafficClass;
+import com.google.common.collect.Maps;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+
+/** {@code POST /v1/write}. A status from 400 to 429, or 503, means that this request proposed nothing. */
+public final class WriteEndpoint {
+    private static final double[] LATENCY_BOUNDS_SECONDS = {0.1, 0.25, 0.5, 1, 1.25, 1.5, 2, 5, 10};
+
+    private final ReplicatedState state;
+    private final SignedVersionWatch signedVersions;
+    private final Executor executor;
+    private final WriteBatcher batcher;
+    private final Map<WriteResult.Outcome, LongAdder> outcomeCounts;
+    private final Metrics.Histogram latency;
+
+    /** Creates an endpoint whose {@code executor} must not also run lookups, which could otherwise delay writes. */
+    public WriteEndpoint(ReplicatedState state, SignedVersionWatch signedVersions, Executor executor, Metrics metrics) {
+        this.state = state;
+        this.signedVersions = signedVersions;
+        this.executor = executor;
+        batcher = new WriteBatcher(state.log(), executor);
+        outcomeCounts = Maps.toMap(
+                List.of(WriteResult.Outcome.values()),
+                outcome -> metrics.counter(
+                        "finchpost_origin_transactions_total",
+                        "Transactions that this node answered.",
+                        "outcome",
+                        outcome.name().toLowerCase(Locale.ROOT)));
+        latency = metrics.histogram(
+                "finchpost_origin_write_seconds", "Time from a write request to its response.", LATENCY_BOUNDS_SECONDS);
+    }
+
+    public void register(Router router) {
+        router.post(WriteRequest.PATH, TrafficClass.WRITE, WriteRequest.MAX_BODY_BYTES, this::handleWrite);
+    }
+
+    private CompletableFuture<Response> handleWrite(Request request) {
+        long startNanos = System.nanoTime();
+        state.authenticate(request, Credential.Role.MODERATOR);
+        return CompletableFuture.supplyAsync(() -> JsonBodies.decodeRequest(request, WriteRequest.class), executor)
+                .thenComposeAsync(body -> new WriteExecution(body, batcher, signedVersions).execute(executor), executor)
+                .thenApply(results -> {
+                    results.forEach(result ->
+                            requireNonNull(outcomeCounts.get(result.outcome())).increment());
+                    latency.observe((System.nanoTime() - startNanos) / 1e9);
+                    return JsonBodies.createResponse(new WriteResponse(results));
+                });
+    }
+}

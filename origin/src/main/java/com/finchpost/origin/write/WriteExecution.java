@@ -1,0 +1,131 @@
+package com.finchpost.origin.write;
+
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.consensus.AppendException;
+import com.finchpost.origin.state.EncodedTransaction;
+import com.finchpost.origin.state.Outcome;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.server.HttpException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+
+/**
+ * One write request on its way through the log. A large request takes several entries, each appended after the previous
+ * one committed, so the transactions that apply are always a prefix of the request.
+ */
+final class WriteExecution {
+    /** Longer than a leader election, after which the new leader seals what the old one committed. */
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(15);
+
+    private final WriteBatcher batcher;
+    private final SignedVersionWatch signedVersions;
+    private final List<String> ids = new ArrayList<>();
+    private final Map<Integer, String> validationErrors = new HashMap<>();
+    private final List<EncodedTransaction> validTransactions = new ArrayList<>();
+    private final List<Outcome> outcomes = new ArrayList<>();
+    private String appendFailure = "";
+
+    /** Throws status 400 if a transaction has no id. */
+    WriteExecution(WriteRequest request, WriteBatcher batcher, SignedVersionWatch signedVersions) {
+        this.batcher = batcher;
+        this.signedVersions = signedVersions;
+        for (Transaction transaction : request.transactions()) {
+            String id = transaction.id();
+            if (id == null) {
+                throw new HttpException(400, "transactions[" + ids.size() + "].id is missing");
+            }
+            try {
+                validTransactions.add(EncodedTransaction.of(id, transaction));
+            } catch (IllegalArgumentException e) {
+                validationErrors.put(ids.size(), String.valueOf(e.getMessage()));
+            }
+            ids.add(id);
+        }
+    }
+
+    /** The future fails, with status 503, only if nothing was proposed. */
+    CompletableFuture<List<WriteResult>> execute(Executor executor) {
+        return appendRemaining().thenCompose(_ -> waitForSeal()).thenApplyAsync(_ -> collectResults(), executor);
+    }
+
+    private CompletableFuture<Void> appendRemaining() {
+        if (outcomes.size() == validTransactions.size() || !appendFailure.isEmpty()) {
+            return CompletableFuture.allOf();
+        }
+        return batcher.submitTransactions(selectNextChunk())
+                .exceptionally(this::recordFailure)
+                .thenCompose(chunkOutcomes -> {
+                    outcomes.addAll(chunkOutcomes);
+                    return appendRemaining();
+                });
+    }
+
+    private List<EncodedTransaction> selectNextChunk() {
+        int end = outcomes.size() + 1;
+        int byteCount = validTransactions.get(outcomes.size()).getEncodedBytes();
+        for (; end < validTransactions.size(); end++) {
+            byteCount += validTransactions.get(end).getEncodedBytes();
+            if (byteCount > WriteBatcher.TARGET_ENTRY_BYTES) {
+                break;
+            }
+        }
+        return validTransactions.subList(outcomes.size(), end);
+    }
+
+    private List<Outcome> recordFailure(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+        if (cause instanceof AppendException.Refused && outcomes.isEmpty()) {
+            throw new HttpException(503, cause.getMessage());
+        }
+        appendFailure = "not known to be committed: " + cause.getMessage();
+        return List.of();
+    }
+
+    private CompletableFuture<?> waitForSeal() {
+        long version = outcomes.stream()
+                .filter(outcome -> outcome.kind() == Outcome.Kind.APPLIED)
+                .mapToLong(Outcome::detail)
+                .max()
+                .orElse(0);
+        return signedVersions.waitForVersion(version, SEAL_TIMEOUT);
+    }
+
+    private List<WriteResult> collectResults() {
+        long signedVersion = signedVersions.getVersion();
+        Iterator<Outcome> remainingOutcomes = outcomes.iterator();
+        List<WriteResult> results = new ArrayList<>();
+        for (String id : ids) {
+            String validationError = validationErrors.get(results.size());
+            if (validationError != null) {
+                results.add(WriteResult.ofRefused(id, validationError));
+            } else if (remainingOutcomes.hasNext()) {
+                results.add(convertOutcome(id, remainingOutcomes.next(), signedVersion));
+            } else {
+                results.add(WriteResult.ofUnknown(id, appendFailure));
+            }
+        }
+        return results;
+    }
+
+    private static WriteResult convertOutcome(String id, Outcome outcome, long signedVersion) {
+        return switch (outcome.kind()) {
+            case APPLIED ->
+                outcome.detail() <= signedVersion
+                        ? WriteResult.ofAcknowledged(id, outcome.detail())
+                        : WriteResult.ofUnknown(
+                                id, "committed, but version " + outcome.detail() + " is not signed yet");
+            case PRECONDITION_FAILED -> WriteResult.ofRefused(id, "preconditions[" + outcome.detail() + "] is not met");
+            case ID_REUSED -> WriteResult.ofRefused(id, "the id was already used for a different transaction");
+        };
+    }
+}

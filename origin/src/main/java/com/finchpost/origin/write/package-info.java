@@ -1,0 +1,2 @@
+/** The write API. */
+package com.finchpost.origin.write;

@@ -1,0 +1,182 @@
+package com.finchpost.origin;
+
+import static com.finchpost.origin.OriginCluster.COMPANY;
+import static com.finchpost.protocol.write.WriteResult.Outcome.ACKNOWLEDGED;
+import static com.finchpost.protocol.write.WriteResult.Outcome.REFUSED;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.transport.HttpResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WriteApiTest {
+    private static OriginCluster cluster;
+    private static String follower;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = OriginCluster.start(directory, 3);
+        follower = cluster.findNode(false);
+        assertThat(cluster.readCompany(follower, 0)).isEqualTo(Map.of("score", "4.5", "review/1", "imported"));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void deleteCompany() {
+        cluster.writeOperation(follower, Operation.ofDeleteCompany(COMPANY));
+    }
+
+    @Test
+    void writeThroughAnyNodeIsSignedWhenAcknowledgedAndReadableOnAll() throws Exception {
+        for (String writer : cluster.nodes.keySet()) {
+            long version = cluster.writeOperation(writer, Operation.ofPut("WWW.Shop.Example", "score", writer));
+            assertThat(cluster.nodes.get(writer).getStatus().signedVersion()).isGreaterThanOrEqualTo(version);
+            for (String reader : cluster.nodes.keySet()) {
+                assertThat(cluster.readCompany(reader, version)).isEqualTo(Map.of("score", writer));
+            }
+        }
+    }
+
+    @Test
+    void retriedIdReturnsTheFirstOutcomeWithoutApplyingAgain() throws Exception {
+        Transaction put = createPut("retried", "review/2", "removed later");
+        List<WriteResult> first = cluster.writeTransactions(follower, put);
+        cluster.writeOperation(follower, Operation.ofDelete(COMPANY, "review/2"));
+
+        assertThat(cluster.writeTransactions(cluster.findNode(true), put)).isEqualTo(first);
+        assertThat(cluster.writeTransactions(follower, createPut("retried", "review/2", "other"))
+                        .getFirst()
+                        .reason())
+                .contains("already used");
+        assertThat(readLatest()).isEmpty();
+    }
+
+    @Test
+    void preconditionsSeeEarlierTransactionsAndARefusalIsFinal() throws Exception {
+        Transaction needsSecond = createConditional("needs-second", new Precondition(COMPANY, "score", null, "second"));
+        List<WriteResult> results = cluster.writeTransactions(
+                follower,
+                createConditional("needs-absent", new Precondition(COMPANY, "score", false, null)),
+                createPut("first", "score", "first"),
+                createConditional("needs-first", new Precondition(COMPANY, "score", null, "first")),
+                needsSecond,
+                createPut("second", "score", "second"),
+                needsSecond);
+
+        assertThat(results)
+                .extracting(WriteResult::outcome)
+                .containsExactly(ACKNOWLEDGED, ACKNOWLEDGED, ACKNOWLEDGED, REFUSED, ACKNOWLEDGED, REFUSED);
+        assertThat(readLatest()).containsOnlyKeys("score", "review/needs-absent", "review/needs-first");
+    }
+
+    @Test
+    void transactionOverALimitIsRefusedWholeAndByName() throws Exception {
+        Transaction oversized = Transaction.of(
+                        Operation.ofPut(COMPANY, "score", "1"),
+                        Operation.ofPut(COMPANY, "review/3", "x".repeat(Limits.MAX_VALUE_BYTES + 1)))
+                .withId("oversized");
+        List<WriteResult> results =
+                cluster.writeTransactions(follower, oversized, createPut("after-oversized", "review/4", "kept"));
+
+        assertThat(results.getFirst().reason()).isEqualTo("operations[1]: value has 131073 bytes; the limit is 131072");
+        assertThat(readLatest()).containsOnlyKeys("review/4");
+    }
+
+    @Test
+    void requestOfSeveralMaximalTransactionsAppliesInOrder() throws Exception {
+        String value = "x".repeat(Limits.MAX_VALUE_BYTES);
+        Transaction[] transactions = IntStream.range(0, 3)
+                .mapToObj(index -> new Transaction(
+                        "large-" + index,
+                        null,
+                        Stream.concat(
+                                        IntStream.range(0, 63)
+                                                .mapToObj(key ->
+                                                        Operation.ofPut("large.example", "review/" + key, value)),
+                                        Stream.of(Operation.ofPut(COMPANY, "score", "" + index)))
+                                .toList()))
+                .toArray(Transaction[]::new);
+
+        assertThat(cluster.writeTransactions(follower, transactions))
+                .extracting(WriteResult::version)
+                .doesNotContainNull()
+                .isSorted();
+        assertThat(readLatest()).isEqualTo(Map.of("score", "2"));
+    }
+
+    @Test
+    void malformedRequestNamesTheCause() {
+        String token = cluster.adminConfig.token();
+        HttpResponse misspelled = cluster.sendPost(
+                follower, WriteRequest.PATH, token, "{\"transactions\": [], \"transactoins\": 1}".getBytes(UTF_8));
+        HttpResponse withoutId = cluster.sendWrite(follower, token, Transaction.of(Operation.ofDeleteCompany(COMPANY)));
+
+        assertThat(List.of(misspelled.status(), withoutId.status())).containsOnly(400);
+        assertThat(misspelled.bodyText()).contains("transactoins");
+        assertThat(withoutId.bodyText()).contains("transactions[0].id");
+    }
+
+    @Test
+    void moderatorWritesUntilRevokedAndCannotAdminister() throws Exception {
+        AdminConfig moderator = cluster.admin.createCredential("moderator-1", Credential.Role.MODERATOR);
+        readLatest();
+        assertThat(cluster.sendWrite(follower, moderator.token(), createPut("moderated", "score", "allowed"))
+                        .status())
+                .isEqualTo(200);
+        try (AdminClient client = new AdminClient(moderator)) {
+            assertThatThrownBy(() -> client.createCredential("other", Credential.Role.OPERATOR))
+                    .hasMessageContaining("lacks the operator role");
+            assertThat(client.fetchOverview().credentials()).isEmpty();
+        }
+
+        cluster.admin.executeCommand(new OperatorCommand.RevokeCredential("moderator-1"));
+        assertThat(cluster.sendWrite(follower, moderator.token(), createPut("revoked", "score", "denied"))
+                        .bodyText())
+                .contains("revoked");
+        assertThat(cluster.sendWrite(follower, "wrong", createPut("wrong-token", "score", "denied"))
+                        .status())
+                .isEqualTo(401);
+        assertThat(readLatest()).isEqualTo(Map.of("score", "allowed"));
+        assertThatThrownBy(() -> cluster.admin.executeCommand(new OperatorCommand.RevokeCredential("operator")))
+                .hasMessageContaining("only operator credential");
+    }
+
+    /** Reads at a version that includes everything committed so far. */
+    private static Map<String, String> readLatest() throws Exception {
+        return cluster.readCompany(
+                follower, cluster.writeOperation(follower, Operation.ofDeleteCompany("absent.example")));
+    }
+
+    private static Transaction createPut(String id, String key, String value) {
+        return Transaction.of(Operation.ofPut(COMPANY, key, value)).withId(id);
+    }
+
+    private static Transaction createConditional(String id, Precondition precondition) {
+        return new Transaction(id, List.of(precondition), List.of(Operation.ofPut(COMPANY, "review/" + id, "applied")));
+    }
+}

@@ -1,0 +1,84 @@
+package com.finchpost.origin.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterClockTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+    private static final long TEN_MINUTES = 600_000;
+    private static final List<String> THREE = List.of("0", "1", "2");
+    private static final List<String> FIVE = List.of("0", "1", "2", "3", "4");
+
+    private long elapsedMillis;
+    private long localSkewMillis;
+    private final ClusterClock clock =
+            new ClusterClock(() -> Instant.ofEpochMilli(getTrueMillis() + localSkewMillis), () -> elapsedMillis);
+
+    @Test
+    void wrongLocalClockDoesNotMoveClusterTime() {
+        for (long skewMillis : List.of(TEN_MINUTES, -TEN_MINUTES)) {
+            localSkewMillis = skewMillis;
+            reportSkews(skewMillis, 0, 0);
+            assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+            reportSkews(skewMillis, 0, 0, 0);
+            assertThat(clock.readMillis(FIVE)).hasValue(getTrueMillis());
+        }
+    }
+
+    @Test
+    void minorityOrExpiredSamplesGiveNoTime() {
+        reportSkews(0, 0);
+        assertThat(clock.readMillis(FIVE)).isEmpty();
+        assertThat(clock.readMillis(THREE)).isPresent();
+        elapsedMillis += 3_001;
+        assertThat(clock.readMillis(THREE)).isEmpty();
+    }
+
+    @Test
+    void earlierMedianSelectsBetweenTwoDisagreeingClocks() {
+        reportSkews(0, 0, 0);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        for (long skewMillis : List.of(TEN_MINUTES, -TEN_MINUTES)) {
+            elapsedMillis += 3_600_000;
+            reportSkews(skewMillis, 0);
+            assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+        }
+    }
+
+    @Test
+    void restartedNodeNeedsPeerHoldoverWhenTwoClocksDisagree() {
+        reportSkews(TEN_MINUTES, 0);
+        assertThat(clock.readMillis(THREE)).isEmpty();
+        clock.recordReport("1", new ClusterClock.Report(getTrueMillis(), getTrueMillis()), 0);
+        assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+    }
+
+    @Test
+    void majoritySteppingBackSlowsTimeWithoutStoppingIt() {
+        reportSkews(0, 0, 0);
+        long beforeMillis = clock.readMillis(THREE).orElseThrow();
+        elapsedMillis += 100_000;
+        reportSkews(-TEN_MINUTES, -TEN_MINUTES, -TEN_MINUTES);
+        assertThat(clock.readMillis(THREE)).hasValue(beforeMillis + 99_000);
+    }
+
+    @Test
+    void suspensionInvalidatesSamples() {
+        reportSkews(0, 0, 0);
+        localSkewMillis += TEN_MINUTES;
+        assertThat(clock.readMillis(THREE)).isEmpty();
+    }
+
+    private long getTrueMillis() {
+        return START_MILLIS + elapsedMillis;
+    }
+
+    private void reportSkews(long... skewsMillis) {
+        for (int index = 0; index < skewsMillis.length; index++) {
+            clock.recordReport(FIVE.get(index), new ClusterClock.Report(getTrueMillis() + skewsMillis[index], null), 0);
+        }
+    }
+}
