@@ -9,6 +9,7 @@ import com.finchpost.cli.client.LookupCommand;
 import com.finchpost.cli.client.WriteCommand;
 import com.finchpost.cli.harness.GenerateCommand;
 import com.finchpost.cli.load.LoadCommand;
+import com.finchpost.cli.operator.OriginCommand;
 import com.google.common.base.Throwables;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             LoadCommand.class,
             BenchCommand.class,
+            OriginCommand.class,
         })
 public final class FinchpostCommand {
     private FinchpostCommand() {}
