@@ -16,11 +16,15 @@ public final class BucketSection {
         return CompressedBlock.encode(ProofCodec.forQuery(subQuery).encode(proof));
     }
 
+    /** Decodes a section without verifying it. */
+    public static ProofNode decode(byte[] section, Query subQuery) throws VerificationException {
+        return ProofCodec.forQuery(subQuery).decode(CompressedBlock.decode(section, subQuery.getMaxAnswerBytes()));
+    }
+
     /** Verifies a section by itself, as a forwarding mirror does, and returns one result per range. */
     public static List<RangeResult> verify(byte[] section, Query subQuery, Hash bucketHash)
             throws VerificationException {
-        ProofNode proof =
-                ProofCodec.forQuery(subQuery).decode(CompressedBlock.decode(section, subQuery.getMaxAnswerBytes()));
+        ProofNode proof = decode(section, subQuery);
         Hash actual = proof.computeHash();
         if (!actual.equals(bucketHash)) {
             throw VerificationException.badProof("section hashes to " + actual + ", expected " + bucketHash);

@@ -1,11 +1,8 @@
 package com.finchpost.protocol.proof;
 
-import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.RecordKey;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -60,7 +57,8 @@ final class RangeVerifier {
                 break;
             }
             if (range.isFilledBy(records.size(), valueBytes)) {
-                return new RangeResult(records, computeSuccessor(leaf.key().sortKey()));
+                return new RangeResult(
+                        records, RangeResult.computeCursor(leaf.key().sortKey()));
             }
         }
         return new RangeResult(records, null);
@@ -89,19 +87,5 @@ final class RangeVerifier {
                 previousKey = leaf.key();
             }
         }
-    }
-
-    /** Returns the smallest legal sort key above {@code sortKey}. One exists, because the range's high is above it. */
-    private static Bytes computeSuccessor(Bytes sortKey) {
-        if (sortKey.length() < Limits.MAX_KEY_BYTES) {
-            return sortKey.appendByte(0);
-        }
-        int length = sortKey.length();
-        while (sortKey.array()[length - 1] == (byte) 0xFF) {
-            length--;
-        }
-        byte[] successor = Arrays.copyOf(sortKey.array(), length);
-        successor[length - 1]++;
-        return Bytes.wrap(successor);
     }
 }

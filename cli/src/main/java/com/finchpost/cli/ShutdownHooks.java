@@ -1,0 +1,21 @@
+package com.finchpost.cli;
+
+
+
+/** Clean-up for commands that run until a signal ends the process. */
+public final class ShutdownHooks {
+    private ShutdownHooks() {}
+
+    /** Closes {@code resource} when the JVM exits, and returns the registered hook. */
+    public static Thread closeOnExit(AutoCloseable resource) {
+        Thread hook = new Thread(() -> {
+            try {
+                resource.close();
+            } catch (Exception e) {
+                System.err.println("finchpost: shutdown failed: " + e);
+            }
+        });
+        Runtime.getRuntime().addShutdownHook(hook);
+        return hook;
+    }
+}
