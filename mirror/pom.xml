@@ -14,5 +14,17 @@
       <groupId>com.finchpost</groupId>
       <artifactId>finchpost-replica</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-replica</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

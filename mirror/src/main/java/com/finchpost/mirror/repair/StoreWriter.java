@@ -19,6 +19,7 @@ import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Iterables;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,8 +42,9 @@ final class StoreWriter implements AutoCloseable {
     /** Exceeds the versions that pass during the slowest repair step. */
     private static final int MAX_TRACKED_VERSIONS = 64;
 
-    /** Repair pins a version this far behind the newest, which sources have certainly applied. */
-    private static final int PIN_LAG_VERSIONS = 2;
+    // Sources may not have the newest version yet, so repair pins one that is this old or this far behind.
+    private static final Duration MIN_PIN_AGE = Duration.ofMillis(1500);
+    private static final int MAX_PIN_LAG_VERSIONS = 2;
 
     private final Replica replica;
     private final MerkleStore store;
@@ -50,7 +52,8 @@ final class StoreWriter implements AutoCloseable {
     /** The applied versions since the last resynchronisation, oldest first. Replaced under the lock. */
     private volatile List<AppliedVersion> history = List.of();
 
-    private record AppliedVersion(FixedVersionTarget target, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
+    private record AppliedVersion(
+            FixedVersionTarget target, long appliedNanos, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
         boolean overrides(Mutation patchMutation) {
             return deletedPartitions.contains(patchMutation.partitionHash())
                     || touchedKeys.contains(findKey(patchMutation));
@@ -135,7 +138,12 @@ final class StoreWriter implements AutoCloseable {
     /** Pins a recent version for one repair step. A version must have been published. */
     RepairTarget pinVersion() {
         List<AppliedVersion> applied = history;
-        AppliedVersion pinned = applied.get(Math.max(0, applied.size() - 1 - PIN_LAG_VERSIONS));
+        List<AppliedVersion> candidates =
+                applied.subList(Math.max(0, applied.size() - 1 - MAX_PIN_LAG_VERSIONS), applied.size());
+        AppliedVersion pinned = candidates.reversed().stream()
+                .filter(candidate -> System.nanoTime() - candidate.appliedNanos() >= MIN_PIN_AGE.toNanos())
+                .findFirst()
+                .orElse(candidates.getFirst());
         return new RepairTarget() {
             @Override
             public Hash getBucketHash(TreeId tree, int bucketIndex) {
@@ -183,7 +191,10 @@ final class StoreWriter implements AutoCloseable {
     private void publishVersion(
             VersionHeader header, TopTree topTree, Stream<Mutation> mutations, List<AppliedVersion> earlier) {
         AppliedVersion applied = new AppliedVersion(
-                new FixedVersionTarget(store, header, shareStoredTree(topTree)), new HashSet<>(), new HashSet<>());
+                new FixedVersionTarget(store, header, shareStoredTree(topTree)),
+                System.nanoTime(),
+                new HashSet<>(),
+                new HashSet<>());
         mutations.forEach(mutation -> {
             RecordKey key = findKey(mutation);
             var _ = key == null

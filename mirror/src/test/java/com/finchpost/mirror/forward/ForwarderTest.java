@@ -1,0 +1,107 @@
+package com.finchpost.mirror.forward;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.mirror.repair.FleetTestBase;
+import com.finchpost.mirror.repair.TestMirror;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.lookup.SectionHandler;
+import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.replica.testing.TestServer;
+import com.finchpost.transport.HttpResponse;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ForwarderTest extends FleetTestBase {
+    private static final int COMPANY_COUNT = 100;
+
+    @BeforeEach
+    void loadRecords() throws Exception {
+        sealVersion(
+                IntStream.range(0, COMPANY_COUNT)
+                        .mapToObj(index -> TestOrigin.createPut(TestOrigin.createKey(index, 0), "review-" + index))
+                        .toList(),
+                true);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+    void faultyRegionalHolderIsBypassedThroughAnotherRegion(TestServer.Fault fault) throws Exception {
+        TestMirror faulty = startHolder("faulty", "europe");
+        startHolder("remote", "asia");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        faulty.server().setFault(fault);
+        origin.getServer().setFault(TestServer.Fault.WITHHOLD);
+
+        checkAllCompanies(mirror);
+    }
+
+    @Test
+    void requestsSpreadOverRegionalHoldersAndAvoidALiar() throws Exception {
+        List<TestMirror> honest = List.of(startHolder("first", "europe"), startHolder("second", "europe"));
+        TestMirror liar = startHolder("liar", "europe");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        liar.server().setFault(TestServer.Fault.TAMPER);
+
+        checkAllCompanies(mirror);
+
+        assertThat(honest).allMatch(holder -> holder.server().countRequests(SectionHandler.PATH) > 0);
+        assertThat(liar.server().countRequests(SectionHandler.PATH)).isLessThan(COMPANY_COUNT / 5);
+    }
+
+    @Test
+    void deadHolderIsBypassedThroughTheOrigin() throws Exception {
+        TestMirror holder = startHolder("holder", "europe");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        stopMirror(holder);
+
+        checkAllCompanies(mirror);
+    }
+
+    @Test
+    void forwardedRequestIsNeverForwardedAgain() throws Exception {
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")), true);
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        Hash bucketHash = mirror.replica()
+                .getLatest()
+                .getBucketHash(TreeId.DATA, SCORE_KEY.partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS));
+
+        HttpResponse response = mirror.server()
+                .getTransport()
+                .send(SectionHandler.createRequest(mirror.server().getUrl(), SCORE_QUERY, bucketHash))
+                .join();
+
+        assertThat(response.status()).isEqualTo(404);
+        assertThat(origin.getServer().countRequests(SectionHandler.PATH)).isZero();
+    }
+
+    @Test
+    void unavailableBucketStateFallsBackToAnOlderVersionButNotBelowMinVersion() throws Exception {
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")), true);
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@2");
+        sealVersion(List.of(), true);
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")), true);
+        origin.getServer().setFault(TestServer.Fault.TAMPER);
+
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");
+        assertThat(mirror.server()
+                        .sendLookup(SCORE_QUERY, "&min_version=4")
+                        .join()
+                        .status())
+                .isEqualTo(503);
+    }
+
+    private static void checkAllCompanies(TestMirror mirror) throws VerificationException {
+        for (int index = 0; index < COMPANY_COUNT; index++) {
+            assertThat(mirror.server().lookUpValue(TestOrigin.createKey(index, 0)))
+                    .isEqualTo("review-" + index + "@1");
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package com.finchpost.mirror.repair;
+
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.testing.OriginTestBase;
+import com.finchpost.replica.testing.TestOrigin;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+
+/** An origin and any number of {@link TestMirror}s, connected over loopback. */
+public abstract class FleetTestBase extends OriginTestBase {
+    protected static final List<Integer> ALL_SHARDS = List.of(0, 1);
+    protected static final Duration TIMEOUT = Duration.ofSeconds(90);
+
+    protected Duration scrubPeriod = Duration.ofDays(1);
+    private final List<TestMirror> mirrors = new ArrayList<>();
+    private final List<DirectoryEntry> origins = new ArrayList<>();
+
+    @BeforeEach
+    protected void listOrigin() {
+        addOriginEntry(origin);
+    }
+
+    protected void addOriginEntry(TestOrigin node) {
+        origins.add(TestMirror.createEntry("origin-" + origins.size(), "europe", node.getServer(), List.of()));
+    }
+
+    /** Starts or restarts a mirror, and returns when it serves the origin's version. */
+    protected TestMirror startMirror(String id, String region, List<Integer> shards) throws Exception {
+        TestMirror mirror =
+                closeAfterTest(TestMirror.start(id, region, shards, directory.resolve(id), runtime, scrubPeriod));
+        mirrors.add(mirror);
+        for (TestMirror other : mirrors) {
+            other.peers().setDirectory(Lists.transform(mirrors, TestMirror::entry), origins);
+            other.holders().updateRanking();
+        }
+        SignedRoot root = origin.getReplica().getActiveRoot();
+        await().atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .ignoreException(IOException.class)
+                .until(() -> mirror.repair().resynchronize(root.header()) != null);
+        mirror.replica().activate(root);
+        return mirror;
+    }
+
+    /** Starts a mirror with all shards, and returns when they are complete. */
+    protected TestMirror startHolder(String id, String region) throws Exception {
+        TestMirror mirror = startMirror(id, region, ALL_SHARDS);
+        waitUntilRepaired(mirror);
+        return mirror;
+    }
+
+    protected void stopMirror(TestMirror mirror) {
+        mirrors.remove(mirror);
+        mirror.close();
+    }
+
+    /** Seals a version and delivers it to every running mirror, with the deltas of its shards if {@code deliverDeltas}. */
+    protected void sealVersion(List<? extends Mutation> mutations, boolean deliverDeltas) throws VerificationException {
+        SignedRoot root = origin.sealVersion(mutations);
+        for (TestMirror mirror : mirrors) {
+            Set<Integer> shards = mirror.repair().getProgress().ownedShards();
+            List<Mutation> delta = List.copyOf(mutations.stream()
+                    .filter(mutation -> deliverDeltas
+                            && shards.contains(mutation.partitionHash().getBucketIndex(1)))
+                    .toList());
+            mirror.repair()
+                    .applyVersion(root.header(), origin.getReplica().getLatest().topTree(), delta, List.of());
+            mirror.replica().activate(root);
+        }
+    }
+
+    protected static void waitUntilRepaired(TestMirror mirror) {
+        await().atMost(TIMEOUT).until(mirror::isRepaired);
+    }
+}

@@ -1,0 +1,177 @@
+package com.finchpost.mirror.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.replica.testing.TestServer;
+import com.finchpost.store.StoreSnapshot;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RepairServiceTest extends FleetTestBase {
+    private static final String RECORDS_PATH = "/v1/repair/records";
+
+    @BeforeEach
+    void loadRecords() throws Exception {
+        origin.publishVersion(
+                TreeId.DIRECTORY, List.of(TestOrigin.createPut(RecordKey.of("mirror", "europe/a"), "{}")));
+        origin.publishVersion(TreeId.DATA, TestOrigin.createRecords(300, 10, 1000, random));
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")), true);
+    }
+
+    @Test
+    void emptyDiskIsFilledFromAPeerWithoutTheOrigin() throws Exception {
+        startHolder("source", "asia");
+        double originBytes = getServedBytes(origin.getServer());
+
+        startHolder("new", "europe");
+
+        assertThat(getServedBytes(origin.getServer())).isEqualTo(originBytes);
+    }
+
+    @Test
+    void outdatedMirrorNeverAnswersFromOldDataAndMovesOnlyTheChanges() throws Exception {
+        stopMirror(startHolder("outdated", "europe"));
+        sealVersion(TestOrigin.createRecords(100, 3, 1000, random), true);
+        sealVersion(List.of(new Mutation.Delete(SCORE_KEY)), true);
+
+        TestMirror mirror = startMirror("outdated", "europe", ALL_SHARDS);
+
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("absent@5");
+        waitUntilRepaired(mirror);
+        assertThat(mirror.repair().getProgress().transferredBytes()).isBetween(300_000L, 360_000L);
+    }
+
+    @Test
+    void faultyPeersDoNotPreventRepairFromOneHonestPeer() throws Exception {
+        Map<TestServer.Fault, TestMirror> sources = new EnumMap<>(TestServer.Fault.class);
+        for (TestServer.Fault fault : TestServer.Fault.values()) {
+            sources.put(fault, startHolder("source-" + sources.size(), "europe"));
+        }
+        TestMirror mirror = startMirror("new", "europe", List.of());
+        sources.forEach((fault, source) -> source.server().setFault(fault));
+        long originRequestCount = origin.getServer().countRequests(RECORDS_PATH);
+
+        mirror.setOwnedShards(ALL_SHARDS);
+
+        waitUntilRepaired(mirror);
+        assertThat(origin.getServer().countRequests(RECORDS_PATH)).isEqualTo(originRequestCount);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TAMPER", "WITHHOLD"})
+    void originIsUsedWhenEveryPeerIsFaulty(TestServer.Fault fault) throws Exception {
+        startHolder("faulty", "europe").server().setFault(fault);
+
+        assertThat(startHolder("new", "europe").server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");
+    }
+
+    @Test
+    void missedDeltaIsRepaired() throws Exception {
+        TestMirror mirror = startHolder("mirror", "europe");
+
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")), false);
+
+        waitUntilRepaired(mirror);
+        origin.getServer().setFault(TestServer.Fault.WITHHOLD);
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("5@4");
+    }
+
+    @Test
+    void changedAssignmentDropsOneShardAndFetchesAnother() throws Exception {
+        TestMirror mirror = startMirror("mirror", "europe", List.of(0));
+        waitUntilRepaired(mirror);
+        Hash emptyShardHash = mirror.getStoredHash(1);
+
+        mirror.setOwnedShards(List.of(1));
+
+        waitUntilRepaired(mirror);
+        await().atMost(TIMEOUT).until(() -> mirror.getStoredHash(0).equals(emptyShardHash));
+        assertThat(mirror.repair().getReadyShards().shards()).containsExactly(1);
+    }
+
+    @Test
+    void hugeBucketUnderConstantEditsIsCopiedOnce() throws Exception {
+        int reviewCount = 30_000;
+        sealVersion(TestOrigin.createRecords(1, reviewCount, 1000, random), true);
+        TestMirror mirror = startMirror("mirror", "europe", ALL_SHARDS);
+
+        // Every poll changes the bucket, before and after the repair cursor.
+        await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(20)).until(() -> {
+            List<Mutation> edits = new ArrayList<>();
+            for (int index = 0; index < 20; index++) {
+                edits.add(
+                        TestOrigin.createRandomPut(TestOrigin.createKey(0, random.nextInt(reviewCount)), 1000, random));
+                edits.add(new Mutation.Delete(TestOrigin.createKey(0, random.nextInt(reviewCount))));
+            }
+            sealVersion(edits, true);
+            return mirror.repair().getProgress().isComplete();
+        });
+
+        assertThat(mirror.isRepaired()).as("one pass suffices").isTrue();
+        assertThat(mirror.repair().getProgress().transferredBytes()).isLessThan(33_000_000L * 6 / 5);
+    }
+
+    @Test
+    void bitRotInUnreadDataIsFoundByTheScrub() throws Exception {
+        TestMirror stopped = createStoreWithTableFiles();
+        Path largestFile;
+        try (Stream<Path> files = Files.list(stopped.storeDirectory())) {
+            largestFile = files.filter(file -> file.toString().endsWith(".sst"))
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+        }
+        byte[] contents = Files.readAllBytes(largestFile);
+        contents[contents.length / 2] ^= 1;
+        Files.write(largestFile, contents);
+        scrubPeriod = Duration.ofMillis(500);
+
+        TestMirror mirror = startMirror("mirror", "europe", ALL_SHARDS);
+
+        await().atMost(TIMEOUT).until(() -> mirror.repair().getProgress().transferredBytes() > 0);
+        waitUntilRepaired(mirror);
+        try (StoreSnapshot actual = mirror.replica().acquireLatestSnapshot();
+                StoreSnapshot expected = origin.getStore().openSnapshot()) {
+            for (int bucketIndex = 0; bucketIndex < 1 << TestOrigin.BUCKET_BITS; bucketIndex++) {
+                assertThat(actual.readRecords(TreeId.DATA, bucketIndex))
+                        .isEqualTo(expected.readRecords(TreeId.DATA, bucketIndex));
+            }
+        }
+    }
+
+    @Test
+    void unopenableStoreIsReplaced() throws Exception {
+        Files.writeString(createStoreWithTableFiles().storeDirectory().resolve("CURRENT"), "invalid");
+
+        assertThat(startHolder("mirror", "europe").repair().getProgress().transferredBytes())
+                .isGreaterThan(3_000_000);
+    }
+
+    /** Reopening a store moves its write-ahead log into table files. */
+    private TestMirror createStoreWithTableFiles() throws Exception {
+        stopMirror(startHolder("mirror", "europe"));
+        TestMirror mirror = startHolder("mirror", "europe");
+        stopMirror(mirror);
+        return mirror;
+    }
+
+    private static double getServedBytes(TestServer server) {
+        return server.getHttpServer().metrics().getTotal("finchpost_repair_served_bytes_total");
+    }
+}

@@ -1,0 +1,100 @@
+package com.finchpost.mirror.repair;
+
+import com.finchpost.mirror.forward.Forwarder;
+import com.finchpost.mirror.holder.HolderTable;
+import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.mirror.time.TimeRelay;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.ReplicaEndpoints;
+import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.replica.testing.TestServer;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.transport.HttpTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+
+/** A mirror without the sync meshes: tests deliver versions by direct calls. */
+public record TestMirror(
+        DirectoryEntry entry,
+        Path storeDirectory,
+        TestServer server,
+        Replica replica,
+        PeerTable peers,
+        HolderTable holders,
+        RepairService repair)
+        implements AutoCloseable {
+    public static final int SHARD_COUNT = 2;
+
+    static TestMirror start(
+            String id, String region, List<Integer> shards, Path directory, NodeRuntime runtime, Duration scrubPeriod)
+            throws IOException {
+        TestServer server = new TestServer(directory, runtime);
+        HttpTransport transport = server.getTransport();
+        Metrics metrics = server.getHttpServer().metrics();
+        Replica replica = new Replica(List.of(TestOrigin.NETWORK.trustRoot()), runtime.clock());
+        PeerTable peers = new PeerTable(id, region, List.of(), List.of());
+        HolderTable holders = new HolderTable(peers, replica, transport, runtime);
+        RepairService repair =
+                new RepairService(replica, directory.resolve("store"), holders, transport, metrics, scrubPeriod);
+        ReplicaEndpoints.registerMirror(
+                server.getHttpServer(),
+                runtime,
+                replica,
+                1 << 20,
+                new TimeRelay(peers, holders, replica, transport, runtime, metrics),
+                new Forwarder(holders, transport, runtime, metrics),
+                repair::getReadyShards);
+        TestMirror mirror = new TestMirror(
+                createEntry(id, region, server, shards),
+                directory.resolve("store"),
+                server,
+                replica,
+                peers,
+                holders,
+                repair);
+        mirror.setOwnedShards(shards);
+        return mirror;
+    }
+
+    static DirectoryEntry createEntry(String id, String region, TestServer server, List<Integer> shards) {
+        return new DirectoryEntry(
+                id, region, server.getUrl(), 40, DirectoryEntry.Status.ONLINE, "", id, SHARD_COUNT, shards);
+    }
+
+    void setOwnedShards(List<Integer> shards) {
+        BitSet owned = new BitSet();
+        shards.forEach(owned::set);
+        repair.setOwnedShards(SHARD_COUNT, owned);
+    }
+
+    /** Returns the hash of the stored records of {@code shard}. */
+    Hash getStoredHash(int shard) {
+        try (StoreSnapshot snapshot = replica.acquireLatestSnapshot()) {
+            return snapshot.getTopTree(TreeId.DATA).getNodeHash(1, shard);
+        }
+    }
+
+    boolean isRepaired() {
+        RepairProgress progress = repair.getProgress();
+        return progress.isComplete()
+                && progress.ownedShards().stream()
+                        .allMatch(shard -> getStoredHash(shard)
+                                .equals(replica.getLatest().topTree().getNodeHash(1, shard)));
+    }
+
+    @Override
+    public void close() {
+        server.close();
+        repair.close();
+        holders.close();
+        replica.close();
+    }
+}

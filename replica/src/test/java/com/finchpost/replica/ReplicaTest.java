@@ -1,0 +1,142 @@
+package com.finchpost.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.testing.ReferenceTree;
+import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.testing.OriginTestBase;
+import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.replica.testing.TestServer;
+import com.finchpost.transport.HttpResponse;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class ReplicaTest extends OriginTestBase {
+    @Test
+    void versionWithoutRootIsNotActive() throws Exception {
+        SignedRoot first = origin.sealVersion(List.of());
+        origin.publishVersion(TreeId.DATA, List.of());
+
+        assertThat(origin.getReplica().getActiveRoot()).isEqualTo(first);
+    }
+
+    @Test
+    void olderRootDoesNotReplaceNewerRoot() throws Exception {
+        SignedRoot first = origin.publishVersion(TreeId.DATA, List.of());
+        SignedRoot second = origin.sealVersion(List.of());
+        origin.getReplica().activate(first);
+
+        assertThat(origin.getReplica().getActiveRoot()).isEqualTo(second);
+    }
+
+    @Test
+    void rootThatPrecedesItsVersionIsActivatedOnPublication() throws Exception {
+        SignedRoot root = origin.sealVersion(List.of());
+        Replica replica = createReplica(InstantSource.system());
+        List<SignedRoot> notified = new ArrayList<>();
+        replica.addRootListener(notified::add);
+
+        replica.activate(root);
+        assertThat(notified).isEmpty();
+        publishLatest(replica);
+
+        assertThat(notified).containsExactly(root);
+    }
+
+    @Test
+    void activeVersionOutlivesTheWindow() throws Exception {
+        SignedRoot root = origin.sealVersion(List.of());
+        for (int index = 0; index < 2 * Replica.WINDOW_SIZE; index++) {
+            origin.publishVersion(TreeId.DATA, List.of());
+        }
+
+        assertThat(origin.getReplica().getActiveRoot()).isEqualTo(root);
+        assertThat(origin.getReplica().getVersions()).hasSize(Replica.WINDOW_SIZE + 1);
+    }
+
+    @Test
+    void forgedAndPaddedRootsAreRejected() {
+        SignedRoot root = origin.publishVersion(TreeId.DATA, List.of());
+        SigningKey otherKey = TestNetwork.deriveKey("other");
+
+        assertThatThrownBy(() -> origin.getReplica().activate(SignedRoot.sign(root.header(), otherKey)))
+                .isInstanceOf(VerificationException.class);
+        assertThatThrownBy(() -> origin.getReplica()
+                        .activate(new SignedRoot(root.header(), root.note().addSignature(otherKey))))
+                .hasMessageContaining("more than one signature");
+        assertThat(origin.getReplica().getActiveRoot()).isNull();
+    }
+
+    @Test
+    void validRootOfOtherContentsIsIgnored() throws Exception {
+        VersionHeader header = origin.publishVersion(TreeId.DATA, List.of(TestOrigin.createPut(SCORE_KEY, "4")))
+                .header();
+        origin.getReplica()
+                .activate(TestOrigin.NETWORK.signRoot(
+                        header.version(),
+                        header.timestampMillis(),
+                        new ReferenceTree(TestOrigin.BUCKET_BITS, Map.of())));
+
+        assertThat(origin.getReplica().getActiveRoot()).isNull();
+    }
+
+    @Test
+    void rotationKeepsEarlierEpochsAndRecoveryVoidsThem() throws Exception {
+        Replica replica = origin.getReplica();
+        SignedRoot root = origin.publishVersion(TreeId.DATA, List.of());
+        replica.addTrustRoot(TestNetwork.createEpoch(2, false).trustRoot());
+        replica.activate(root);
+        assertThat(replica.getActiveRoot()).isEqualTo(root);
+
+        replica.addTrustRoot(TestNetwork.createEpoch(3, true).trustRoot());
+
+        assertThat(replica.getVersions()).isEmpty();
+        assertThatThrownBy(() -> replica.activate(root)).hasMessageContaining("key epoch is 1");
+    }
+
+    @Test
+    void trustRootThatSkipsAnEpochIsRejected() {
+        assertThatThrownBy(() -> origin.getReplica()
+                        .addTrustRoot(TestNetwork.createEpoch(3, false).trustRoot()))
+                .isInstanceOf(VerificationException.class);
+    }
+
+    @Test
+    void expiredRootIsRefusedWithRetryAfter() throws Exception {
+        SignedRoot root = origin.sealVersion(List.of());
+        AtomicLong nowMillis = new AtomicLong(root.header().timestampMillis() + Limits.MAX_ROOT_AGE_MILLIS - 1);
+        Replica replica = createReplica(() -> Instant.ofEpochMilli(nowMillis.get()));
+        TestServer server = closeAfterTest(new TestServer(directory.resolve("expiring"), runtime));
+        ReplicaEndpoints.registerOrigin(server.getHttpServer(), runtime, replica, 1 << 20, TestOrigin::signTime);
+        publishLatest(replica);
+        replica.activate(root);
+        assertThat(server.lookUpValue(SCORE_KEY)).isEqualTo("absent@1");
+
+        nowMillis.addAndGet(2);
+
+        HttpResponse response = server.sendLookup(SCORE_QUERY, "").join();
+        assertThat(response.status()).isEqualTo(503);
+        assertThat(response.retryAfter()).isPresent();
+    }
+
+    private Replica createReplica(InstantSource clock) {
+        return closeAfterTest(new Replica(List.of(TestOrigin.NETWORK.trustRoot()), clock));
+    }
+
+    private void publishLatest(Replica replica) {
+        PublishedVersion latest = origin.getReplica().getLatest();
+        replica.publish(latest.header(), latest.topTree(), origin.getStore().openSnapshot());
+    }
+}
