@@ -1,0 +1,56 @@
+/** Finchpost's use of the generic records: a company's score and reviews. */
+import { decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
+import { normalizeCompanyHost } from './protocol/company-host.js';
+import type { RangeResult } from './protocol/proof-verifier.js';
+import { createPrefixRange, hashPartitionKey, type Range } from './protocol/query.js';
+
+export const DEFAULT_REVIEW_LIMIT = 20;
+
+export interface CompanyRecords {
+  /** The normalised host name. */
+  readonly company: string;
+  /** Null is a proven absence. */
+  readonly score: string | null;
+  /** Newest first. */
+  readonly reviews: readonly { readonly key: string; readonly value: string }[];
+  /** Pass it to the next lookup for the following page. */
+  readonly cursor: Uint8Array | undefined;
+}
+
+/** @throws RangeError if `input` names no valid company host */
+export function requireCompanyHost(input: string): string {
+  const host = normalizeCompanyHost(input);
+  if (host === undefined)
+    throw new RangeError(`company ${JSON.stringify(input)} is not a valid host name`);
+  return host;
+}
+
+/** The score's range, followed by the reviews' range unless `reviewLimit` is 0. */
+export function createCompanyRanges(
+  company: string,
+  reviewLimit: number,
+  cursor?: Uint8Array,
+): Range[] {
+  const partitionHash = hashPartitionKey(company);
+  const scoreKey = utf8ToBytes('score');
+  const scoreRange = { partitionHash, low: scoreKey, high: scoreKey, limit: 1 };
+  return reviewLimit === 0
+    ? [scoreRange]
+    : [scoreRange, createPrefixRange(partitionHash, 'review/', reviewLimit, cursor)];
+}
+
+export function toCompanyRecords(
+  company: string,
+  [score, reviews]: readonly RangeResult[],
+): CompanyRecords {
+  const scoreRecord = score?.records[0];
+  return {
+    company,
+    score: scoreRecord ? decodeUtf8(scoreRecord.value) : null,
+    reviews: (reviews?.records ?? []).map(({ sortKey, value }) => ({
+      key: decodeUtf8(sortKey),
+      value: decodeUtf8(value),
+    })),
+    cursor: reviews?.cursor,
+  };
+}

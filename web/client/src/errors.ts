@@ -1,0 +1,48 @@
+import type { RejectionReason } from './protocol/verification-error.js';
+
+/** `unreachable` is a network error; `unavailable` is any HTTP status but 200 and 409 (`behind`). */
+export type TransportReason = 'unreachable' | 'timeout' | 'unavailable' | 'behind';
+
+/** One request to one node failed. */
+export class TransportError extends Error {
+  override readonly name = 'TransportError';
+
+  constructor(
+    readonly reason: TransportReason,
+    message: string,
+    readonly retryAfterMs = 0,
+  ) {
+    super(message);
+  }
+}
+
+/** Why one node did not supply an acceptable answer. */
+export interface AttemptFailure {
+  readonly nodeId: string;
+  readonly reason: RejectionReason | TransportReason;
+  readonly message: string;
+}
+
+/** No node supplied an acceptable answer. This is never an absence. */
+export class LookupError extends Error {
+  override readonly name = 'LookupError';
+
+  /** @param failures each node's last failure */
+  constructor(readonly failures: readonly AttemptFailure[]) {
+    const reasons = [...new Set(failures.map((failure) => failure.reason))].sort();
+    super(`no acceptable answer from ${failures.length} nodes (${reasons.join(', ')})`);
+  }
+}
+
+/** The version floor cannot be read or made durable, so no answer may be used. */
+export class StorageError extends Error {
+  override readonly name = 'StorageError';
+
+  constructor(action: string, cause: unknown) {
+    super(`cannot ${action}: ${getErrorMessage(cause)}`, { cause });
+  }
+}
+
+export function getErrorMessage(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,237 @@
+import {
+  type CompanyRecords,
+  createCompanyRanges,
+  DEFAULT_REVIEW_LIMIT,
+  requireCompanyHost,
+  toCompanyRecords,
+} from './company.js';
+import { type ClientConfig, parseClientConfig } from './config.js';
+import type { AttemptFailure } from './errors.js';
+import type { FetchFunction } from './network/node-connection.js';
+import {
+  type AcceptedAnswer,
+  type AnswerMetadata,
+  runQueryAttempt,
+} from './network/query-attempt.js';
+import type { RangeResult } from './protocol/proof-verifier.js';
+import { createPrefixRange, hashPartitionKey, Query, type TreeName } from './protocol/query.js';
+import { loadZstdDecoder } from './protocol/zstd.js';
+import { Directory, type NodeEntry } from './selection/directory.js';
+import { NodeSelector } from './selection/node-selector.js';
+import {
+  LOOKUP_SEARCH,
+  Search,
+  type SearchContext,
+  type SearchPolicy,
+} from './selection/search.js';
+import { HintStore } from './state/hint-store.js';
+import { MemoryStateStore, type StateStore } from './state/state-store.js';
+import { TrustStore } from './state/trust-store.js';
+import { type DeviceClock, readSystemClock } from './time/clock.js';
+import { TimeSearch } from './time/time-search.js';
+import { TrustedTime } from './time/trusted-time.js';
+
+const BACKGROUND_INTERVAL_MS = 10_000;
+
+export interface ClientOptions {
+  /** Holds the version floor. Use one store per network. */
+  readonly store: StateStore;
+  /**
+   * Carries a time proof across restarts of an extension's worker. It must be emptied when the
+   * browser exits.
+   */
+  readonly sessionStore?: StateStore;
+  readonly fetch?: FetchFunction;
+  readonly clock?: DeviceClock;
+  /** Called for every rejected answer and failed request, including those of successful lookups. */
+  readonly onAttemptFailure?: (failure: AttemptFailure) => void;
+}
+
+export interface LookupOptions {
+  /** Reviews per company: 20 by default, 0 for scores only. A lookup has at most 128 records. */
+  readonly reviewLimit?: number;
+  /** A `cursor` from an earlier result. Each page is verified at its own, current version. */
+  readonly cursor?: Uint8Array;
+  readonly signal?: AbortSignal;
+}
+
+export interface CompanyAnswer extends AnswerMetadata {
+  /** In the order requested, all from one version. */
+  readonly companies: readonly CompanyRecords[];
+}
+
+export interface ClientStatus {
+  readonly networkId: string;
+  readonly keyEpoch: bigint;
+  readonly floorVersion: bigint | undefined;
+  readonly region: string | undefined;
+  readonly mirrors: readonly NodeEntry[];
+}
+
+/**
+ * Verified lookups from untrusted nodes. Lookups may run concurrently. A failed lookup rejects with
+ * LookupError or StorageError, and is never reported as an absence.
+ */
+export class FinchpostClient {
+  readonly #closeController = new AbortController();
+  readonly #hints: HintStore;
+  readonly #directory: Directory;
+  readonly #selector: NodeSelector;
+  readonly #time: TrustedTime;
+  readonly #context: SearchContext;
+  #nextBackgroundMs = -Infinity;
+
+  private constructor(
+    config: ClientConfig,
+    options: ClientOptions,
+    private readonly trustStore: TrustStore,
+  ) {
+    const clock = options.clock ?? readSystemClock;
+    this.#hints = new HintStore(options.store);
+    this.#selector = new NodeSelector(config.region ?? undefined, clock, this.#hints);
+    this.#directory = new Directory(config, clock, this.#hints, async (range) => {
+      const { results } = await this.#searchAnswer(new Query([range]), 'directory', LOOKUP_SEARCH);
+      return results[0] as RangeResult;
+    });
+    this.#context = {
+      directory: this.#directory,
+      selector: this.#selector,
+      clock,
+      fetch: (url, init) => (options.fetch ?? fetch)(url, init),
+      closeSignal: this.#closeController.signal,
+      activeSearches: new Set(),
+      onAttemptFailure: options.onAttemptFailure,
+    };
+    const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
+    this.#time = new TrustedTime(
+      clock,
+      sessionHints,
+      (verifier) => new TimeSearch(this.#context, verifier),
+    );
+  }
+
+  /**
+   * Loads the stored state. Sends no request.
+   *
+   * @param configJson the parsed contents of `client.json`
+   */
+  static async open(configJson: unknown, options: ClientOptions): Promise<FinchpostClient> {
+    // Compiles while the first request is in flight; verification awaits it and reports an error.
+    loadZstdDecoder().catch(() => undefined);
+    const { config, trustRoot } = await parseClientConfig(configJson);
+    const client = new FinchpostClient(
+      config,
+      options,
+      await TrustStore.open(options.store, trustRoot),
+    );
+    await Promise.all([
+      client.#directory.loadState(),
+      client.#selector.loadState(),
+      client.#time.loadState(),
+    ]);
+    return client;
+  }
+
+  /** Returns each company's score and a page of its reviews. `companies` are host names or URLs. */
+  async lookupCompanies(
+    companies: readonly string[],
+    options: LookupOptions = {},
+  ): Promise<CompanyAnswer> {
+    const { reviewLimit = DEFAULT_REVIEW_LIMIT, cursor, signal } = options;
+    const hosts = companies.map(requireCompanyHost);
+    const query = new Query(
+      hosts.flatMap((host) => createCompanyRanges(host, reviewLimit, cursor)),
+    );
+    const { results, ...metadata } = await this.lookupRanges(query, signal);
+    const rangeCount = results.length / hosts.length;
+    return {
+      ...metadata,
+      companies: hosts.map((host, index) =>
+        toCompanyRecords(host, results.slice(index * rangeCount, (index + 1) * rangeCount)),
+      ),
+    };
+  }
+
+  async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
+    const answer = await this.#searchAnswer(query, 'data', LOOKUP_SEARCH, signal);
+    void this.#runBackgroundWork();
+    return answer;
+  }
+
+  /** Reads the whole signed directory now. Lookups also do so by themselves when it is due. */
+  refreshDirectory(): Promise<void> {
+    return this.#directory.refreshAll();
+  }
+
+  getStatus(): ClientStatus {
+    const { trustRoot, floor } = this.trustStore.verifier;
+    return {
+      networkId: trustRoot.networkId,
+      keyEpoch: trustRoot.keyEpoch,
+      floorVersion: floor?.version,
+      region: this.#selector.ownRegion,
+      mirrors: this.#directory.listNodes('mirror'),
+    };
+  }
+
+  /** Cancels lookups and background work, and waits for pending writes. */
+  async close(): Promise<void> {
+    for (const controller of [this.#closeController, ...this.#context.activeSearches]) {
+      controller.abort(new Error('client is closed'));
+    }
+    await this.#hints.waitForWrites();
+  }
+
+  #searchAnswer(
+    query: Query,
+    tree: TreeName,
+    policy: SearchPolicy,
+    signal?: AbortSignal,
+  ): Promise<AcceptedAnswer> {
+    const queryContext = {
+      query,
+      tree,
+      trustStore: this.trustStore,
+      time: this.#time,
+      selector: this.#selector,
+    };
+    this.#selector.resetRandomOrder();
+    this.#time.prefetchSample(this.trustStore.verifier);
+    return new Search(
+      this.#context,
+      policy,
+      (attempt) => runQueryAttempt(queryContext, attempt),
+      signal,
+    ).run();
+  }
+
+  /** Failures reach `onAttemptFailure`, and the work is retried after a later lookup. */
+  async #runBackgroundWork(): Promise<void> {
+    const { clock } = this.#context;
+    if (clock().monotonicMs < this.#nextBackgroundMs) return;
+    this.#nextBackgroundMs = Infinity;
+    await Promise.allSettled([
+      this.#probeOwnRegion(),
+      this.#directory.refreshIfDue(this.#selector.ownRegion),
+    ]);
+    this.#nextBackgroundMs = clock().monotonicMs + BACKGROUND_INTERVAL_MS;
+  }
+
+  /** After a failover to another region, looks for a nearby mirror that works again. */
+  async #probeOwnRegion(): Promise<void> {
+    const { ownRegion } = this.#selector;
+    const mirrors = this.#directory.listNodes('mirror');
+    if (this.#selector.listPreferred(mirrors)[0]?.region === ownRegion) return;
+    const onlyMirror = this.#selector
+      .orderByWeight(mirrors)
+      .find((node) => node.region === ownRegion && !this.#selector.getRemainingPenaltyMs(node));
+    if (!onlyMirror) return;
+    const query = new Query([createPrefixRange(hashPartitionKey('origin'), '', 1)]);
+    await this.#searchAnswer(query, 'directory', {
+      ...LOOKUP_SEARCH,
+      passCount: 1,
+      minDurationMs: 0,
+      onlyMirror,
+    });
+  }
+}

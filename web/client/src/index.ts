@@ -1,0 +1,34 @@
+export { type CompanyRecords, createCompanyRanges, DEFAULT_REVIEW_LIMIT } from './company.js';
+export { type ClientConfig, type NodeAddress, parseClientConfig } from './config.js';
+export { type AttemptFailure, getErrorMessage, LookupError, StorageError } from './errors.js';
+export {
+  type ClientOptions,
+  type ClientStatus,
+  type CompanyAnswer,
+  FinchpostClient,
+  type LookupOptions,
+} from './finchpost-client.js';
+export type { FetchFunction } from './network/node-connection.js';
+export type { AcceptedAnswer, AnswerMetadata } from './network/query-attempt.js';
+export { normalizeCompanyHost } from './protocol/company-host.js';
+export type { ProvenRecord, RangeResult } from './protocol/proof-verifier.js';
+export {
+  createPrefixRange,
+  hashPartitionKey,
+  MAX_RECORD_COUNT,
+  Query,
+  type Range,
+} from './protocol/query.js';
+export { type RejectionReason, VerificationError } from './protocol/verification-error.js';
+export { MAX_ROOT_AGE_MS, Verifier } from './protocol/verifier.js';
+export type { NodeEntry } from './selection/directory.js';
+export { IndexedDbStateStore } from './state/indexed-db-state-store.js';
+export { MemoryStateStore, type StateStore, type ValueUpdate } from './state/state-store.js';
+export {
+  type ClockReading,
+  type DeviceClock,
+  getElapsedMs,
+  haveClocksDiverged,
+  readSystemClock,
+} from './time/clock.js';
+export type { TimeSource } from './time/time-search.js';

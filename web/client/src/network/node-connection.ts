@@ -1,0 +1,125 @@
+import { getErrorMessage, TransportError } from '../errors.js';
+import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
+import {
+  decodeTrustChain,
+  MAX_CHAIN_ENTRY_COUNT,
+  MAX_CHAIN_LENGTH,
+  type TrustRoot,
+} from '../protocol/trust-root.js';
+import { UnknownEpochError, VerificationError } from '../protocol/verification-error.js';
+import type { Verifier } from '../protocol/verifier.js';
+
+const MAX_GET_PARAMETER_LENGTH = 6000;
+
+export type FetchFunction = (url: string, init: RequestInit) => Promise<Response>;
+
+/** Status 409: the node is behind `min_version`. */
+export class BehindError extends TransportError {
+  /** @param rootBytes the node's signed root, unverified */
+  constructor(readonly rootBytes: Uint8Array) {
+    super('behind', 'node is behind min_version');
+  }
+}
+
+/** A verifier, and the trust roots that lead to it but are not adopted yet. */
+export interface CandidateTrust {
+  readonly verifier: Verifier;
+  readonly chain: readonly TrustRoot[];
+}
+
+/** HTTP requests to one untrusted node, each with a whole-response deadline and a size cap. */
+export class NodeConnection {
+  constructor(
+    private readonly fetch: FetchFunction,
+    private readonly baseUrl: string,
+    private readonly timeoutMs: number,
+    private readonly signal: AbortSignal,
+  ) {}
+
+  async fetchBody(
+    path: string,
+    parameters: Record<string, string>,
+    sizeCap: number,
+  ): Promise<Uint8Array> {
+    const encoded = new URLSearchParams(parameters).toString();
+    const isPost = encoded.length > MAX_GET_PARAMETER_LENGTH;
+    const deadline = new AbortController();
+    const timer = setTimeout(() => deadline.abort(), this.timeoutMs);
+    try {
+      const response = await this.fetch(
+        this.baseUrl + path + (isPost || !encoded ? '' : `?${encoded}`),
+        {
+          ...(isPost && { method: 'POST', body: encoded }),
+          signal: AbortSignal.any([this.signal, deadline.signal]),
+          // Without no-store, a browser echoes a node's ETag, which would identify the client.
+          cache: 'no-store',
+          credentials: 'omit',
+          headers: { 'Accept-Language': '*' },
+          redirect: 'error',
+          referrerPolicy: 'no-referrer',
+        },
+      );
+      if (response.status === 200) return await readBody(response, sizeCap);
+      if (response.status === 409) throw new BehindError(await readBody(response, MAX_NOTE_LENGTH));
+      const retryAfterMs = 1000 * (Number(response.headers.get('Retry-After')) || 0);
+      throw new TransportError('unavailable', `HTTP status ${response.status}`, retryAfterMs);
+    } catch (error) {
+      const hasTimedOut = deadline.signal.aborted;
+      deadline.abort(); // Stops the download of an unread body.
+      if (error instanceof TransportError || error instanceof VerificationError) throw error;
+      throw hasTimedOut
+        ? new TransportError('timeout', `no complete response within ${this.timeoutMs} ms`)
+        : new TransportError('unreachable', getErrorMessage((error as Error).cause ?? error));
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Extends `trust` as far as `keyEpoch`. Offline signatures bound the number of pages. */
+  async fetchTrustChain(trust: CandidateTrust, keyEpoch: bigint): Promise<CandidateTrust> {
+    const after = String(trust.verifier.trustRoot.keyEpoch);
+    const page = decodeTrustChain(await this.fetchBody('/v1/trust', { after }, MAX_CHAIN_LENGTH));
+    const extended = {
+      verifier: await trust.verifier.followTrustChain(page, keyEpoch),
+      chain: [...trust.chain, ...page.filter((root) => root.keyEpoch <= keyEpoch)],
+    };
+    const needsNextPage =
+      page.length === MAX_CHAIN_ENTRY_COUNT && extended.verifier.trustRoot.keyEpoch < keyEpoch;
+    return needsNextPage ? this.fetchTrustChain(extended, keyEpoch) : extended;
+  }
+
+  /** Runs `verify`, and once more with the node's trust chain if it meets an unknown key epoch. */
+  async verifyWithTrustChain<T>(
+    trust: CandidateTrust,
+    verify: (verifier: Verifier) => Promise<T>,
+  ): Promise<[T, CandidateTrust]> {
+    try {
+      return [await verify(trust.verifier), trust];
+    } catch (error) {
+      if (!(error instanceof UnknownEpochError)) throw error;
+      const extended = await this.fetchTrustChain(trust, error.keyEpoch);
+      return [await verify(extended.verifier), extended];
+    }
+  }
+}
+
+async function readBody(response: Response, sizeCap: number): Promise<Uint8Array> {
+  const reader = response.body?.getReader();
+  const chunks: Uint8Array[] = [];
+  let length = 0;
+  for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+    length += chunk.value.length;
+    if (length > sizeCap) {
+      throw new VerificationError('malformed', `body exceeds the size cap of ${sizeCap} bytes`);
+    }
+    chunks.push(chunk.value);
+  }
+  // Not concatBytes(...chunks): the node controls the chunk count, and could overflow the stack.
+  const body = new Uint8Array(length);
+  let offset = 0;
+  for (const chunk of chunks) {
+    body.set(chunk, offset);
+    offset += chunk.length;
+  }
+  return body;
+}

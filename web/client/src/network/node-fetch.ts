@@ -1,0 +1,36 @@
+import { lookup } from 'node:dns';
+import type { LookupFunction } from 'node:net';
+import { Agent, fetch, type RequestInit } from 'undici';
+import type { ClientConfig } from '../config.js';
+import { KEEP_ALIVE_MS } from '../selection/node-selector.js';
+import { isPrivateAddress } from './address-policy.js';
+import type { FetchFunction } from './node-connection.js';
+
+/**
+ * A `fetch` for Node that honours `ca_certificate`, and refuses a directory entry whose host name
+ * resolves to a private address. Configured hosts are the user's own choice and are exempt.
+ */
+export function createNodeFetch(config: ClientConfig): FetchFunction {
+  const configuredHosts = new Set(
+    [...config.origins, ...config.mirrors].map(({ url }) => new URL(url).hostname),
+  );
+
+  // With autoSelectFamily, the socket asks for all addresses and connects only to these.
+  const resolveHost: LookupFunction = (hostname, options, callback) => {
+    lookup(hostname, { ...options, all: true }, (error, addresses) => {
+      const isExempt = config.allow_private_addresses || configuredHosts.has(hostname);
+      if (!error && !isExempt && addresses.some(({ address }) => isPrivateAddress(address))) {
+        error = new Error(`host ${hostname} resolves to a private address`);
+      }
+      callback(error, addresses);
+    });
+  };
+
+  const dispatcher = new Agent({
+    keepAliveTimeout: KEEP_ALIVE_MS,
+    autoSelectFamily: true,
+    connect: { ca: config.ca_certificate ?? undefined, lookup: resolveHost },
+  });
+  return async (url, init) =>
+    (await fetch(url, { ...(init as RequestInit), dispatcher })) as unknown as Response;
+}

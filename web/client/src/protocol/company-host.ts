@@ -1,0 +1,38 @@
+const WHITESPACE = '\t\n\v\f\r \u00a0\ufeff';
+const MAX_HOST_LENGTH = 253;
+
+/**
+ * Normalises a host name or pasted URL to a company's partition key.
+ *
+ * @returns undefined if `input` names no valid company host
+ */
+export function normalizeCompanyHost(input: string): string | undefined {
+  const [authority = ''] = trimWhitespace(input)
+    .replace(/^([A-Za-z][A-Za-z0-9+.-]*:)?\/\//, '')
+    .split(/[/\\?#]/, 1);
+  const unicodeHost = authority.slice(authority.lastIndexOf('@') + 1).replace(/:[0-9]*$/, '');
+
+  // The URL parser supplies UTS #46. It would also drop control characters, decode
+  // percent-encoding and parse a port, none of which is part of the rule.
+  const url = `http://${unicodeHost}/`;
+  if (/[\p{Cc}%:]/u.test(unicodeHost) || !URL.canParse(url)) return undefined;
+  const labels = new URL(url).hostname.replace(/\.$/, '').split('.');
+
+  const firstIndex = labels.findIndex(
+    (label, index) => label !== 'www' || labels.length - index <= 2,
+  );
+  const host = labels.slice(firstIndex).join('.');
+  const isValid =
+    host.length <= MAX_HOST_LENGTH &&
+    labels.every((label) => /^[a-z0-9_-]{1,63}$/.test(label)) &&
+    !/(^|\.)([0-9]+|0x[0-9a-f]*)$/.test(host);
+  return isValid ? host : undefined;
+}
+
+function trimWhitespace(text: string): string {
+  let start = 0;
+  let end = text.length;
+  while (start < end && WHITESPACE.includes(text.charAt(start))) start++;
+  while (start < end && WHITESPACE.includes(text.charAt(end - 1))) end--;
+  return text.slice(start, end);
+}

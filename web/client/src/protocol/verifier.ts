@@ -1,0 +1,127 @@
+import { decodeAnswer } from './answer-decoder.js';
+import { compareBytes } from './bytes.js';
+import { type RangeResult, verifyProof } from './proof-verifier.js';
+import type { Query, TreeName } from './query.js';
+import type { EpochDocument } from './signed-note.js';
+import type { SignedRoot } from './signed-root.js';
+import { decodeTimeProof } from './time-proof.js';
+import { type TrustRoot, verifySuccessor } from './trust-root.js';
+import { UnknownEpochError, VerificationError } from './verification-error.js';
+import { loadZstdDecoder } from './zstd.js';
+
+export const MAX_ROOT_AGE_MS = 300_000;
+export const MAX_FUTURE_SKEW_MS = 10_000;
+
+/** Returns an upper bound on the present, in milliseconds since 1970. */
+export type UpperBoundClock = () => number;
+
+/** An answer whose signature and proof hold. It is usable only after `acceptAnswer`. */
+export interface AuthenticAnswer {
+  readonly root: SignedRoot;
+  readonly results: readonly RangeResult[];
+  /** The trust root under which the signature was checked. */
+  readonly trustRoot: TrustRoot;
+}
+
+/**
+ * Every acceptance rule of docs/protocol.md, with no I/O.
+ *
+ * Instances are immutable: adopting a trust chain or accepting an answer returns the next
+ * verifier. A rejection therefore cannot change trust state, and the caller can make the next
+ * state durable before it uses the answer.
+ */
+export class Verifier {
+  constructor(
+    readonly trustRoot: TrustRoot,
+    /** The highest signed root accepted so far. */
+    readonly floor?: SignedRoot,
+  ) {}
+
+  /** Applies the rules whose outcome does not depend on the time or the floor. */
+  async verifyAnswer(bytes: Uint8Array, query: Query, tree: TreeName): Promise<AuthenticAnswer> {
+    await loadZstdDecoder();
+    const answer = decodeAnswer(bytes, query, tree);
+    const { root } = answer;
+    await this.verifySignature(root);
+    const results = verifyProof(
+      answer,
+      query,
+      tree === 'data' ? root.dataRoot : root.directoryRoot,
+    );
+    return { root, results, trustRoot: this.trustRoot };
+  }
+
+  /** Applies the rules that must hold at the moment of acceptance, and raises the floor. */
+  acceptAnswer({ root, trustRoot }: AuthenticAnswer, clock: UpperBoundClock): Verifier {
+    if (trustRoot.note.text !== this.trustRoot.note.text) {
+      throw new VerificationError(
+        'old_epoch',
+        `trust root of key epoch ${trustRoot.keyEpoch} was replaced during the lookup`,
+      );
+    }
+    const ageMs = clock() - root.timestamp;
+    // Negated, so that a clock that returns NaN rejects.
+    if (!(ageMs <= MAX_ROOT_AGE_MS)) {
+      throw new VerificationError(
+        'stale',
+        `root is ${ageMs} ms old, expected at most ${MAX_ROOT_AGE_MS}`,
+      );
+    }
+    if (-ageMs > MAX_FUTURE_SKEW_MS) {
+      throw new VerificationError(
+        'future',
+        `root is dated ${-ageMs} ms ahead, expected at most ${MAX_FUTURE_SKEW_MS}`,
+      );
+    }
+    // Equality is valid: many lookups share one signed root.
+    if (this.floor && root.version < this.floor.version) {
+      throw new VerificationError(
+        'rollback',
+        `version ${root.version} is below the floor ${this.floor.version}`,
+      );
+    }
+    return new Verifier(this.trustRoot, root);
+  }
+
+  /**
+   * Verifies all of `chain` and follows it as far as `keyEpoch`. The result is a candidate, to be
+   * kept only together with a root that this epoch signed.
+   */
+  async followTrustChain(chain: readonly TrustRoot[], keyEpoch: bigint): Promise<Verifier> {
+    for (const [index, successor] of chain.entries()) {
+      await verifySuccessor(chain[index - 1] ?? this.trustRoot, successor);
+    }
+    const followed = chain.filter((root) => root.keyEpoch <= keyEpoch);
+    const hasRecovery = followed.some((root) => root.isRecovery);
+    return new Verifier(followed.at(-1) ?? this.trustRoot, hasRecovery ? undefined : this.floor);
+  }
+
+  /** Returns a time at which `nonce` had already been sent. */
+  async verifyTimeProof(bytes: Uint8Array, nonce: Uint8Array): Promise<number> {
+    const proof = decodeTimeProof(bytes, nonce);
+    await this.verifySignature(proof);
+    if (compareBytes(proof.computedBatchRoot, proof.signedBatchRoot) !== 0) {
+      throw new VerificationError('bad_proof', 'time proof does not cover the nonce');
+    }
+    return proof.timestamp;
+  }
+
+  async verifySignature({ networkId, keyEpoch, note }: EpochDocument): Promise<void> {
+    const expected = this.trustRoot;
+    if (networkId !== expected.networkId) {
+      throw new VerificationError(
+        'wrong_network',
+        `network id is ${networkId}, expected ${expected.networkId}`,
+      );
+    }
+    if (keyEpoch !== expected.keyEpoch) {
+      const message = `key epoch is ${keyEpoch}, expected ${expected.keyEpoch}`;
+      throw keyEpoch > expected.keyEpoch
+        ? new UnknownEpochError(keyEpoch, message)
+        : new VerificationError('old_epoch', message);
+    }
+    if (!(await expected.onlineKey.hasSigned(note))) {
+      throw new VerificationError('bad_signature', 'note has no signature by the online key');
+    }
+  }
+}

@@ -1,0 +1,170 @@
+import type { AttemptFailure } from '../errors.js';
+import type { HintStore } from '../state/hint-store.js';
+import { type DeviceClock, HOUR_MS, isWithinInterval } from '../time/clock.js';
+import type { NodeEntry } from './directory.js';
+
+const STATE_KEY = 'selection';
+const PREFERRED_COUNT = 3;
+const INITIAL_LATENCY_MS = 45;
+const LATENCY_SAMPLE_WEIGHT = 1 / 4;
+/** TCP, TLS and the request itself. */
+const NEW_CONNECTION_ROUND_TRIPS = 3;
+const LEARNED_REGION_MS = 24 * HOUR_MS;
+const DEMOTION_MS = 24 * HOUR_MS;
+const INITIAL_BACKOFF_MS = 10_000;
+const MAX_BACKOFF_MS = HOUR_MS;
+const EARLY_ORIGIN_MS = 30_000;
+const RECENT_FLOOR_MS = 10_000;
+/** `fetch` hides its connection pool, so a connection is assumed open for this long after use. */
+export const KEEP_ALIVE_MS = 60_000;
+
+/** Whether no honest node can fail in this way. */
+export function isForgery(reason: AttemptFailure['reason']): boolean {
+  return ['malformed', 'wrong_network', 'bad_signature', 'bad_proof', 'bad_trust_chain'].includes(
+    reason,
+  );
+}
+
+interface Penalty {
+  readonly startedAt: number;
+  readonly durationMs: number;
+}
+
+interface SelectionState {
+  /** Newest winner first. */
+  preferred: { url: string; wonAt: number }[];
+  penalties: [url: string, Penalty][];
+  latencyMs: number;
+  learnedRegion?: { name: string; learnedAt: number };
+}
+
+/** What the client has learned about nodes from earlier searches (docs/client.md). */
+export class NodeSelector {
+  #state: Omit<SelectionState, 'penalties'> = { preferred: [], latencyMs: INITIAL_LATENCY_MS };
+  #penalties = new Map<string, Penalty>();
+  #originWonAt = -Infinity;
+  readonly #randomKeys = new Map<NodeEntry, number>();
+
+  constructor(
+    private readonly configuredRegion: string | undefined,
+    private readonly clock: DeviceClock,
+    private readonly hints: HintStore,
+  ) {}
+
+  async loadState(): Promise<void> {
+    const stored = await this.hints.loadHint<SelectionState>(STATE_KEY);
+    this.#state = stored ?? this.#state;
+    this.#penalties = new Map(stored?.penalties);
+  }
+
+  saveState(): void {
+    const penalties = [...this.#penalties].filter(([, { startedAt }]) =>
+      isWithinInterval(this.clock, startedAt, DEMOTION_MS),
+    );
+    this.hints.saveHint(STATE_KEY, { ...this.#state, penalties } satisfies SelectionState);
+  }
+
+  get ownRegion(): string | undefined {
+    const learned = this.#state.learnedRegion;
+    const isCurrent = learned && isWithinInterval(this.clock, learned.learnedAt, LEARNED_REGION_MS);
+    return this.configuredRegion ?? (isCurrent ? learned.name : undefined);
+  }
+
+  get latencyMs(): number {
+    return this.#state.latencyMs;
+  }
+
+  /** Whether a recent search had to wait for the origin. */
+  get hasNeededOrigin(): boolean {
+    return isWithinInterval(this.clock, this.#originWonAt, EARLY_ORIGIN_MS);
+  }
+
+  /** Draws a new random order. A lookup and its time search share one, and so their connections. */
+  resetRandomOrder(): void {
+    this.#randomKeys.clear();
+  }
+
+  /** Weighted sampling without replacement: sorts by an exponential variate with rate `weight`. */
+  orderByWeight(nodes: readonly NodeEntry[]): NodeEntry[] {
+    const keys = this.#randomKeys;
+    for (const node of nodes) {
+      if (!keys.has(node)) keys.set(node, -Math.log(Math.random()) / node.weight);
+    }
+    return nodes.toSorted((left, right) => (keys.get(left) ?? 0) - (keys.get(right) ?? 0));
+  }
+
+  /** The last winners among `mirrors`: own region first, then newest first. */
+  listPreferred(mirrors: readonly NodeEntry[]): NodeEntry[] {
+    const isRemote = (node: NodeEntry) => Number(node.region !== this.ownRegion);
+    return this.#state.preferred
+      .flatMap(({ url }) => mirrors.find((node) => node.url === url) ?? [])
+      .sort((left, right) => isRemote(left) - isRemote(right));
+  }
+
+  isConnected(node: NodeEntry): boolean {
+    return this.#state.preferred.some(
+      ({ url, wonAt }) => url === node.url && isWithinInterval(this.clock, wonAt, KEEP_ALIVE_MS),
+    );
+  }
+
+  /** Whether the floor came from another node so recently that `node` may lack its root. */
+  mayLackFloor(node: NodeEntry): boolean {
+    const [newest] = this.#state.preferred;
+    return (
+      !!newest &&
+      newest.url !== node.url &&
+      isWithinInterval(this.clock, newest.wonAt, RECENT_FLOOR_MS)
+    );
+  }
+
+  /** For an origin node, this is the rest of its `Retry-After`. */
+  getRemainingPenaltyMs(node: NodeEntry): number {
+    const penalty = this.#penalties.get(node.url);
+    if (!penalty || !isWithinInterval(this.clock, penalty.startedAt, penalty.durationMs)) return 0;
+    return penalty.startedAt + penalty.durationMs - this.clock().wallMs;
+  }
+
+  recordWinner(node: NodeEntry, responseMs: number): void {
+    const { wallMs } = this.clock();
+    if (
+      this.getRemainingPenaltyMs(node) > 0 &&
+      this.#penalties.get(node.url)?.durationMs === DEMOTION_MS
+    )
+      return;
+    this.#penalties.delete(node.url);
+    if (node.role === 'origin') {
+      this.#originWonAt = wallMs;
+      return;
+    }
+    const state = this.#state;
+    const sampleMs = this.isConnected(node) ? responseMs : responseMs / NEW_CONNECTION_ROUND_TRIPS;
+    state.latencyMs += (sampleMs - state.latencyMs) * LATENCY_SAMPLE_WEIGHT;
+    if (!this.ownRegion) state.learnedRegion = { name: node.region, learnedAt: wallMs };
+    this.#removePreferred(node);
+    state.preferred = [{ url: node.url, wonAt: wallMs }, ...state.preferred].slice(
+      0,
+      PREFERRED_COUNT,
+    );
+  }
+
+  recordFailure(node: NodeEntry, reason: AttemptFailure['reason'], retryAfterMs = 0): void {
+    this.#removePreferred(node);
+    const requestedMs = Math.min(retryAfterMs, MAX_BACKOFF_MS);
+    const remainingMs = this.getRemainingPenaltyMs(node);
+    let durationMs = DEMOTION_MS;
+    if (node.role === 'origin') {
+      durationMs = requestedMs * (1 + Math.random() / 2);
+    } else if (!isForgery(reason)) {
+      // Failures during a backoff do not double it, so that one offline search counts once.
+      const doubledMs = remainingMs > 0 ? 0 : 2 * (this.#penalties.get(node.url)?.durationMs ?? 0);
+      durationMs = Math.max(INITIAL_BACKOFF_MS, Math.min(doubledMs, MAX_BACKOFF_MS), requestedMs);
+    }
+    if (durationMs > remainingMs) {
+      this.#penalties.set(node.url, { startedAt: this.clock().wallMs, durationMs });
+    }
+  }
+
+  #removePreferred(node: NodeEntry): void {
+    this.#state.preferred = this.#state.preferred.filter(({ url }) => url !== node.url);
+  }
+}

@@ -1,0 +1,292 @@
+import { type AttemptFailure, LookupError, TransportError } from '../errors.js';
+import { type FetchFunction, NodeConnection } from '../network/node-connection.js';
+import { VerificationError } from '../protocol/verification-error.js';
+import type { DeviceClock } from '../time/clock.js';
+import { CandidateQueue } from './candidate-queue.js';
+import type { Directory, NodeEntry } from './directory.js';
+import { isForgery, type NodeSelector } from './node-selector.js';
+
+const HEDGE_SIZES = [2, 6, 16, 32];
+const MAX_HEDGE_SIZE = 64;
+const MAX_IN_FLIGHT = 128;
+const MAX_REPLACEMENT_COUNT = 16;
+const LATER_HEDGE_MIN_MS = 500;
+const ORIGIN_INTERVAL_MS = 500;
+const FIRST_TIMEOUT_MS = 5000;
+const RETRY_TIMEOUT_MS = 20_000;
+
+export interface SearchPolicy {
+  /** The search fails once every node has failed `passCount` times and `minDurationMs` has passed. */
+  readonly passCount: number;
+  readonly minDurationMs: number;
+  readonly maxMirrorCount: number;
+  /** Allows for the time that a node spends batching nonces. */
+  readonly extraHedgeDelayMs: number;
+  /** Whether wins and honest failures of mirrors affect later searches. Forgeries always do. */
+  readonly ranksMirrors: boolean;
+  /** Restricts the search to one mirror. */
+  readonly onlyMirror?: NodeEntry;
+}
+
+export const LOOKUP_SEARCH: SearchPolicy = {
+  passCount: 2,
+  minDurationMs: 5000,
+  maxMirrorCount: Infinity,
+  extraHedgeDelayMs: 0,
+  ranksMirrors: true,
+};
+export const TIME_SEARCH: SearchPolicy = {
+  passCount: 1,
+  minDurationMs: 0,
+  maxMirrorCount: 32,
+  extraHedgeDelayMs: 200,
+  ranksMirrors: false,
+};
+
+export interface SearchContext {
+  readonly directory: Pick<Directory, 'listNodes'>;
+  readonly selector: NodeSelector;
+  readonly clock: DeviceClock;
+  readonly fetch: FetchFunction;
+  /** Aborted when the client closes. */
+  readonly closeSignal: AbortSignal;
+  /** Closing aborts these too. (In Node 20, `AbortSignal.any` on a long-lived signal leaks.) */
+  readonly activeSearches: Set<AbortController>;
+  readonly onAttemptFailure?: (failure: AttemptFailure) => void;
+}
+
+export interface Attempt {
+  readonly node: NodeEntry;
+  readonly connection: NodeConnection;
+  /** Aborted when the search ends. */
+  readonly signal: AbortSignal;
+  /** Runs local work on a received answer. More requests would not speed it up, so hedging waits. */
+  readonly suspendHedging: <R>(work: () => Promise<R>) => Promise<R>;
+}
+
+interface AttemptProgress {
+  readonly hedgeIndex: number;
+  readonly startedMs: number;
+  respondedMs?: number;
+}
+
+/** Runs attempts on nodes, on the schedule of docs/client.md, until the first one succeeds. */
+export class Search<T> {
+  readonly #mirrors: readonly NodeEntry[];
+  readonly #origins: readonly NodeEntry[];
+  readonly #inFlight = new Map<NodeEntry, AttemptProgress>();
+  readonly #failures = new Map<NodeEntry, { count: number; last: AttemptFailure }>();
+  /** Aborted when the search ends, with the error as its reason if it failed. */
+  readonly #controller = new AbortController();
+  readonly #signal: AbortSignal;
+  readonly #startedMs: number;
+  #candidates: CandidateQueue;
+  #hedgeCount = 0;
+  #replacementCount = 0;
+  #mirrorAttemptCount = 0;
+  #failedMirrorCount = 0;
+  #suspendedCount = 0;
+  #hedgeTimer: ReturnType<typeof setTimeout> | undefined;
+  #originTimer: ReturnType<typeof setTimeout> | undefined;
+  #resolve: ((result: T) => void) | undefined;
+
+  /** @param runAttempt throws VerificationError or TransportError; other errors end the search */
+  constructor(
+    private readonly context: SearchContext,
+    private readonly policy: SearchPolicy,
+    private readonly runAttempt: (attempt: Attempt) => Promise<T>,
+    callerSignal?: AbortSignal,
+  ) {
+    const { onlyMirror } = policy;
+    this.#mirrors = onlyMirror ? [onlyMirror] : context.directory.listNodes('mirror');
+    this.#origins = onlyMirror
+      ? []
+      : context.selector.orderByWeight(context.directory.listNodes('origin'));
+    this.#candidates = new CandidateQueue(this.#mirrors, context.selector);
+    this.#signal = callerSignal
+      ? AbortSignal.any([callerSignal, this.#controller.signal])
+      : this.#controller.signal;
+    this.#startedMs = context.clock().monotonicMs;
+  }
+
+  /** @throws LookupError if every node fails */
+  async run(): Promise<T> {
+    this.context.closeSignal.throwIfAborted();
+    this.#signal.throwIfAborted();
+    this.context.activeSearches.add(this.#controller);
+    try {
+      return await new Promise<T>((resolve, reject) => {
+        this.#resolve = resolve;
+        this.#signal.addEventListener('abort', () => reject(this.#signal.reason as Error), {
+          once: true,
+        });
+        this.#startFirstAttempts();
+      });
+    } finally {
+      clearTimeout(this.#hedgeTimer);
+      clearTimeout(this.#originTimer);
+      this.context.activeSearches.delete(this.#controller);
+      this.context.selector.saveState();
+    }
+  }
+
+  /** Asks `node` out of turn in a running search, unless that was done already. */
+  addAttempt(node: NodeEntry): void {
+    if (this.#canAttempt(node)) this.#startAttempt(node);
+  }
+
+  #startFirstAttempts(): void {
+    const { selector } = this.context;
+    const [firstPreferred] = selector.listPreferred(this.#mirrors);
+    const isConnected = !!firstPreferred && selector.isConnected(firstPreferred);
+    if (firstPreferred && selector.ownRegion) this.#startMirrorAttempts(isConnected ? 1 : 2);
+    else this.#startMirrorAttempts(Math.max(3, 2 * this.#candidates.rotatingRegionCount));
+    this.#scheduleHedge(this.#getHedgeDelayMs(isConnected ? 2 : 4));
+    this.#scheduleOrigin(this.#mirrors.length === 0 ? 0 : 2000 + Math.random() * 1000);
+  }
+
+  #getHedgeDelayMs(latencyFactor: number): number {
+    const delayMs = latencyFactor * this.context.selector.latencyMs + 15;
+    return Math.min(Math.max(delayMs, 50), 2000) + this.policy.extraHedgeDelayMs;
+  }
+
+  #scheduleHedge(delayMs: number): void {
+    this.#hedgeTimer = setTimeout(() => {
+      this.#failIfExhausted();
+      if (this.#suspendedCount === 0) this.#startHedge();
+      this.#scheduleHedge(
+        Math.max(this.#getHedgeDelayMs(4), this.#hedgeCount < 2 ? 0 : LATER_HEDGE_MIN_MS),
+      );
+    }, delayMs);
+  }
+
+  #startHedge(): void {
+    if (this.#candidates.isEmpty) {
+      const mirrors = this.#mirrors.filter((node) => this.#canAttempt(node));
+      this.#candidates = new CandidateQueue(mirrors, this.context.selector);
+    }
+    this.#startMirrorAttempts(HEDGE_SIZES[this.#hedgeCount++] ?? MAX_HEDGE_SIZE);
+    if (this.#hedgeCount === 2 && this.context.selector.hasNeededOrigin) this.#scheduleOrigin(0);
+  }
+
+  #scheduleOrigin(delayMs: number): void {
+    clearTimeout(this.#originTimer);
+    this.#originTimer = setTimeout(() => {
+      const [origin] = this.#origins
+        .filter(
+          (node) => this.#canAttempt(node) && !this.context.selector.getRemainingPenaltyMs(node),
+        )
+        .sort((left, right) => this.#getFailureCount(left) - this.#getFailureCount(right));
+      if (origin && this.#suspendedCount === 0) this.#startAttempt(origin);
+      this.#scheduleOrigin(ORIGIN_INTERVAL_MS);
+    }, delayMs);
+  }
+
+  #startMirrorAttempts(count: number, failedRegion?: string): void {
+    const allowedCount = Math.min(
+      count,
+      MAX_IN_FLIGHT - this.#inFlight.size,
+      this.policy.maxMirrorCount - this.#mirrorAttemptCount,
+    );
+    for (let index = 0; index < allowedCount; index++) {
+      const node = this.#candidates.takeCandidate(this.#hedgeCount >= 2, failedRegion);
+      if (!node) return;
+      this.#mirrorAttemptCount++;
+      this.addAttempt(node);
+    }
+  }
+
+  #startAttempt(node: NodeEntry): void {
+    const signal = this.#signal;
+    if (signal.aborted) return;
+    const progress: AttemptProgress = { hedgeIndex: this.#hedgeCount, startedMs: this.#elapsedMs };
+    const timeoutMs = this.#failures.has(node) ? RETRY_TIMEOUT_MS : FIRST_TIMEOUT_MS;
+    const connection = new NodeConnection(this.context.fetch, node.url, timeoutMs, signal);
+    const suspendHedging: Attempt['suspendHedging'] = (work) => {
+      progress.respondedMs ??= this.#elapsedMs;
+      this.#suspendedCount++;
+      return work().finally(() => this.#suspendedCount--);
+    };
+    this.#inFlight.set(node, progress);
+    this.runAttempt({ node, connection, signal, suspendHedging })
+      .then(
+        (result) => this.#handleSuccess(node, progress, result),
+        (error: unknown) => this.#handleFailure(node, error),
+      )
+      .catch((error: unknown) => this.#controller.abort(error));
+  }
+
+  #handleSuccess(winner: NodeEntry, progress: AttemptProgress, result: T): void {
+    if (this.#signal.aborted) return;
+    if (this.policy.ranksMirrors) {
+      const { selector } = this.context;
+      for (const [node, { hedgeIndex, respondedMs }] of this.#inFlight) {
+        if (hedgeIndex < progress.hedgeIndex && respondedMs === undefined)
+          selector.recordFailure(node, 'timeout');
+      }
+      selector.recordWinner(winner, (progress.respondedMs ?? this.#elapsedMs) - progress.startedMs);
+    }
+    this.#resolve?.(result);
+    this.#controller.abort();
+  }
+
+  #handleFailure(node: NodeEntry, error: unknown): void {
+    if (this.#signal.aborted) return;
+    if (!(error instanceof VerificationError || error instanceof TransportError)) throw error;
+    const { reason, message } = error;
+    const failure = { nodeId: node.id, reason, message };
+    const count = this.#getFailureCount(node) + 1;
+    this.#inFlight.delete(node);
+    this.#failures.set(node, { count, last: failure });
+    this.context.onAttemptFailure?.(failure);
+
+    const retryAfterMs = error instanceof TransportError ? error.retryAfterMs : 0;
+    if (this.policy.ranksMirrors || isForgery(reason)) {
+      this.context.selector.recordFailure(node, reason, retryAfterMs);
+    }
+    if (
+      node.role === 'mirror' &&
+      count === 1 &&
+      ++this.#failedMirrorCount === this.#requiredMirrorCount
+    ) {
+      this.#scheduleOrigin(Math.random() * 250);
+    }
+    if (this.#replacementCount++ < MAX_REPLACEMENT_COUNT) this.#startMirrorAttempts(1, node.region);
+    this.#failIfExhausted();
+  }
+
+  #failIfExhausted(): void {
+    const isExhausted = (node: NodeEntry) => this.#getFailureCount(node) >= this.policy.passCount;
+    const hasLongRetryAfter = (node: NodeEntry) =>
+      this.context.selector.getRemainingPenaltyMs(node) > RETRY_TIMEOUT_MS;
+    if (
+      this.#suspendedCount === 0 &&
+      this.#elapsedMs >= this.policy.minDurationMs &&
+      [...this.#inFlight.keys()].every(isExhausted) &&
+      this.#mirrors.filter(isExhausted).length >= this.#requiredMirrorCount &&
+      this.#origins.every((node) => isExhausted(node) || hasLongRetryAfter(node))
+    ) {
+      this.#controller.abort(new LookupError([...this.#failures.values()].map(({ last }) => last)));
+    }
+  }
+
+  #canAttempt(node: NodeEntry): boolean {
+    const { passCount, minDurationMs } = this.policy;
+    return (
+      !this.#inFlight.has(node) &&
+      (this.#getFailureCount(node) < passCount || this.#elapsedMs < minDurationMs)
+    );
+  }
+
+  #getFailureCount(node: NodeEntry): number {
+    return this.#failures.get(node)?.count ?? 0;
+  }
+
+  get #requiredMirrorCount(): number {
+    return Math.min(this.#mirrors.length, this.policy.maxMirrorCount);
+  }
+
+  get #elapsedMs(): number {
+    return this.context.clock().monotonicMs - this.#startedMs;
+  }
+}

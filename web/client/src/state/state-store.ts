@@ -1,0 +1,27 @@
+/** Text values by key. Several clients, also in other tabs or processes, may share one store. */
+export interface StateStore {
+  readValue(key: string): Promise<string | undefined>;
+
+  /**
+   * Atomically replaces the value of `key` with `update`'s result, or leaves it if the result is
+   * undefined. Resolves only when the value is durable.
+   */
+  updateValue(key: string, update: ValueUpdate): Promise<void>;
+}
+
+export type ValueUpdate = (current: string | undefined) => string | undefined;
+
+/** Keeps the version floor for the life of the object only. */
+export class MemoryStateStore implements StateStore {
+  readonly #values = new Map<string, string>();
+
+  readValue(key: string): Promise<string | undefined> {
+    return Promise.resolve(this.#values.get(key));
+  }
+
+  updateValue(key: string, update: ValueUpdate): Promise<void> {
+    const value = update(this.#values.get(key));
+    if (value !== undefined) this.#values.set(key, value);
+    return Promise.resolve();
+  }
+}

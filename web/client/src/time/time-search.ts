@@ -1,0 +1,100 @@
+import { base64urlnopad } from '@scure/base';
+import { LookupError } from '../errors.js';
+import { type CandidateTrust, NodeConnection } from '../network/node-connection.js';
+import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
+import { parseSignedRoot, type SignedRoot } from '../protocol/signed-root.js';
+import { MAX_TIME_PROOF_LENGTH, NONCE_LENGTH } from '../protocol/time-proof.js';
+import type { Verifier } from '../protocol/verifier.js';
+import type { NodeEntry } from '../selection/directory.js';
+import { type Attempt, Search, type SearchContext, TIME_SEARCH } from '../selection/search.js';
+import type { ClockReading } from './clock.js';
+
+const ROOT_TIMEOUT_MS = 2000;
+
+/**
+ * - `proof`: a time proof, with both clocks watched ever since.
+ * - `restored_proof`: a proof from before a worker restart, carried over by the wall clock alone.
+ * - `device_clock`: the fallback when no node yields a proof.
+ */
+export type TimeSource = 'proof' | 'restored_proof' | 'device_clock';
+
+/** A signed `timestamp`, tied to the device's clocks at `reading`. */
+export interface TimeSample {
+  readonly source: TimeSource;
+  readonly keyEpoch: bigint;
+  readonly timestamp: number;
+  readonly reading: ClockReading;
+}
+
+/** Searches for a time proof, and falls back to the newest signed root of the nodes that it asked. */
+export class TimeSearch {
+  readonly #askedNodes: NodeEntry[] = [];
+  readonly #trust: CandidateTrust;
+  readonly #search: Search<TimeSample>;
+
+  constructor(
+    private readonly context: SearchContext,
+    verifier: Verifier,
+  ) {
+    this.#trust = { verifier, chain: [] };
+    this.#search = new Search(context, TIME_SEARCH, (attempt) => this.#fetchProof(attempt));
+  }
+
+  /**
+   * @param knownRoot the root of an authentic answer that arrived before this search
+   * @returns undefined if there is neither a proof nor a root. The device is then probably offline,
+   *   which is no reason to trust its clock.
+   */
+  async run(knownRoot?: SignedRoot): Promise<TimeSample | undefined> {
+    try {
+      return await this.#search.run();
+    } catch (error) {
+      if (!(error instanceof LookupError)) throw error;
+    }
+    const outcomes = await Promise.allSettled(
+      this.#askedNodes.map((node) => this.#fetchRoot(node)),
+    );
+    const roots = outcomes.flatMap((outcome) =>
+      outcome.status === 'fulfilled' ? outcome.value : [],
+    );
+    if (knownRoot) roots.push(knownRoot);
+    if (roots.length === 0) return undefined;
+    const { trustRoot, floor } = this.#trust.verifier;
+    return {
+      source: 'device_clock',
+      keyEpoch: trustRoot.keyEpoch,
+      timestamp: Math.max(...[...roots, floor].map((root) => root?.timestamp ?? 0)),
+      reading: this.context.clock(),
+    };
+  }
+
+  addAttempt(node: NodeEntry): void {
+    this.#search.addAttempt(node);
+  }
+
+  async #fetchProof({ node, connection }: Attempt): Promise<TimeSample> {
+    this.#askedNodes.push(node);
+    const nonce = crypto.getRandomValues(new Uint8Array(NONCE_LENGTH));
+    // Read before sending: a node that delays the proof can then only make answers look older.
+    const reading = this.context.clock();
+    const body = await connection.fetchBody(
+      '/v1/time',
+      { nonce: base64urlnopad.encode(nonce) },
+      MAX_TIME_PROOF_LENGTH,
+    );
+    const [timestamp, signer] = await connection.verifyWithTrustChain(this.#trust, (verifier) =>
+      verifier.verifyTimeProof(body, nonce),
+    );
+    return { source: 'proof', keyEpoch: signer.verifier.trustRoot.keyEpoch, timestamp, reading };
+  }
+
+  async #fetchRoot(node: NodeEntry): Promise<SignedRoot> {
+    const { fetch, closeSignal } = this.context;
+    const connection = new NodeConnection(fetch, node.url, ROOT_TIMEOUT_MS, closeSignal);
+    const root = parseSignedRoot(await connection.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH));
+    await connection.verifyWithTrustChain(this.#trust, (verifier) =>
+      verifier.verifySignature(root),
+    );
+    return root;
+  }
+}

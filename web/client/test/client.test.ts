@@ -1,0 +1,255 @@
+import assert from 'node:assert/strict';
+import { describe, it } from 'node:test';
+import { LookupError, MemoryStateStore, StorageError } from '../src/index.js';
+import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
+import { ReferenceTree } from './support/reference-tree.js';
+import {
+  createRecord,
+  createTrustRoot,
+  createVersion,
+  getOnlineKey,
+} from './support/test-network.js';
+import { waitUntil } from './support/wait.js';
+
+const SHOP = ['shop.example'];
+
+describe('a lookup', { concurrency: true }, () => {
+  it('returns records, absences and further pages', async () => {
+    const client = await new FakeFleet().openClient();
+    const { companies } = await client.lookupCompanies(
+      ['https://WWW.Shop.example/a', 'none.example'],
+      { reviewLimit: 2 },
+    );
+    assert.equal(companies[0]?.score, 'score of shop.example');
+    assert.deepEqual(companies[1], {
+      company: 'none.example',
+      score: null,
+      reviews: [],
+      cursor: undefined,
+    });
+    const nextPage = await client.lookupCompanies(SHOP, { cursor: companies[0].cursor });
+    assert.deepEqual(nextPage.companies[0]?.reviews, [
+      { key: 'review/3', value: 'review/3 of shop.example' },
+    ]);
+  });
+
+  it('uses POST for a query too long for a URL', async () => {
+    const fleet = new FakeFleet();
+    const hosts = Array.from({ length: 128 }, (_, index) => `shop-${index}.example`);
+    const { companies } = await (
+      await fleet.openClient()
+    ).lookupCompanies(hosts, { reviewLimit: 0 });
+    assert.equal(companies.length, 128);
+    assert.equal(fleet.listRequests('/v1/lookup')[0]?.init.method, 'POST');
+  });
+
+  it('fails explicitly when every node lies, and succeeds once they stop', async () => {
+    const fleet = new FakeFleet();
+    const client = await fleet.openClient();
+    fleet.intercept = () => createResponse(new Uint8Array());
+    await assert.rejects(client.lookupCompanies(SHOP), {
+      name: 'LookupError',
+      message: /4 nodes \(malformed\)/,
+    });
+    fleet.intercept = () => undefined;
+    assert.equal((await client.lookupCompanies(SHOP)).version, 100n);
+  });
+
+  it('is cancelled by its signal and by closing the client', async () => {
+    const fleet = new FakeFleet();
+    fleet.intercept = () => new Response(null, { status: 503 });
+    const client = await fleet.openClient();
+    await assert.rejects(client.lookupCompanies(SHOP, { signal: AbortSignal.abort() }), {
+      name: 'AbortError',
+    });
+    await Promise.all([
+      assert.rejects(client.lookupCompanies(SHOP), /client is closed/),
+      client.close(),
+    ]);
+  });
+
+  it('hands its floor to a mirror that is behind, without a penalty', async () => {
+    const fleet = new FakeFleet(1);
+    const client = await fleet.openClient();
+    await client.lookupCompanies(SHOP);
+    const { note } = fleet.current;
+    fleet.intercept = ({ parameters }) =>
+      parameters.get('root') === note.toString('base64url')
+        ? undefined
+        : createResponse(createVersion({ version: 99 }).note, 409);
+    assert.equal((await client.lookupCompanies(SHOP)).node.id, 'mirror-0');
+    assert.deepEqual(fleet.failures, []);
+  });
+});
+
+describe('the version floor', { concurrency: true }, () => {
+  it('holds after a restart with other mirrors', async () => {
+    const fleet = new FakeFleet();
+    const store = new MemoryStateStore();
+    await (await fleet.openClient({ store })).lookupCompanies(SHOP);
+    fleet.config = { ...fleet.config, mirrors: [createAddress('renamed')] };
+    fleet.freezeMirrors(createVersion({ version: 99 }));
+    assert.equal((await (await fleet.openClient({ store })).lookupCompanies(SHOP)).version, 100n);
+    assert.equal(fleet.failures[0]?.reason, 'rollback');
+  });
+
+  it('holds across open clients that share a store', async () => {
+    const fleet = new FakeFleet();
+    const store = new MemoryStateStore();
+    const [first, second] = await Promise.all([
+      fleet.openClient({ store }),
+      fleet.openClient({ store }),
+    ]);
+    await first.lookupCompanies(SHOP);
+    fleet.freezeMirrors(createVersion({ version: 99 }));
+    assert.equal((await second.lookupCompanies(SHOP)).version, 100n);
+  });
+
+  it('repeats an overtaken request without a penalty', async () => {
+    const fleet = new FakeFleet(1);
+    const client = await fleet.openClient();
+    await client.lookupCompanies(SHOP);
+    fleet.intercept = async (request) => {
+      const olderResponse = fleet.serveHonestly(request);
+      fleet.intercept = () => undefined;
+      fleet.current = createVersion({ version: 101 });
+      await client.lookupCompanies(SHOP);
+      return olderResponse;
+    };
+    assert.equal((await client.lookupCompanies(SHOP)).version, 101n);
+    assert.deepEqual(fleet.failures, []);
+  });
+
+  it('fails the lookup if it cannot be stored', async () => {
+    const store = new MemoryStateStore();
+    store.updateValue = () => Promise.reject(new Error('disk full'));
+    const client = await new FakeFleet().openClient({ store });
+    await assert.rejects(client.lookupCompanies(SHOP), {
+      name: 'StorageError',
+      message: /disk full/,
+    });
+    await assert.rejects(client.lookupCompanies(SHOP), StorageError);
+  });
+
+  it('fails the client if it is corrupt or from another network', async () => {
+    const fleet = new FakeFleet();
+    const store = new MemoryStateStore();
+    await (await fleet.openClient({ store })).lookupCompanies(SHOP);
+    fleet.config = {
+      ...fleet.config,
+      trust_root: createTrustRoot({ networkId: 'other' }).toString(),
+    };
+    await assert.rejects(fleet.openClient({ store }), /belongs to network test, expected other/);
+    await store.updateValue('trust', (text) => text?.slice(1));
+    await assert.rejects(new FakeFleet().openClient({ store }), StorageError);
+  });
+});
+
+describe('key changes', () => {
+  it('are followed across several pages of the trust chain, and stored', async () => {
+    const fleet = new FakeFleet(1);
+    const store = new MemoryStateStore();
+    for (let epoch = 2; epoch <= 40; epoch++) fleet.trustRoots.push(createTrustRoot({ epoch }));
+    fleet.current = createVersion({ epoch: 40 });
+    await (await fleet.openClient({ store })).lookupCompanies(SHOP);
+    assert.equal((await fleet.openClient({ store })).getStatus().keyEpoch, 40n);
+  });
+
+  it('void a forged floor at a recovery, which a 409 response reveals', async () => {
+    const fleet = new FakeFleet();
+    const client = await fleet.openClient();
+    fleet.current = createVersion({ version: 2 ** 50 });
+    await client.lookupCompanies(SHOP);
+    fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
+    fleet.current = createVersion({ version: 101, epoch: 2 });
+    assert.equal((await client.lookupCompanies(SHOP)).version, 101n);
+  });
+
+  it('are not adopted without a root that the new key signed', async () => {
+    const fleet = new FakeFleet();
+    const client = await fleet.openClient();
+    fleet.trustRoots.push(createTrustRoot({ epoch: 2 }));
+    fleet.freezeMirrors(createVersion({ epoch: 2, signer: getOnlineKey(1) }));
+    assert.equal((await client.lookupCompanies(SHOP)).node.id, 'origin');
+    assert.equal(client.getStatus().keyEpoch, 1n);
+  });
+
+  it('in an updated configuration retire the stored key', async () => {
+    const fleet = new FakeFleet();
+    const store = new MemoryStateStore();
+    await (await fleet.openClient({ store })).lookupCompanies(SHOP);
+    const trustRoot = createTrustRoot({ epoch: 2 });
+    fleet.trustRoots.push(trustRoot);
+    fleet.config = {
+      ...fleet.config,
+      trust_root: trustRoot.toString(),
+      verifier_key: getOnlineKey(2).verifierKey,
+    };
+    fleet.current = createVersion({ version: 101, epoch: 2 });
+    fleet.freezeMirrors(createVersion({ version: 999 }));
+    assert.equal((await (await fleet.openClient({ store })).lookupCompanies(SHOP)).version, 101n);
+  });
+});
+
+describe('a directory refresh', { concurrency: true }, () => {
+  const createEntry = (id: string, members = {}) =>
+    createRecord(
+      'mirror',
+      `europe/${id}`,
+      JSON.stringify({ ...createAddress(id), status: 'online', shards: [1], ...members }),
+    );
+
+  it('reads every page, ignores unusable entries and keeps configured addresses', async () => {
+    const fleet = new FakeFleet(1);
+    const store = new MemoryStateStore();
+    const entries = [
+      ...Array.from({ length: 200 }, (_, index) => createEntry(`listed-${index}`)),
+      createEntry('private', { url: 'https://localhost' }),
+      createEntry('plain', { url: 'http://plain.example' }),
+      createRecord('mirror', 'europe/invalid', '{'),
+    ];
+    fleet.current = createVersion({ directory: new ReferenceTree(entries, 0) });
+    const client = await fleet.openClient({ store });
+    await client.refreshDirectory();
+    await client.close();
+    const { mirrors } = (await fleet.openClient({ store })).getStatus();
+    assert.equal(mirrors.length, 201);
+    assert.deepEqual(
+      mirrors.filter(({ id }) => !id.startsWith('listed')).map(({ id, status }) => [id, status]),
+      [['mirror-0', 'delisted']],
+    );
+  });
+
+  it('follows a lookup when it is due', async () => {
+    const fleet = new FakeFleet(1);
+    fleet.current = createVersion({ directory: new ReferenceTree([createEntry('added')], 0) });
+    let offsetMs = 0;
+    const client = await fleet.openClient({
+      clock: () => ({ wallMs: Date.now() + offsetMs, monotonicMs: performance.now() }),
+    });
+    offsetMs = 7 * 3_600_000;
+    await client.lookupCompanies(SHOP);
+    await waitUntil(() => client.getStatus().mirrors.some(({ id }) => id === 'added'));
+  });
+
+  for (const [name, options] of Object.entries({
+    older: { version: 99 },
+    stale: { timestamp: 1 },
+  })) {
+    it(`rejects a directory that is ${name}`, async () => {
+      const fleet = new FakeFleet(1);
+      const client = await fleet.openClient();
+      await client.lookupCompanies(SHOP);
+      fleet.current = createVersion({
+        ...options,
+        directory: new ReferenceTree([createEntry('revoked')], 0),
+      });
+      fleet.intercept = (request) => {
+        request.parameters.delete('min_version');
+        return fleet.serveHonestly(request);
+      };
+      await assert.rejects(client.refreshDirectory(), LookupError);
+      assert.equal(client.getStatus().mirrors.length, 1);
+    });
+  }
+});

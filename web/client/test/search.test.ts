@@ -1,0 +1,181 @@
+/** The schedule of docs/client.md, on simulated time. */
+import assert from 'node:assert/strict';
+import { afterEach, beforeEach, it, mock } from 'node:test';
+import { setImmediate } from 'node:timers/promises';
+import { TransportError } from '../src/errors.js';
+import { LookupError, MemoryStateStore, type NodeEntry, VerificationError } from '../src/index.js';
+import { NodeSelector } from '../src/selection/node-selector.js';
+import { LOOKUP_SEARCH, Search, TIME_SEARCH } from '../src/selection/search.js';
+import { HintStore } from '../src/state/hint-store.js';
+import { createAddress } from './support/fake-fleet.js';
+
+const STEP_MS = 5;
+
+interface Outcome {
+  readonly delayMs: number;
+  readonly error?: Error;
+}
+
+const SUCCESS: Outcome = { delayMs: 30 };
+const REFUSED: Outcome = {
+  delayMs: 30,
+  error: new TransportError('unreachable', 'connection refused'),
+};
+const TIMEOUT: Outcome = { delayMs: 5000, error: new TransportError('timeout', 'no response') };
+
+const readMockClock = () => ({ wallMs: Date.now(), monotonicMs: Date.now() });
+
+class SimulatedClient {
+  readonly hints = new HintStore(new MemoryStateStore());
+  readonly selector: NodeSelector;
+  readonly nodes: NodeEntry[] = [{ ...createAddress('origin'), role: 'origin', status: 'online' }];
+  /** The attempts of the last search. */
+  attempts: { node: NodeEntry; startMs: number }[] = [];
+
+  constructor(mirrorCount: number, regionCount: number, ownRegion?: string) {
+    this.selector = new NodeSelector(ownRegion, readMockClock, this.hints);
+    for (let index = 0; index < mirrorCount; index++) {
+      this.nodes.push({
+        ...createAddress(`mirror-${index}`, `region-${index % regionCount}`),
+        role: 'mirror',
+        status: 'online',
+      });
+    }
+  }
+
+  listStartedAt(startMs: number): NodeEntry[] {
+    return this.attempts.filter((attempt) => attempt.startMs === startMs).map(({ node }) => node);
+  }
+
+  async runSearch(
+    getOutcome: (node: NodeEntry) => Outcome,
+    policy = LOOKUP_SEARCH,
+  ): Promise<NodeEntry> {
+    this.attempts = [];
+    const startedAt = Date.now();
+    const context = {
+      directory: { listNodes: (role: string) => this.nodes.filter((node) => node.role === role) },
+      selector: this.selector,
+      clock: readMockClock,
+      fetch: () => assert.fail('a simulated attempt sends no request'),
+      closeSignal: new AbortController().signal,
+      activeSearches: new Set<AbortController>(),
+    };
+    const result = new Search(context, policy, async ({ node }) => {
+      this.attempts.push({ node, startMs: Date.now() - startedAt });
+      const { delayMs, error } = getOutcome(node);
+      await new Promise((resolve) => setTimeout(resolve, delayMs));
+      if (error) throw error;
+      return node;
+    }).run();
+    result.catch(() => undefined);
+    while (context.activeSearches.size > 0) {
+      mock.timers.tick(STEP_MS);
+      await setImmediate();
+    }
+    return result;
+  }
+}
+
+beforeEach(() => mock.timers.enable({ apis: ['setTimeout', 'Date'] }));
+afterEach(() => mock.timers.reset());
+
+it('a cold client races three nearby mirrors, then stays on the winner', async () => {
+  const client = new SimulatedClient(40, 4, 'region-1');
+  const winner = await client.runSearch(() => SUCCESS);
+  assert.deepEqual(
+    client.attempts.map(({ node }) => node.region),
+    Array(3).fill('region-1'),
+  );
+  await client.runSearch(() => SUCCESS);
+  assert.deepEqual(client.attempts, [{ node: winner, startMs: 0 }]);
+});
+
+it('a client without a region races every region and stores the fastest', async () => {
+  const client = new SimulatedClient(40, 4);
+  await client.runSearch((node) => ({ delayMs: node.region === 'region-2' ? 30 : 150 }));
+  assert.equal(client.listStartedAt(0).length, 8);
+  const restored = new NodeSelector(undefined, readMockClock, client.hints);
+  await restored.loadState();
+  assert.equal(restored.ownRegion, 'region-2');
+});
+
+it('a preferred mirror that stops responding is beaten by a hedge and backed off', async () => {
+  const client = new SimulatedClient(40, 4, 'region-1');
+  const preferred = await client.runSearch(() => SUCCESS);
+  const winner = await client.runSearch((node) => (node === preferred ? TIMEOUT : SUCCESS));
+  assert.equal(client.attempts.length, 3);
+  assert.ok(client.attempts.every(({ startMs }) => startMs <= 105));
+  assert.deepEqual(client.selector.listPreferred(client.nodes), [winner]);
+});
+
+it('a mirror that forges is tried last for a day, and never dropped', async () => {
+  const client = new SimulatedClient(10, 1, 'region-0');
+  const forger = await client.runSearch(() => SUCCESS);
+  await client.runSearch((node) =>
+    node === forger ? { delayMs: 5, error: new VerificationError('bad_proof', '') } : SUCCESS,
+  );
+  mock.timers.tick(23 * 3_600_000);
+  await client.runSearch((node) => (node === forger ? SUCCESS : REFUSED));
+  assert.equal(
+    client.attempts.findIndex(({ node }) => node === forger),
+    9,
+  );
+});
+
+it('the one honest mirror among 1,400 is found, even if delisted', async () => {
+  const client = new SimulatedClient(1399, 8, 'region-0');
+  client.nodes.push({ ...createAddress('honest', 'region-7'), role: 'mirror', status: 'delisted' });
+  assert.equal(
+    (await client.runSearch(({ id }) => (id === 'honest' ? SUCCESS : TIMEOUT))).id,
+    'honest',
+  );
+});
+
+it('the origin is asked after 2 to 3 s, and never becomes preferred', async () => {
+  const client = new SimulatedClient(400, 4, 'region-0');
+  assert.equal(
+    (await client.runSearch(({ role }) => (role === 'origin' ? SUCCESS : TIMEOUT))).role,
+    'origin',
+  );
+  const startMs = client.attempts.find(({ node }) => node.role === 'origin')?.startMs ?? NaN;
+  assert.ok(startMs >= 2000 && startMs <= 3000, `startMs is ${startMs}`);
+  assert.equal((await client.runSearch(() => SUCCESS)).role, 'mirror');
+});
+
+it("the origin's Retry-After is respected", async () => {
+  const client = new SimulatedClient(2, 1);
+  const overloaded = {
+    delayMs: 5,
+    error: new TransportError('unavailable', 'HTTP status 429', 3000),
+  };
+  await assert.rejects(
+    client.runSearch(({ role }) => (role === 'origin' ? overloaded : REFUSED)),
+    LookupError,
+  );
+  const [first, second] = client.attempts.filter(({ node }) => node.role === 'origin');
+  assert.ok(first && second && second.startMs - first.startMs >= 3000);
+});
+
+it('a search fails only after 5 s and two attempts on every node', async () => {
+  const client = new SimulatedClient(100, 4, 'region-0');
+  const startedAt = Date.now();
+  await assert.rejects(
+    client.runSearch(() => REFUSED),
+    LookupError,
+  );
+  assert.ok(Date.now() - startedAt >= 5000);
+  for (const node of client.nodes) {
+    assert.ok(client.attempts.filter((attempt) => attempt.node === node).length >= 2, node.id);
+  }
+});
+
+it('a time search asks 32 mirrors and the origin once each', async () => {
+  const client = new SimulatedClient(100, 4, 'region-0');
+  await assert.rejects(
+    client.runSearch(() => REFUSED, TIME_SEARCH),
+    LookupError,
+  );
+  assert.equal(client.attempts.length, 33);
+  assert.equal(new Set(client.attempts.map(({ node }) => node)).size, 33);
+});

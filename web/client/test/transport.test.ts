@@ -1,0 +1,115 @@
+import assert from 'node:assert/strict';
+import type { RequestListener } from 'node:http';
+import { Readable } from 'node:stream';
+import { describe, it } from 'node:test';
+import { parseClientConfig } from '../src/index.js';
+import { isPrivateUrl } from '../src/network/address-policy.js';
+import { NodeConnection } from '../src/network/node-connection.js';
+import { createNodeFetch } from '../src/node.js';
+import { createAddress, FakeFleet } from './support/fake-fleet.js';
+import { startServer } from './support/fixtures.js';
+import { createTrustRoot, getOnlineKey } from './support/test-network.js';
+
+const { config } = new FakeFleet();
+
+async function fetchFromServer(listener: RequestListener, timeoutMs = 30_000): Promise<Uint8Array> {
+  const server = await startServer(listener);
+  const connection = new NodeConnection(
+    createNodeFetch(config),
+    server.url,
+    timeoutMs,
+    new AbortController().signal,
+  );
+  return connection.fetchBody('/v1/root', {}, 1 << 20).finally(server.close);
+}
+
+describe('a response is abandoned when', () => {
+  it('its body trickles past the deadline', () =>
+    assert.rejects(
+      fetchFromServer((_request, response) => {
+        const timer = setInterval(() => response.write('x'), 20);
+        response.on('close', () => clearInterval(timer));
+      }, 300),
+      { reason: 'timeout' },
+    ));
+
+  it('its body never ends', () =>
+    assert.rejects(
+      fetchFromServer((_request, response) => {
+        new Readable({
+          read() {
+            this.push(Buffer.alloc(65_536));
+          },
+        }).pipe(response);
+      }),
+      /exceeds the size cap/,
+    ));
+
+  it('it redirects', () =>
+    assert.rejects(
+      fetchFromServer((request, response) =>
+        response.writeHead(request.url === '/moved' ? 200 : 302, { Location: '/moved' }).end(),
+      ),
+      { reason: 'unreachable' },
+    ));
+
+  it('it asks for a later retry', () =>
+    assert.rejects(
+      fetchFromServer((_request, response) =>
+        response.writeHead(429, { 'Retry-After': '7' }).end(),
+      ),
+      { reason: 'unavailable', retryAfterMs: 7000 },
+    ));
+});
+
+describe('the private-address rule', () => {
+  it('classifies addresses in every spelling', () => {
+    const privateHosts =
+      'localhost a.localhost. router nas.local 127.1 0x7f000001 0.0.0.0 10.1.2.3 172.16.0.1 192.168.1.1 169.254.1.1 100.64.0.1 [::1] [fd00::1] [fe80::1] [::ffff:10.0.0.1] [64:ff9b::a00:1]';
+    assert.deepEqual(
+      privateHosts.split(' ').filter((host) => !isPrivateUrl(`https://${host}`)),
+      [],
+    );
+    assert.deepEqual(
+      ['mirror.example', '172.32.0.1', '[2a00::1]'].filter((host) =>
+        isPrivateUrl(`https://${host}`),
+      ),
+      [],
+    );
+  });
+
+  it('stops Node from connecting to an unconfigured name that resolves to loopback', async (context) => {
+    const server = await startServer((_request, response) => response.end());
+    context.after(server.close);
+    const url = `http://localhost:${server.port}`;
+    await assert.rejects(createNodeFetch(config)(url, {}), (error: Error) =>
+      /private address/.test(String(error.cause)),
+    );
+    assert.equal(
+      (await createNodeFetch({ ...config, allow_private_addresses: true })(url, {})).status,
+      200,
+    );
+  });
+});
+
+describe('a configuration is refused by name for', () => {
+  const cases: [string, object, RegExp][] = [
+    ['an unknown key', { mirorrs: [] }, /unknown key "mirorrs"/],
+    ['another format', { format: 2 }, /config.format is 2, expected 1/],
+    ['no nodes', { mirrors: [], origins: [] }, /both empty/],
+    [
+      'plain HTTP off loopback',
+      { mirrors: [{ ...createAddress('a'), url: 'http://a.example' }] },
+      /mirrors\[0\].url/,
+    ],
+    ['another verifier key', { verifier_key: getOnlineKey(2).verifierKey }, /verifier_key/],
+    [
+      'a trust root below its threshold',
+      { trust_root: createTrustRoot({ signers: [getOnlineKey(1)] }).toString() },
+      /trust_root .* 0 signatures/,
+    ],
+  ];
+  for (const [name, members, message] of cases) {
+    it(name, () => assert.rejects(parseClientConfig({ ...config, ...members }), message));
+  }
+});
