@@ -1,0 +1,97 @@
+import { createHash } from 'node:crypto';
+import { mkdir, readdir, readFile, writeFile } from 'node:fs/promises';
+import { basename, dirname, join } from 'node:path';
+import { parseClientConfig } from '@finchpost/client';
+import { build } from 'esbuild';
+import { zipSync } from 'fflate';
+import { createManifest, ICON_PATHS, type TargetBrowser } from './manifest.js';
+
+const EXTENSION_DIRECTORY = join(import.meta.dirname, '..');
+/** A fixed modification time makes the zip files reproducible. */
+const ZIP_ENTRY_TIME = new Date(2000, 0, 1);
+
+export interface BuildOptions {
+  readonly configJson: unknown;
+  readonly outputDirectory: string;
+  readonly isRelease?: boolean;
+  readonly isForWebStore?: boolean;
+}
+
+/** Returns the path of the unpacked extension or, for a release, of its zip file. */
+export async function buildExtension(
+  browser: TargetBrowser,
+  options: BuildOptions,
+): Promise<string> {
+  const files = await bundleScripts(browser, options);
+  const manifest = createManifest(browser, options.isForWebStore ?? false);
+  files['manifest.json'] = Buffer.from(JSON.stringify(manifest, null, 2));
+  files['popup.html'] = await readFile(join(EXTENSION_DIRECTORY, 'src/popup/popup.html'));
+  for (const path of Object.values(ICON_PATHS)) {
+    files[path] = await readFile(join(EXTENSION_DIRECTORY, path));
+  }
+
+  if (options.isRelease) {
+    const zipPath = join(options.outputDirectory, `finchpost-extension-${browser}.zip`);
+    await writeOutput(zipPath, zipSync(files, { mtime: ZIP_ENTRY_TIME }));
+    return zipPath;
+  }
+  const directory = join(options.outputDirectory, browser);
+  for (const [path, contents] of Object.entries(files))
+    await writeOutput(join(directory, path), contents);
+  return directory;
+}
+
+async function bundleScripts(
+  browser: TargetBrowser,
+  options: BuildOptions,
+): Promise<Record<string, Uint8Array>> {
+  const { config, trustRoot } = await parseClientConfig(options.configJson);
+  // A release keeps its floor across updates. Local clusters may share a network id but not keys,
+  // so a development build has separate state for each trust root.
+  const stateId = options.isRelease
+    ? trustRoot.networkId
+    : createHash('sha256').update(config.trust_root).digest('hex');
+  const { outputFiles, metafile } = await build({
+    absWorkingDir: EXTENSION_DIRECTORY,
+    entryPoints: ['background', 'content', 'popup'].map((name) => ({
+      in: `src/${name}/main.ts`,
+      out: name,
+    })),
+    outdir: 'dist',
+    write: false,
+    metafile: true,
+    bundle: true,
+    minify: options.isRelease,
+    target: 'es2023',
+    loader: { '.css': 'text' },
+    define: {
+      CLIENT_CONFIG_JSON: JSON.stringify(JSON.stringify(config)),
+      STATE_DATABASE_NAME: JSON.stringify(`finchpost/${stateId}`),
+      TARGET_BROWSER: JSON.stringify(browser),
+    },
+  });
+  return {
+    ...Object.fromEntries(outputFiles.map((file) => [basename(file.path), file.contents])),
+    'THIRD-PARTY-LICENSES.txt': await collectLicenses(Object.keys(metafile.inputs)),
+  };
+}
+
+async function collectLicenses(inputPaths: readonly string[]): Promise<Uint8Array> {
+  const packagePaths = new Set(
+    inputPaths.flatMap((path) => /^.*node_modules\/(@[^/]+\/)?[^/]+/.exec(path)?.[0] ?? []),
+  );
+  let text = '';
+  for (const packagePath of [...packagePaths].sort()) {
+    const directory = join(EXTENSION_DIRECTORY, packagePath);
+    text += `== ${packagePath.replace(/^.*node_modules\//, '')} ==\n\n`;
+    for (const name of await readdir(directory)) {
+      if (/^licen[cs]e/i.test(name)) text += `${await readFile(join(directory, name), 'utf8')}\n`;
+    }
+  }
+  return Buffer.from(text);
+}
+
+async function writeOutput(path: string, contents: Uint8Array): Promise<void> {
+  await mkdir(dirname(path), { recursive: true });
+  await writeFile(path, contents);
+}

@@ -1,0 +1,87 @@
+/** The background worker: the only part of the extension that uses the network. */
+import {
+  type FetchFunction,
+  FinchpostClient,
+  getErrorMessage,
+  IndexedDbStateStore,
+  LookupError,
+  StorageError,
+} from '@finchpost/client';
+import type {
+  Diagnostics,
+  PageCursor,
+  SiteAnswer,
+  SiteFailure,
+  WorkerRequest,
+} from '../messages.js';
+import { DiagnosticsLog } from './diagnostics-log.js';
+import { sessionStore } from './session-store.js';
+import { lookupSite } from './site-lookup.js';
+
+/**
+ * Firefox's CORS requests carry `Origin: moz-extension://UUID`, which identifies the installation.
+ * In same-origin mode it reaches the hosts that the content script may run on without that header,
+ * and sends nothing at all if the user has revoked that access.
+ */
+const fetchWithoutIdentifier: FetchFunction = (url, init) =>
+  fetch(url, { ...init, mode: TARGET_BROWSER === 'firefox' ? 'same-origin' : 'cors' });
+
+const log = new DiagnosticsLog();
+let pendingClient: Promise<FinchpostClient> | undefined;
+
+function getClient(): Promise<FinchpostClient> {
+  pendingClient ??= FinchpostClient.open(JSON.parse(CLIENT_CONFIG_JSON), {
+    store: new IndexedDbStateStore(STATE_DATABASE_NAME),
+    sessionStore,
+    fetch: fetchWithoutIdentifier,
+    onAttemptFailure: (failure) => log.recordFailure(failure),
+  }).catch((error: unknown) => {
+    pendingClient = undefined;
+    throw error;
+  });
+  return pendingClient;
+}
+
+async function handleLookup(host: string, page?: PageCursor): Promise<SiteAnswer | SiteFailure> {
+  try {
+    const { answer, metadata } = await lookupSite(await getClient(), host, page);
+    log.recordAnswer(metadata);
+    return answer;
+  } catch (error) {
+    log.recordError(getErrorMessage(error));
+    return { kind: 'unavailable', cause: await getFailureCause(error) };
+  }
+}
+
+async function getFailureCause(error: unknown): Promise<SiteFailure['cause']> {
+  if (error instanceof StorageError) return 'storage';
+  if (!(error instanceof LookupError)) return 'extension';
+  const lacksAccess =
+    TARGET_BROWSER === 'firefox' &&
+    !(await chrome.permissions.contains({ origins: ['https://*/*'] }));
+  return lacksAccess ? 'permission' : 'network';
+}
+
+async function handleDiagnostics(): Promise<Diagnostics> {
+  const entries = await log.readEntries();
+  try {
+    const { networkId, keyEpoch, floorVersion, region, mirrors } = (await getClient()).getStatus();
+    const status = {
+      networkId,
+      keyEpoch: String(keyEpoch),
+      floorVersion: floorVersion?.toString(),
+      region,
+      mirrorCount: mirrors.length,
+    };
+    return { ...entries, status };
+  } catch (error) {
+    return { ...entries, lastError: getErrorMessage(error) };
+  }
+}
+
+chrome.runtime.onMessage.addListener((request: WorkerRequest, _sender, sendResponse) => {
+  const response =
+    request.type === 'lookup' ? handleLookup(request.host, request.page) : handleDiagnostics();
+  void response.then(sendResponse);
+  return true; // Keeps the channel open for the asynchronous response.
+});

@@ -1,0 +1,56 @@
+import {
+  type AnswerMetadata,
+  DEFAULT_REVIEW_LIMIT,
+  type FinchpostClient,
+  MAX_RECORD_COUNT,
+  normalizeCompanyHost,
+} from '@finchpost/client';
+import { getDomain } from 'tldts';
+import type { PageCursor, SiteAnswer } from '../messages.js';
+
+/** Each candidate needs a score and at least one review. */
+const MAX_CANDIDATE_COUNT = MAX_RECORD_COUNT / 2;
+
+/**
+ * A normalised `host` and its parents down to the registrable domain, most specific first. Private
+ * suffixes count, so a shop on a hosting platform never inherits the platform's score.
+ */
+export function listCandidateHosts(host: string): string[] {
+  const domain = getDomain(host, { allowPrivateDomains: true, extractHostname: false }) ?? host;
+  const candidates = host
+    .split('.')
+    .map((_label, index, labels) => labels.slice(index).join('.'))
+    .filter((candidate) => candidate.length >= domain.length)
+    .flatMap((candidate) => normalizeCompanyHost(candidate) ?? []);
+  return [...new Set(candidates)].slice(-MAX_CANDIDATE_COUNT);
+}
+
+/**
+ * Looks up the most specific company that has records for `host`. Every page is requested together
+ * with the score, because the version usually changes between pages.
+ */
+export async function lookupSite(
+  client: FinchpostClient,
+  host: string,
+  page?: PageCursor,
+): Promise<{ answer: SiteAnswer; metadata: AnswerMetadata }> {
+  const candidates = page ? [page.company] : listCandidateHosts(host);
+  const { companies, ...metadata } = await client.lookupCompanies(candidates, {
+    reviewLimit: Math.min(
+      DEFAULT_REVIEW_LIMIT,
+      Math.floor(MAX_RECORD_COUNT / candidates.length) - 1,
+    ),
+    cursor: page && Uint8Array.from(page.sortKey),
+  });
+  const match = companies.find(({ score, reviews }) => score !== null || reviews.length > 0);
+  const answer: SiteAnswer = {
+    kind: 'verified',
+    company: match?.company ?? host,
+    score: match?.score ?? null,
+    reviews: match?.reviews ?? [],
+    nextPage: match?.cursor && { company: match.company, sortKey: [...match.cursor] },
+    version: String(metadata.version),
+    ageMs: metadata.ageMs,
+  };
+  return { answer, metadata };
+}

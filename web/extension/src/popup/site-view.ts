@@ -1,0 +1,65 @@
+import { normalizeCompanyHost } from '@finchpost/client';
+import { isSiteHidden, setSiteHidden } from '../hidden-sites.js';
+import { AnswerController } from '../ui/answer-controller.js';
+import { createElement, createIcon } from '../ui/dom.js';
+import { ReviewPanel } from '../ui/review-panel.js';
+
+/** An address field above the review panel of the site that it names. */
+export class SiteView {
+  readonly element: HTMLElement;
+  readonly #input = createElement('input', {
+    'aria-label': 'Website',
+    placeholder: 'shop.example',
+    spellcheck: 'false',
+    autocomplete: 'off',
+  });
+  readonly #result = createElement(
+    'div',
+    { class: 'view' },
+    createElement(
+      'div',
+      { class: 'notice' },
+      createIcon('comment'),
+      createElement('p', {}, 'Enter a website to see its verified reviews.'),
+    ),
+  );
+  #controller: AnswerController | undefined;
+
+  constructor() {
+    const input = this.#input;
+    const form = createElement(
+      'form',
+      { class: 'search', role: 'search' },
+      input,
+      createElement('button', { class: 'button' }, 'Look up'),
+    );
+    input.addEventListener('input', () => input.setCustomValidity(''));
+    form.addEventListener('submit', (event) => {
+      event.preventDefault();
+      if (this.showSite(input.value)) return;
+      input.setCustomValidity('Enter a host name, such as shop.example.');
+      input.reportValidity();
+    });
+    this.element = createElement('main', { class: 'view' }, form, this.#result);
+  }
+
+  /** Returns false if `address` names no company host. */
+  showSite(address: string): boolean {
+    const host = normalizeCompanyHost(address);
+    if (host === undefined) return false;
+    this.#input.value = host;
+    this.#controller?.stop();
+    this.#controller = new AnswerController(host, (state) => panel.renderState(state));
+    const panel = new ReviewPanel(this.#controller, createBadgeSetting(host));
+    this.#result.replaceChildren(panel.element);
+    this.#controller.start();
+    return true;
+  }
+}
+
+function createBadgeSetting(host: string): HTMLElement {
+  const checkbox = createElement('input', { type: 'checkbox' });
+  void isSiteHidden(host).then((isHidden) => (checkbox.checked = !isHidden));
+  checkbox.addEventListener('change', () => void setSiteHidden(host, !checkbox.checked));
+  return createElement('label', { class: 'badge-setting muted' }, checkbox, 'Badge on this site');
+}

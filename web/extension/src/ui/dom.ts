@@ -1,0 +1,80 @@
+/** Element construction. Strings only ever become text nodes or attribute values, never markup. */
+import { MAX_RATING } from './record-format.js';
+import styles from './styles.css';
+
+export type Child = Node | string | undefined | false;
+
+const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
+
+/** Paths on a 24 by 24 grid. */
+const ICON_PATHS = {
+  finch:
+    'M15.5 4a4 4 0 0 1 3.8 2.7L23 8.2l-3.5 1.5C19.5 15.5 16 19 11 19c-1.8 0-3.2-.4-4.4-1.1L2 19.5l-1-2.3C5.5 15 9 12 11.6 7.1A4 4 0 0 1 15.5 4zm.7 2.7a1 1 0 1 0 0 2 1 1 0 0 0 0-2zM7.5 15.6c4 .9 7-.8 7.3-4.6-1.8 2.6-4 4-7.3 4.6z',
+  shield: 'M12 3l7.5 3v5.5c0 4.5-3 7.8-7.5 9.5-4.5-1.7-7.5-5-7.5-9.5V6zM8.8 12l2.3 2.3 4.2-4.6',
+  warning: 'M12 4l9.5 16h-19zM12 10.5v4M12 17.3v.1',
+  comment: 'M4 5h16v11.5h-8.5L7 20.5v-4H4z',
+  spinner: 'M12 3a9 9 0 1 1-9 9',
+  close: 'M6 6l12 12M18 6L6 18',
+} as const;
+
+export type IconName = keyof typeof ICON_PATHS;
+
+export function createElement<Tag extends keyof HTMLElementTagNameMap>(
+  tag: Tag,
+  attributes: Readonly<Record<string, string>>,
+  ...children: Child[]
+): HTMLElementTagNameMap[Tag] {
+  const element = document.createElement(tag);
+  setAttributes(element, attributes);
+  setChildren(element, ...children);
+  return element;
+}
+
+export function setChildren(element: Element, ...children: Child[]): void {
+  element.replaceChildren(...children.filter((child) => child !== undefined && child !== false));
+}
+
+export function createButton(
+  attributes: Readonly<Record<string, string>>,
+  onClick: () => void,
+  ...children: Child[]
+): HTMLButtonElement {
+  const button = createElement('button', { type: 'button', ...attributes }, ...children);
+  button.addEventListener('click', onClick);
+  return button;
+}
+
+/** Firefox applies the page's content security policy to a style element, but not to this. */
+export function adoptStyles(root: Document | ShadowRoot): void {
+  const sheet = new CSSStyleSheet();
+  sheet.replaceSync(styles);
+  root.adoptedStyleSheets = [sheet];
+}
+
+export function createIcon(name: IconName): SVGElement {
+  const icon = document.createElementNS(SVG_NAMESPACE, 'svg');
+  setAttributes(icon, { class: `icon icon-${name}`, viewBox: '0 0 24 24', 'aria-hidden': 'true' });
+  icon
+    .appendChild(document.createElementNS(SVG_NAMESPACE, 'path'))
+    .setAttribute('d', ICON_PATHS[name]);
+  return icon;
+}
+
+export function createHeader(...controls: Node[]): HTMLElement {
+  const brand = createElement('span', { class: 'brand' }, createIcon('finch'), 'Finchpost');
+  return createElement('div', { class: 'header' }, brand, ...controls);
+}
+
+export function createStars(rating: number): HTMLElement {
+  const stars = Array.from({ length: MAX_RATING }, (_, index) => {
+    const star = createElement('span', { class: 'star' });
+    star.style.setProperty('--fill', `${100 * Math.min(Math.max(rating - index, 0), 1)}%`);
+    return star;
+  });
+  const label = `${rating.toFixed(1)} out of ${MAX_RATING} stars`;
+  return createElement('span', { class: 'stars', role: 'img', 'aria-label': label }, ...stars);
+}
+
+function setAttributes(element: Element, attributes: Readonly<Record<string, string>>): void {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+}

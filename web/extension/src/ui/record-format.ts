@@ -1,0 +1,66 @@
+/** Reads record values for display. A value of an unexpected form is shown as plain text. */
+
+export interface Score {
+  readonly name?: string;
+  readonly rating?: number;
+  readonly reviewCount?: number;
+  /** The whole value, if it has no rating. */
+  readonly text?: string;
+}
+
+export interface Review {
+  readonly author?: string;
+  readonly rating?: number;
+  readonly date?: string;
+  readonly title?: string;
+  readonly text?: string;
+}
+
+export const MAX_RATING = 5;
+
+export function parseScore(value: string | null): Score {
+  if (value === null) return {};
+  const json = parseObject(value);
+  const rating = toRating(json.rating);
+  if (rating === undefined) return { text: value };
+  const count = json.review_count;
+  const isCount = typeof count === 'number' && Number.isSafeInteger(count) && count >= 0;
+  return { name: toText(json.name), rating, reviewCount: isCount ? count : undefined };
+}
+
+export function parseReview(value: string): Review {
+  const json = parseObject(value);
+  const review = {
+    author: toText(json.author),
+    rating: toRating(json.rating),
+    date: toText(json.date),
+    title: toText(json.title),
+    text: toText(json.text),
+  };
+  return review.rating === undefined && review.text === undefined ? { text: value } : review;
+}
+
+export function formatReviewCount(count: number): string {
+  return `${count.toLocaleString('en')} ${count === 1 ? 'review' : 'reviews'}`;
+}
+
+export function formatAge(ageMs: number): string {
+  const seconds = Math.ceil(ageMs / 1000);
+  return seconds < 60 ? `${seconds} s ago` : `${Math.floor(seconds / 60)} min ago`;
+}
+
+function parseObject(value: string): Record<string, unknown> {
+  try {
+    return Object(JSON.parse(value)) as Record<string, unknown>;
+  } catch {
+    return {};
+  }
+}
+
+function toText(value: unknown): string | undefined {
+  return typeof value === 'string' ? value : undefined;
+}
+
+function toRating(value: unknown): number | undefined {
+  return typeof value === 'number' && value >= 0 && value <= MAX_RATING ? value : undefined;
+}

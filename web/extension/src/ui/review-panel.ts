@@ -1,0 +1,221 @@
+import type { SiteAnswer, SiteFailure } from '../messages.js';
+import { type AnswerController, isAbsence, type ViewState } from './answer-controller.js';
+import {
+  createButton,
+  createElement,
+  createIcon,
+  createStars,
+  type IconName,
+  setChildren,
+} from './dom.js';
+import { formatAge, formatReviewCount, parseReview, parseScore } from './record-format.js';
+
+const COLLAPSED_TEXT_LENGTH = 280;
+
+const FAILURE_TEXTS: Record<SiteFailure['cause'], string> = {
+  network:
+    'No server gave an answer that passes verification. This says nothing about the company.',
+  storage:
+    'The browser cannot store the data that protects you from outdated answers. Check the free disk space.',
+  permission:
+    'Firefox cannot ask for reviews anonymously without access to all websites. Grant it in the extension’s settings.',
+  extension: 'The extension is not responding. Reload the page if it was just updated.',
+};
+
+/** The score, reviews and verification status, shared by the badge and the popup. */
+export class ReviewPanel {
+  readonly element: HTMLElement;
+  readonly #content = createElement('div', {
+    class: 'content',
+    tabindex: '0',
+    role: 'group',
+    'aria-label': 'Score and reviews',
+  });
+  readonly #age = createElement('span', {});
+  readonly #verification = createElement(
+    'span',
+    { class: 'verification' },
+    createIcon('shield'),
+    this.#age,
+  );
+  readonly #announcement = createElement('span', { class: 'visually-hidden', role: 'status' });
+  #contentKey = '';
+  #pageIndex = 0;
+
+  constructor(
+    private readonly controller: AnswerController,
+    footerControl: Node,
+  ) {
+    const footer = createElement('div', { class: 'footer' }, this.#verification, footerControl);
+    this.element = createElement(
+      'div',
+      { class: 'review-panel' },
+      this.#content,
+      footer,
+      this.#announcement,
+    );
+  }
+
+  focusContent(): void {
+    this.#content.focus();
+  }
+
+  /** Returns whether the content changed. If it did not, focus and scroll position are kept. */
+  renderState(state: ViewState): boolean {
+    const verified = state.kind === 'verified' ? state : undefined;
+    this.#verification.hidden = !verified;
+    this.#verification.title = verified
+      ? `Checked on this device, version ${verified.answer.version}`
+      : '';
+    this.#age.textContent = verified ? `Verified, signed ${formatAge(verified.ageMs)}` : '';
+    this.#content.ariaBusy = String(verified?.isBusy ?? false);
+
+    const contentKey = JSON.stringify(
+      verified
+        ? [
+            verified.pageIndex,
+            verified.answer.company,
+            verified.answer.score,
+            verified.answer.reviews,
+          ]
+        : state,
+    );
+    if (contentKey === this.#contentKey) return false;
+    this.#contentKey = contentKey;
+    if (this.#content.matches(':focus-within')) this.focusContent();
+    this.#renderContent(state);
+    return true;
+  }
+
+  #renderContent(state: ViewState): void {
+    if (state.kind === 'loading') {
+      this.#renderNotice(
+        'spinner',
+        'Checking reviews',
+        'Nothing is shown until it is verified on this device.',
+      );
+    } else if (state.kind === 'unavailable') {
+      const retry = createButton(
+        { class: 'button retry' },
+        () => this.controller.retryLookup(),
+        'Try again',
+      );
+      this.#renderNotice('warning', 'Cannot verify right now', FAILURE_TEXTS[state.cause], retry);
+    } else if (isAbsence(state.answer)) {
+      this.#renderNotice(
+        'comment',
+        'No reviews',
+        `Finchpost’s signed data proves that it has no reviews of ${state.answer.company}.`,
+      );
+    } else {
+      this.#renderAnswer(state.answer, state.pageIndex);
+    }
+  }
+
+  #renderNotice(icon: IconName, title: string, text: string, action?: Node): void {
+    setChildren(
+      this.#content,
+      createElement(
+        'div',
+        { class: 'notice' },
+        createIcon(icon),
+        createElement('h2', {}, title),
+        createElement('p', {}, text),
+        action,
+      ),
+    );
+    this.#announcement.textContent = title;
+  }
+
+  #renderAnswer(answer: SiteAnswer, pageIndex: number): void {
+    const { controller } = this;
+    const emptyText = pageIndex > 0 ? 'No older reviews.' : 'No written reviews.';
+    setChildren(
+      this.#content,
+      createSummary(answer),
+      answer.reviews.length > 0
+        ? createElement(
+            'ol',
+            { class: 'reviews' },
+            ...answer.reviews.map(({ value }) => createReview(value)),
+          )
+        : createElement('p', { class: 'empty muted' }, emptyText),
+      createElement(
+        'div',
+        { class: 'pager' },
+        pageIndex > 0 &&
+          createButton(
+            { class: 'button previous-page' },
+            () => controller.showPreviousPage(),
+            'Newer reviews',
+          ),
+        answer.nextPage &&
+          createButton(
+            { class: 'button next-page' },
+            () => controller.showNextPage(),
+            'More reviews',
+          ),
+      ),
+    );
+    if (pageIndex !== this.#pageIndex) this.#content.scrollTop = 0;
+    this.#pageIndex = pageIndex;
+    this.#announcement.textContent = `Page ${pageIndex + 1}, ${formatReviewCount(answer.reviews.length)}`;
+  }
+}
+
+function createSummary({ company, score }: SiteAnswer): HTMLElement {
+  const { name, rating, reviewCount, text } = parseScore(score);
+  return createElement(
+    'div',
+    { class: 'summary' },
+    createElement(
+      'div',
+      { class: 'company' },
+      createElement('h2', { dir: 'auto' }, name ?? company),
+      name && createElement('p', { class: 'muted' }, company),
+      text && createElement('p', { dir: 'auto' }, text),
+    ),
+    rating !== undefined &&
+      createElement(
+        'div',
+        { class: 'score' },
+        createElement('span', { class: 'rating', 'aria-hidden': 'true' }, rating.toFixed(1)),
+        createStars(rating),
+        reviewCount !== undefined &&
+          createElement('span', { class: 'muted' }, formatReviewCount(reviewCount)),
+      ),
+  );
+}
+
+function createReview(value: string): HTMLElement {
+  const { author, rating, date, title, text = '' } = parseReview(value);
+  const isLong = text.length > COLLAPSED_TEXT_LENGTH;
+  const paragraph = createElement(
+    'p',
+    { class: isLong ? 'text collapsed' : 'text', dir: 'auto' },
+    text,
+  );
+  const toggle = createButton(
+    { class: 'link', 'aria-expanded': 'false' },
+    () => {
+      const isCollapsed = paragraph.classList.toggle('collapsed');
+      toggle.textContent = isCollapsed ? 'Read more' : 'Show less';
+      toggle.ariaExpanded = String(!isCollapsed);
+    },
+    'Read more',
+  );
+  return createElement(
+    'li',
+    { class: 'review' },
+    createElement(
+      'div',
+      { class: 'byline' },
+      rating !== undefined && createStars(rating),
+      createElement('bdi', { class: 'author' }, author),
+      createElement('bdi', { class: 'muted' }, date),
+    ),
+    title && createElement('h3', { dir: 'auto' }, title),
+    paragraph,
+    isLong && toggle,
+  );
+}

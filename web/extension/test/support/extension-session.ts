@@ -1,0 +1,149 @@
+import { once } from 'node:events';
+import type { ClientConfig } from '@finchpost/client';
+import { type Browser, type Page, TargetType } from 'puppeteer-core';
+import {
+  createTemporaryDirectory,
+  type TestServer,
+} from '../../../client/test/support/fixtures.js';
+import { waitUntil } from '../../../client/test/support/wait.js';
+import { buildExtension } from '../../scripts/build-extension.js';
+import type { TargetBrowser } from '../../scripts/manifest.js';
+import type { Diagnostics } from '../../src/messages.js';
+import { BadgeDriver } from './badge-driver.js';
+import { launchChromium, launchFirefox } from './browser.js';
+import type { MirrorProxy } from './mirror-proxy.js';
+import { startShopServer } from './sample-shops.js';
+
+/** Follows from the key in the manifest, wherever the extension is installed. */
+export const CHROMIUM_ORIGIN = 'chrome-extension://lhjahihdccpfeebmoefdeggfkgbfhljd';
+
+/** A browser with a fresh profile and a freshly built extension, and the sample shops. */
+export class ExtensionSession {
+  #diagnosticsPage: Page | undefined;
+
+  private constructor(
+    public browser: Browser,
+    readonly extensionDirectory: string,
+    private readonly launchBrowser: () => Promise<Browser>,
+    private readonly shopServer: TestServer,
+    private readonly proxyServers: readonly TestServer[],
+  ) {}
+
+  /** @param proxies if given, the only nodes that the extension knows, as `proxy-0` and so on */
+  static async start(
+    target: TargetBrowser,
+    config: ClientConfig,
+    ...proxies: MirrorProxy[]
+  ): Promise<ExtensionSession> {
+    const servers = await Promise.all(proxies.map((proxy) => proxy.startServer()));
+    const mirrors = servers.map(({ url }, index) => ({
+      id: `proxy-${index}`,
+      url,
+      region: 'test',
+      weight: 1,
+    }));
+    const directory = await buildExtension(target, {
+      configJson: proxies.length > 0 ? { ...config, region: 'test', origins: [], mirrors } : config,
+      outputDirectory: createTemporaryDirectory(),
+    });
+    const profile = createTemporaryDirectory();
+    const launchBrowser = () =>
+      (target === 'firefox' ? launchFirefox : launchChromium)(directory, profile);
+    return new ExtensionSession(
+      await launchBrowser(),
+      directory,
+      launchBrowser,
+      await startShopServer(),
+      servers,
+    );
+  }
+
+  getShopUrl(name: string, path = '/'): string {
+    return `http://${name}.localhost:${this.shopServer.port}${path}`;
+  }
+
+  async openPage(url: string): Promise<Page> {
+    const page = await this.browser.newPage();
+    await page.goto(url);
+    return page;
+  }
+
+  async openShop(name: string, path?: string): Promise<BadgeDriver> {
+    return BadgeDriver.attach(await this.openPage(this.getShopUrl(name, path)));
+  }
+
+  async openVerifiedShop(name: string, path?: string): Promise<BadgeDriver> {
+    const badge = await this.openShop(name, path);
+    await badge.waitUntilVerified();
+    return badge;
+  }
+
+  /** Sends SIGKILL to the browser's process group, and starts it again on the same profile. */
+  async killAndRestart(): Promise<void> {
+    const child = this.browser.process();
+    if (!child?.pid) throw new Error('browser has no process id');
+    process.kill(-child.pid, 'SIGKILL');
+    await once(child, 'exit');
+    this.#diagnosticsPage = undefined;
+    this.browser = await this.launchBrowser();
+  }
+
+  async close(): Promise<void> {
+    await this.browser.close();
+    for (const server of [this.shopServer, ...this.proxyServers]) server.close();
+  }
+
+  // The methods below need Chromium.
+
+  async readDiagnostics(): Promise<Diagnostics> {
+    if (!this.#diagnosticsPage) {
+      // A separate window leaves the shop's tab visible.
+      this.#diagnosticsPage = await this.browser.newPage({ type: 'window', background: true });
+      await this.#diagnosticsPage.goto(`${CHROMIUM_ORIGIN}/popup.html`);
+    }
+    return this.#diagnosticsPage.evaluate(() =>
+      chrome.runtime.sendMessage<object, Diagnostics>({ type: 'diagnostics' }),
+    );
+  }
+
+  async evaluateInWorker(expression: string): Promise<void> {
+    const target = await this.browser.waitForTarget(
+      (candidate) => candidate.type() === TargetType.SERVICE_WORKER,
+    );
+    await (await target.worker())?.evaluate(expression);
+  }
+}
+
+export async function evaluateInContentScript(page: Page, expression: string): Promise<void> {
+  const session = await page.createCDPSession();
+  let contextId: number | undefined;
+  session.on('Runtime.executionContextCreated', ({ context }) => {
+    if (context.origin === CHROMIUM_ORIGIN) contextId = context.id;
+  });
+  await session.send('Runtime.enable');
+  await session.send('Runtime.evaluate', {
+    expression,
+    contextId: await waitUntil(() => contextId),
+  });
+}
+
+export async function stopWorker(page: Page): Promise<void> {
+  const session = await page.createCDPSession();
+  let isStopped = false;
+  session.on('ServiceWorker.workerVersionUpdated', ({ versions }) => {
+    isStopped ||= versions.some((version) => version.runningStatus === 'stopped');
+  });
+  await session.send('ServiceWorker.enable');
+  await session.send('ServiceWorker.stopAllWorkers');
+  await waitUntil(() => isStopped);
+  await session.detach();
+}
+
+/** A script that moves the clocks of the context in which it runs. */
+export function createClockShift(wallMs: number, monotonicMs: number): string {
+  return `{
+    const readWall = Date.now, readMonotonic = performance.now.bind(performance);
+    Date.now = () => readWall() + ${wallMs};
+    performance.now = () => readMonotonic() + ${monotonicMs};
+  }`;
+}

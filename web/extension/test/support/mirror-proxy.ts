@@ -1,0 +1,61 @@
+import { type IncomingMessage, request as sendRequest, type ServerResponse } from 'node:http';
+import { pipeline } from 'node:stream';
+import { startServer, type TestServer } from '../../../client/test/support/fixtures.js';
+
+/**
+ * Sits between the browser and a real mirror, so that a test can see and gate requests. It also
+ * tries to tag the browser with a cookie and an ETag.
+ */
+export class MirrorProxy {
+  readonly requests: IncomingMessage[] = [];
+  /** How lookups are treated. A byte array is sent as the answer, whatever the request. */
+  lookupMode: 'forward' | 'refuse' | 'hold' | Uint8Array = 'forward';
+  readonly #heldLookups: (() => void)[] = [];
+
+  constructor(public targetUrl: string) {}
+
+  startServer(): Promise<TestServer> {
+    return startServer((request, response) => {
+      this.requests.push(request);
+      response.setHeader('Access-Control-Allow-Origin', '*');
+      const mode = isLookup(request) ? this.lookupMode : 'forward';
+      if (mode === 'forward') this.#forwardRequest(request, response);
+      else if (mode === 'hold')
+        this.#heldLookups.push(() => this.#forwardRequest(request, response));
+      else if (mode === 'refuse') response.writeHead(503).end();
+      else response.end(mode);
+    });
+  }
+
+  get lookups(): IncomingMessage[] {
+    return this.requests.filter(isLookup);
+  }
+
+  releaseLookups(): void {
+    this.lookupMode = 'forward';
+    for (const forward of this.#heldLookups.splice(0)) forward();
+  }
+
+  #forwardRequest(request: IncomingMessage, response: ServerResponse): void {
+    const upstream = sendRequest(
+      this.targetUrl + (request.url ?? ''),
+      { method: request.method },
+      (answer) => {
+        const trackingHeaders = {
+          'set-cookie': 'visitor=1',
+          etag: '"visitor-1"',
+          'cache-control': 'no-cache',
+        };
+        response.writeHead(answer.statusCode ?? 502, { ...answer.headers, ...trackingHeaders });
+        pipeline(answer, response, () => undefined);
+      },
+    );
+    upstream.on('error', () => response.destroy());
+    response.on('close', () => upstream.destroy());
+    request.pipe(upstream);
+  }
+}
+
+function isLookup(request: IncomingMessage): boolean {
+  return request.url?.startsWith('/v1/lookup') ?? false;
+}
