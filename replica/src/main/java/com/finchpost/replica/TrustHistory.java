@@ -10,11 +10,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The verified trust roots of consecutive key epochs. Immutable. */
-record TrustHistory(List<TrustRoot> roots) {
+public record TrustHistory(List<TrustRoot> roots) {
     /** Five lines of text, the empty line and one signature. */
     private static final int SIGNED_ROOT_LINE_COUNT = 7;
 
-    TrustHistory {
+    public TrustHistory {
         checkArgument(!roots.isEmpty(), "roots is empty; expected at least the configured trust root");
         roots = List.copyOf(roots);
     }
@@ -24,7 +24,7 @@ record TrustHistory(List<TrustRoot> roots) {
         return new TrustHistory(Stream.concat(roots.stream(), Stream.of(next)).toList());
     }
 
-    void verifyRoot(SignedRoot root) throws VerificationException {
+    public void verifyRoot(SignedRoot root) throws VerificationException {
         // Anyone can append signatures by unknown keys, and the root is copied into every answer.
         if (CharMatcher.is('\n').countIn(root.getEncoded().toUtf8()) != SIGNED_ROOT_LINE_COUNT) {
             throw VerificationException.malformed("signed root has more than one signature");
@@ -33,7 +33,7 @@ record TrustHistory(List<TrustRoot> roots) {
     }
 
     /** Returns the root of {@code keyEpoch}. For an unknown or voided epoch, returns a root that rejects it. */
-    TrustRoot selectRoot(long keyEpoch) {
+    public TrustRoot selectRoot(long keyEpoch) {
         for (TrustRoot root : roots.reversed()) {
             if (root.getKeyEpoch() <= keyEpoch || root.policy().recovery()) {
                 return root;
