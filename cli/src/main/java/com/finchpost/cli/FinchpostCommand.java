@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.cli.bench.BenchCommand;
 import com.finchpost.cli.client.LookupCommand;
 import com.finchpost.cli.client.WriteCommand;
+import com.finchpost.cli.demo.DemoCommand;
+import com.finchpost.cli.harness.ClusterCommand;
 import com.finchpost.cli.harness.GenerateCommand;
 import com.finchpost.cli.load.LoadCommand;
 import com.finchpost.cli.operator.OriginCommand;
@@ -31,6 +33,8 @@ import picocli.CommandLine.Command;
         subcommands = {
             LookupCommand.class,
             WriteCommand.class,
+            DemoCommand.class,
+            ClusterCommand.class,
             GenerateCommand.class,
             LoadCommand.class,
             BenchCommand.class,

@@ -1,7 +1,5 @@
 package com.finchpost.cli;
 
-
-
 /** Clean-up for commands that run until a signal ends the process. */
 public final class ShutdownHooks {
     private ShutdownHooks() {}

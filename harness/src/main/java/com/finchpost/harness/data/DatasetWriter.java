@@ -2,8 +2,12 @@ package com.finchpost.harness.data;
 
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Json;
+import com.google.common.collect.Iterators;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
@@ -25,18 +29,25 @@ public final class DatasetWriter {
         }
     }
 
-    /** Generates on every core, in bounded memory. */
     public static void writeRecords(Dataset dataset, OutputStream output) throws IOException {
+        openStream(dataset).transferTo(output);
+    }
+
+    /** Generates on every core as the stream is read, in bounded memory. */
+    public static InputStream openStream(Dataset dataset) {
         Iterator<byte[]> chunks = LongStream.range(0, Math.ceilDiv(dataset.recordCount(), RECORDS_PER_CHUNK))
                 .boxed()
                 .gather(Gatherers.mapConcurrent(
                         2 * Runtime.getRuntime().availableProcessors(),
                         chunkIndex -> encodeChunk(dataset, chunkIndex * RECORDS_PER_CHUNK)))
                 .iterator();
-        while (chunks.hasNext()) {
-            output.write(chunks.next());
-        }
-        output.flush();
+        return new SequenceInputStream(
+                Iterators.asEnumeration(Iterators.transform(chunks, ByteArrayInputStream::new))) {
+            @Override
+            public void close() {
+                // The inherited method would generate every remaining chunk in order to close it.
+            }
+        };
     }
 
     private static byte[] encodeChunk(Dataset dataset, long firstLine) {

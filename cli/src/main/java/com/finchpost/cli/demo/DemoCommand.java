@@ -1,0 +1,70 @@
+package com.finchpost.cli.demo;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.files.DurableFiles;
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.data.Dataset;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "demo",
+        description = "Start a local network, and show verified lookups, a takedown and liars being caught.")
+public final class DemoCommand implements Callable<Integer> {
+    @Spec
+    private CommandLine.Model.CommandSpec command;
+
+    @Option(names = "--records", description = "Generated records to load.")
+    private long recordCount = 20_000;
+
+    @Option(
+            names = "--keep-running",
+            arity = "0..1",
+            description = "Serve until Ctrl-C afterwards; true in a terminal.")
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25, it is null again without a terminal.
+    private boolean keepRunning = System.console() != null;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        checkArgument(recordCount >= 100, "--records is %s; expected at least 100", recordCount);
+        PrintWriter output = command.commandLine().getOut();
+        Dataset dataset = new Dataset(1, recordCount);
+        Path directory = Files.createTempDirectory("finchpost-demo-");
+        output.printf(Locale.ROOT, "Importing %,d generated records into %s%n", recordCount, directory);
+        LocalCluster cluster = LocalCluster.create(
+                directory, new ClusterSpec().dataset(dataset).faulty(DemoScenario.LIARS));
+        ShutdownHooks.closeOnExit(() -> {
+            cluster.close();
+            DurableFiles.deleteRecursively(directory);
+        });
+        output.printf(
+                "Starting %d origin nodes and %d mirrors, of which %d lie%n",
+                cluster.getOrigins().size(), cluster.getMirrors().size(), DemoScenario.LIARS.size());
+        cluster.startAll();
+
+        new DemoScenario(cluster, dataset, directory.resolve("demo-state.json"), output).runSteps();
+
+        if (!keepRunning) {
+            output.println("\nStopping the network. Pass --keep-running to try it yourself.");
+            return 0;
+        }
+        output.printf("%nTry it in another terminal; Ctrl-C here stops the network and deletes its data.%n");
+        output.printf(
+                "  ./finchpost lookup --config %s %s%n",
+                cluster.getNetworkFiles().getClientConfigFile(), dataset.getCompany(1));
+        output.printf("  ./finchpost cluster status --directory %s%n", directory);
+        Thread.currentThread().join();
+        return 0;
+    }
+}

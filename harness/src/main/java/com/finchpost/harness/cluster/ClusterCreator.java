@@ -1,0 +1,186 @@
+package com.finchpost.harness.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.NodeSpec;
+import com.finchpost.origin.directory.ShardPlanner;
+import com.finchpost.origin.setup.NetworkCreator;
+import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.server.ServerConfig;
+import com.finchpost.server.tls.CertificateAuthority;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a cluster's directory: the network with its mirrors already enrolled, and each node's configuration. */
+final class ClusterCreator {
+    private static final int SHARD_COUNT = TreeLayout.DEFAULT_SHARD_COUNT;
+    private static final int SEED_PEER_COUNT = 24;
+    private static final double DEFAULT_WEIGHT = 40;
+    private static final long SHARED_PROCESS_CACHE_BYTES = 4L << 20;
+
+    private final Path directory;
+    private final ClusterSpec spec;
+    private final TopologyPlanner planner;
+    private final @Nullable CertificateAuthority authority;
+
+    ClusterCreator(Path directory, ClusterSpec spec) throws IOException {
+        this.directory = directory;
+        this.spec = spec;
+        planner = new TopologyPlanner(spec);
+        authority = spec.tls ? CertificateAuthority.create("finchpost test cluster") : null;
+    }
+
+    void createCluster() throws IOException {
+        checkArgument(
+                !Files.exists(directory.resolve(ClusterTopology.FILE_NAME)), "%s already holds a cluster", directory);
+        ClusterTopology topology = planner.planTopology();
+        List<ClusterNode> origins = topology.nodes().subList(0, spec.originCount);
+        List<ClusterNode> mirrors =
+                topology.nodes().subList(spec.originCount, topology.nodes().size());
+        List<SigningKey> mirrorKeys =
+                mirrors.stream().map(mirror -> SigningKey.generate(mirror.id())).toList();
+        importRecords(origins, listDirectoryEntries(mirrors, mirrorKeys));
+
+        ClientConfig client = JsonFiles.readFile(new NetworkFiles(directory).getClientConfigFile(), ClientConfig.class);
+        TrustRoot trustRoot = client.decodeTrustRoot();
+        for (ClusterNode origin : origins) {
+            writeCommonFiles(origin);
+        }
+        // In parallel, because each file costs two fsync calls.
+        IntStream.range(0, mirrors.size())
+                .parallel()
+                .forEach(index -> writeMirrorFiles(mirrors.get(index), mirrorKeys.get(index), client, trustRoot));
+        if (authority != null) {
+            Files.writeString(directory.resolve("ca.pem"), authority.certificatePem());
+        }
+        JsonFiles.writeFile(directory.resolve(ClusterTopology.FILE_NAME), topology);
+    }
+
+    private void importRecords(List<ClusterNode> origins, List<DirectoryEntry> mirrorEntries) throws IOException {
+        List<NodeSpec> nodeSpecs = origins.stream()
+                .map(node -> new NodeSpec(
+                        node.id(),
+                        node.region(),
+                        node.url(),
+                        createServerConfig(node),
+                        planner.allocateAddress(node.getHost()),
+                        null,
+                        null))
+                .toList();
+        String networkId = "test-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+        var network = new NetworkSpec(
+                NetworkSpec.FORMAT,
+                networkId,
+                nodeSpecs,
+                mirrorEntries,
+                spec.bucketBits,
+                SHARD_COUNT,
+                null,
+                null,
+                authority == null ? null : authority.certificatePem(),
+                true,
+                spec.tls,
+                spec.originSettings);
+        try (InputStream records = spec.records.openStream()) {
+            NetworkCreator.createNetwork(network, directory, records, spec.progressListener);
+        }
+    }
+
+    private List<DirectoryEntry> listDirectoryEntries(List<ClusterNode> mirrors, List<SigningKey> keys) {
+        int capacity = (int) Math.ceil(spec.mirrorCoverage * SHARD_COUNT);
+        Map<String, List<Integer>> shardsById = ShardPlanner.planShards(
+                SHARD_COUNT,
+                mirrors.stream()
+                        .map(mirror -> new ShardPlanner.Holder(
+                                mirror.id(), mirror.region(), mirror.id(), List.of(), capacity, true))
+                        .toList());
+        int weight = (int) Math.ceil(requireNonNullElse(spec.uplinkMbps, DEFAULT_WEIGHT));
+        List<DirectoryEntry> entries = new ArrayList<>();
+        for (ClusterNode mirror : mirrors) {
+            String key = keys.get(entries.size()).getVerifierKey().toString();
+            entries.add(new DirectoryEntry(
+                    mirror.id(),
+                    mirror.region(),
+                    mirror.url(),
+                    weight,
+                    DirectoryEntry.Status.ONLINE,
+                    key,
+                    mirror.id(),
+                    SHARD_COUNT,
+                    requireNonNull(shardsById.get(mirror.id()))));
+        }
+        return entries;
+    }
+
+    private void writeMirrorFiles(ClusterNode mirror, SigningKey key, ClientConfig client, TrustRoot trustRoot) {
+        List<NodeAddress> seedPeers = new ArrayList<>(client.mirrors());
+        Collections.shuffle(seedPeers, new Random(mirror.id().hashCode()));
+        NodeDirectory files = new NodeDirectory(directory, mirror.id());
+        MirrorConfig.Builder config = MirrorConfig.builder(
+                        mirror.id(), mirror.region(), files.getPath().relativize(files.getDataDirectory()), trustRoot)
+                .origins(client.origins())
+                .mirrors(seedPeers.stream()
+                        .filter(peer -> !peer.id().equals(mirror.id()))
+                        .limit(SEED_PEER_COUNT)
+                        .toList())
+                .server(createServerConfig(mirror).withUplinkMbps(spec.uplinkMbps))
+                .caCertificate(client.caCertificate())
+                .allowPrivateAddresses(true);
+        if (spec.mirrorsPerProcess > 1) {
+            config.cacheBytes(SHARED_PROCESS_CACHE_BYTES);
+        }
+        spec.mirrorCustomizer.accept(config);
+        try {
+            writeCommonFiles(mirror);
+            JsonFiles.writeFile(files.getMirrorConfigFile(), config.build());
+            DurableFiles.writePrivateFile(
+                    files.getDataDirectory().resolve(MirrorConfig.KEY_FILE_NAME),
+                    key.encodePrivate().getBytes(UTF_8));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void writeCommonFiles(ClusterNode node) throws IOException {
+        NodeDirectory files = new NodeDirectory(directory, node.id());
+        files.writeControl(new NodeControl(false, node.behavior(), 0, 0));
+        if (authority != null) {
+            authority.issueCertificate(
+                    List.of(node.getHost()),
+                    files.getPath().resolve("server.pem"),
+                    files.getPath().resolve("server.key"));
+        }
+    }
+
+    /** Paths are relative, so that the cluster's directory can be copied to other hosts. */
+    private ServerConfig createServerConfig(ClusterNode node) {
+        String prefix = node.role() == ClusterNode.Role.MIRROR ? "../" : "";
+        return ServerConfig.of(node.getHost() + ":" + node.getPort())
+                .withTls(spec.tls ? new ServerConfig.Tls(prefix + "server.pem", prefix + "server.key") : null);
+    }
+}

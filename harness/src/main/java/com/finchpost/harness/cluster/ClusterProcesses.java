@@ -1,0 +1,117 @@
+package com.finchpost.harness.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.files.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Starts and finds the operating-system processes of a cluster. They outlive the process that started them. */
+final class ClusterProcesses {
+    private static final int MIRROR_BASE_HEAP_MEBIBYTES = 320;
+    private static final int HEAP_MEBIBYTES_PER_MIRROR = 32;
+
+    private final Path directory;
+    private final ClusterTopology topology;
+
+    ClusterProcesses(Path directory, ClusterTopology topology) {
+        this.directory = directory;
+        this.topology = topology;
+    }
+
+    /** Returns the live process of {@code node}. Its command line is checked, because process ids are reused. */
+    Optional<ProcessHandle> findProcess(ClusterNode node) {
+        try {
+            long pid = Long.parseLong(Files.readString(getFiles(node).getPidFile()));
+            // ProcessHandle.info() omits the arguments of a long command line, and isAlive() is true for a zombie.
+            String commandLine = Files.readString(Path.of("/proc/" + pid + "/cmdline"));
+            return commandLine.endsWith(String.join("\0", listMainArguments(node)) + "\0")
+                    ? ProcessHandle.of(pid)
+                    : Optional.empty();
+        } catch (IOException _) {
+            return Optional.empty();
+        }
+    }
+
+    void startProcess(ClusterNode node) throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+ExitOnOutOfMemoryError",
+                "-XX:+UseCompactObjectHeaders",
+                "-Dio.netty.leakDetection.level=disabled",
+                "-Djava.io.tmpdir=" + recreateTemporaryDirectory(node),
+                "-cp",
+                System.getProperty("java.class.path")));
+        command.addAll(listSizeOptions(node));
+        command.addAll(listMainArguments(node));
+        ProcessBuilder builder = new ProcessBuilder(command);
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+        Process process = builder.redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        getFiles(node).getLogFile().toFile()))
+                .start();
+        process.getOutputStream().close();
+        DurableFiles.writeFile(
+                getFiles(node).getPidFile(), Long.toString(process.pid()).getBytes(UTF_8));
+    }
+
+    /** Sends SIGKILL to the processes of {@code nodes}, and waits until they have released their files and ports. */
+    void killProcesses(Collection<ClusterNode> nodes) throws IOException {
+        List<ProcessHandle> processes = nodes.stream()
+                .flatMap(node -> findProcess(node).stream())
+                .distinct()
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        for (ProcessHandle process : processes) {
+            Polling.waitUntil("process " + process.pid() + " to exit", Duration.ofMinutes(1), () -> hasExited(process));
+        }
+        for (ClusterNode node : nodes) {
+            recreateTemporaryDirectory(node);
+        }
+    }
+
+    NodeDirectory getFiles(ClusterNode node) {
+        return new NodeDirectory(directory, node.process());
+    }
+
+    /** An orphan stays a zombie with one thread until init reaps it, which some containers never do. */
+    private static boolean hasExited(ProcessHandle process) {
+        String[] threads = Path.of("/proc/" + process.pid() + "/task").toFile().list();
+        return threads == null || threads.length <= 1;
+    }
+
+    /** A killed JVM leaves the native libraries that it extracted, so each process gets its own directory for them. */
+    private Path recreateTemporaryDirectory(ClusterNode node) throws IOException {
+        Path temporaryDirectory = getFiles(node).getPath().resolve("tmp");
+        DurableFiles.deleteRecursively(temporaryDirectory);
+        return Files.createDirectory(temporaryDirectory);
+    }
+
+    private List<String> listMainArguments(ClusterNode node) {
+        return List.of(NodeProcess.class.getName(), directory.toString(), node.process());
+    }
+
+    private List<String> listSizeOptions(ClusterNode node) {
+        int availableProcessors = Runtime.getRuntime().availableProcessors();
+        if (node.role() == ClusterNode.Role.ORIGIN) {
+            return List.of("-Xms128m", "-Xmx4g", "-XX:ActiveProcessorCount=" + Math.min(8, availableProcessors));
+        }
+        long mirrorCount = topology.nodes().stream()
+                .filter(other -> other.process().equals(node.process()))
+                .count();
+        List<String> options = new ArrayList<>(List.of(
+                "-Xms64m",
+                "-Xmx" + (MIRROR_BASE_HEAP_MEBIBYTES + HEAP_MEBIBYTES_PER_MIRROR * mirrorCount) + "m",
+                "-XX:ActiveProcessorCount=" + Math.min(mirrorCount, Math.min(4, availableProcessors))));
+        options.addAll(topology.mirrorJvmOptions());
+        return options;
+    }
+}

@@ -1,0 +1,164 @@
+package com.finchpost.harness.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.data.DatasetWriter;
+import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.network.RoundTrips;
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.store.bulk.ImportProgress;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What {@link LocalCluster#create} builds. By default: 3 origin nodes and 12 full, honest mirrors without data. */
+public final class ClusterSpec {
+    int originCount = 3;
+    int mirrorCount = 12;
+    int regionCount = 1;
+    int mirrorsPerProcess = 1;
+    double mirrorCoverage = 1;
+    boolean tls;
+    boolean referenceFaults;
+    long seed = 1;
+    Map<Behavior, Integer> faultyCounts = Map.of();
+    RoundTrips roundTrips = RoundTrips.NONE;
+    OriginSettings originSettings = OriginSettings.DEFAULT;
+    List<String> mirrorJvmOptions = List.of();
+    List<String> originHosts = List.of();
+    List<String> mirrorHosts = List.of();
+    Consumer<MirrorConfig.Builder> mirrorCustomizer = _ -> {};
+    Consumer<ImportProgress> progressListener = _ -> {};
+    RecordSource records = InputStream::nullInputStream;
+
+    @Nullable
+    Integer bucketBits;
+
+    @Nullable
+    Double uplinkMbps;
+
+    /** Opens the {@code records.jsonl} to import. */
+    public interface RecordSource {
+        InputStream openStream() throws IOException;
+    }
+
+    public ClusterSpec origins(int count) {
+        checkArgument(count >= 1, "origins is %s; expected at least 1", count);
+        originCount = count;
+        return this;
+    }
+
+    public ClusterSpec mirrors(int count) {
+        checkArgument(count >= 0, "mirrors is %s; expected at least 0", count);
+        mirrorCount = count;
+        return this;
+    }
+
+    /** Spreads origin nodes and mirrors over {@code region-0}, {@code region-1} and so on. */
+    public ClusterSpec regions(int count) {
+        checkArgument(count >= 1, "regions is %s; expected at least 1", count);
+        regionCount = count;
+        return this;
+    }
+
+    public ClusterSpec mirrorsPerProcess(int count) {
+        checkArgument(count >= 1, "mirrors per process is %s; expected at least 1", count);
+        mirrorsPerProcess = count;
+        return this;
+    }
+
+    /** Sets the fraction of the shards that each mirror holds. */
+    public ClusterSpec mirrorCoverage(double fraction) {
+        checkArgument(fraction >= 0 && fraction <= 1, "mirror coverage is %s; expected 0 to 1", fraction);
+        mirrorCoverage = fraction;
+        return this;
+    }
+
+    public ClusterSpec tls(boolean enabled) {
+        tls = enabled;
+        return this;
+    }
+
+    /** Sets how many of the mirrors have each behaviour. */
+    public ClusterSpec faulty(Map<Behavior, Integer> counts) {
+        checkArgument(
+                counts.values().stream().allMatch(count -> count >= 0),
+                "faulty counts %s must not be negative",
+                counts);
+        faultyCounts = new TreeMap<>(counts);
+        return this;
+    }
+
+    /** Makes 20% of the mirrors offline, and spreads every misbehaviour over 10% of the rest. */
+    public ClusterSpec referenceFaults() {
+        referenceFaults = true;
+        return this;
+    }
+
+    /** Seeds the choice of faulty mirrors. */
+    public ClusterSpec seed(long value) {
+        seed = value;
+        return this;
+    }
+
+    /** Delays the connections that nodes open. Raft traffic is not delayed. */
+    public ClusterSpec roundTrips(RoundTrips value) {
+        roundTrips = value;
+        return this;
+    }
+
+    public ClusterSpec uplinkMbps(@Nullable Double mirrorUplink) {
+        uplinkMbps = mirrorUplink;
+        return this;
+    }
+
+    public ClusterSpec bucketBits(@Nullable Integer bits) {
+        bucketBits = bits;
+        return this;
+    }
+
+    public ClusterSpec originSettings(OriginSettings settings) {
+        originSettings = settings;
+        return this;
+    }
+
+    /** Adds options after the default ones, which they override. */
+    public ClusterSpec mirrorJvmOptions(List<String> options) {
+        mirrorJvmOptions = options;
+        return this;
+    }
+
+    public ClusterSpec mirrorCustomizer(Consumer<MirrorConfig.Builder> customizer) {
+        mirrorCustomizer = customizer;
+        return this;
+    }
+
+    /** Places the nodes on other machines. The mirror hosts are split into regions in order. */
+    public ClusterSpec hosts(List<String> forOrigins, List<String> forMirrors) {
+        checkArgument(
+                forOrigins.isEmpty() == forMirrors.isEmpty(), "origin hosts and mirror hosts must be given together");
+        originHosts = forOrigins;
+        mirrorHosts = forMirrors;
+        return this;
+    }
+
+    public ClusterSpec records(RecordSource source) {
+        records = source;
+        return this;
+    }
+
+    public ClusterSpec dataset(Dataset dataset) {
+        return records(() -> DatasetWriter.openStream(dataset));
+    }
+
+    public ClusterSpec progressListener(Consumer<ImportProgress> listener) {
+        progressListener = listener;
+        return this;
+    }
+}

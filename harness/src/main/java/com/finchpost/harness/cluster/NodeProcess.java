@@ -1,0 +1,47 @@
+package com.finchpost.harness.cluster;
+
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.ChannelCustomizer;
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The main class of a test cluster's processes. Its arguments are the cluster's directory and the process name. */
+public final class NodeProcess {
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+    private NodeProcess() {}
+
+    public static void main(String[] arguments) throws IOException, InterruptedException {
+        Path directory = Path.of(arguments[0]);
+        ClusterTopology topology = ClusterTopology.readDirectory(directory);
+        NodeRuntime runtime = NodeRuntime.create();
+        Map<String, ChannelCustomizer> linkDelayByRegion = new HashMap<>();
+        for (ClusterNode node : topology.nodes()) {
+            if (node.process().equals(arguments[1])) {
+                ChannelCustomizer linkDelay =
+                        linkDelayByRegion.computeIfAbsent(node.region(), topology::createLinkDelay);
+                HostedNode hosted =
+                        new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, linkDelay);
+                Thread.ofVirtual().name(node.id()).start(() -> pollControl(hosted));
+            }
+        }
+        Thread.currentThread().join();
+    }
+
+    /** Ends the process on any failure, which includes the deletion of the cluster's directory. */
+    private static void pollControl(HostedNode node) {
+        try {
+            while (true) {
+                node.applyControl();
+                Thread.sleep(POLL_INTERVAL);
+            }
+        } catch (Throwable e) {
+            System.err.print(Thread.currentThread().getName() + " failed: " + Throwables.getStackTraceAsString(e));
+            Runtime.getRuntime().halt(1);
+        }
+    }
+}

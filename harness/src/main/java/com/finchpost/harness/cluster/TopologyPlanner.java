@@ -1,0 +1,129 @@
+package com.finchpost.harness.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.finchpost.harness.fault.Behavior;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Gives each node of a {@link ClusterSpec} its region, address, behaviour and process. */
+final class TopologyPlanner {
+    static final String LOOPBACK_HOST = "127.0.0.1";
+
+    // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
+    private static final int FIRST_PORT = 10_000;
+    private static final int PORT_COUNT = 22_000;
+
+    private static final double REFERENCE_OFFLINE_FRACTION = 0.2;
+    private static final double REFERENCE_FAULTY_FRACTION = 0.1;
+
+    private final ClusterSpec spec;
+    private final Map<String, Integer> portCountByHost = new HashMap<>();
+    private final int loopbackPortOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+
+    TopologyPlanner(ClusterSpec spec) {
+        checkArgument(spec.tls || spec.originHosts.isEmpty(), "a cluster on several hosts needs TLS");
+        checkArgument(
+                spec.mirrorHosts.size() % spec.regionCount == 0,
+                "%s mirror hosts do not divide into %s regions",
+                spec.mirrorHosts.size(),
+                spec.regionCount);
+        this.spec = spec;
+    }
+
+    ClusterTopology planTopology() {
+        List<ClusterNode> nodes = new ArrayList<>();
+        for (int index = 0; index < spec.originCount; index++) {
+            String id = "origin-" + index;
+            String host =
+                    spec.originHosts.isEmpty() ? LOOPBACK_HOST : spec.originHosts.get(index % spec.originHosts.size());
+            nodes.add(new ClusterNode(
+                    id, ClusterNode.Role.ORIGIN, getRegion(index), allocateUrl(host), Behavior.HONEST, id));
+        }
+        List<Behavior> behaviors = assignBehaviors();
+        Map<String, List<String>> idsByHost = new HashMap<>();
+        for (int index = 0; index < spec.mirrorCount; index++) {
+            String id = "mirror-" + index;
+            String host = getMirrorHost(index);
+            List<String> hostIds = idsByHost.computeIfAbsent(host, _ -> new ArrayList<>());
+            hostIds.add(id);
+            String process = hostIds.get((hostIds.size() - 1) / spec.mirrorsPerProcess * spec.mirrorsPerProcess);
+            nodes.add(new ClusterNode(
+                    id, ClusterNode.Role.MIRROR, getRegion(index), allocateUrl(host), behaviors.get(index), process));
+        }
+        return new ClusterTopology(ClusterTopology.FORMAT, spec.roundTrips, spec.mirrorJvmOptions, nodes);
+    }
+
+    /** Returns an unused {@code host:port}. Only loopback ports can be probed; other hosts count up from 10000. */
+    String allocateAddress(String host) {
+        while (true) {
+            int index = portCountByHost.merge(host, 1, Integer::sum) - 1;
+            checkState(index < PORT_COUNT, "no free port on %s", host);
+            if (!host.equals(LOOPBACK_HOST)) {
+                return host + ":" + (FIRST_PORT + index);
+            }
+            int port = FIRST_PORT + (loopbackPortOffset + index) % PORT_COUNT;
+            if (isLoopbackPortFree(port)) {
+                return host + ":" + port;
+            }
+        }
+    }
+
+    private String allocateUrl(String host) {
+        return (spec.tls ? "https://" : "http://") + allocateAddress(host);
+    }
+
+    private String getRegion(int nodeIndex) {
+        return "region-" + nodeIndex % spec.regionCount;
+    }
+
+    private String getMirrorHost(int index) {
+        int hostsPerRegion = spec.mirrorHosts.size() / spec.regionCount;
+        return hostsPerRegion == 0
+                ? LOOPBACK_HOST
+                : spec.mirrorHosts.get(
+                        index % spec.regionCount * hostsPerRegion + index / spec.regionCount % hostsPerRegion);
+    }
+
+    private List<Behavior> assignBehaviors() {
+        Random random = new Random(spec.seed);
+        List<Behavior> behaviors = new ArrayList<>();
+        spec.faultyCounts.forEach((behavior, count) -> behaviors.addAll(Collections.nCopies(count, behavior)));
+        if (spec.referenceFaults) {
+            int offlineCount = (int) Math.round(spec.mirrorCount * REFERENCE_OFFLINE_FRACTION);
+            behaviors.addAll(Collections.nCopies(offlineCount, Behavior.OFFLINE));
+            List<Behavior> faults = new ArrayList<>(Behavior.listFaults());
+            Collections.shuffle(faults, random);
+            for (int index = 0;
+                    index < Math.round((spec.mirrorCount - offlineCount) * REFERENCE_FAULTY_FRACTION);
+                    index++) {
+                behaviors.add(faults.get(index % faults.size()));
+            }
+        }
+        checkArgument(
+                behaviors.size() <= spec.mirrorCount,
+                "%s faulty mirrors exceed the %s mirrors in all",
+                behaviors.size(),
+                spec.mirrorCount);
+        behaviors.addAll(Collections.nCopies(spec.mirrorCount - behaviors.size(), Behavior.HONEST));
+        Collections.shuffle(behaviors, random);
+        return behaviors;
+    }
+
+    private static boolean isLoopbackPortFree(int port) {
+        try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK_HOST))) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+}

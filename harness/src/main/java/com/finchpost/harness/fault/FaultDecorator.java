@@ -1,0 +1,150 @@
+package com.finchpost.harness.fault;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.PayloadQuery;
+import com.finchpost.replica.lookup.SectionHandler;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HandlerDecorator;
+import com.finchpost.server.Request;
+import com.finchpost.server.Response;
+import com.finchpost.server.Route;
+import com.finchpost.server.TrafficClass;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link Behavior} to the responses of an otherwise honest mirror. Status and metrics stay honest. */
+final class FaultDecorator implements HandlerDecorator {
+    static final Duration LAG = Duration.ofSeconds(10);
+
+    private static final String LOOKUP_PATH = "/v1/lookup";
+    private static final String DIRECTORY_PATH = "/v1/directory";
+    private static final String ROOT_PATH = "/v1/root";
+    private static final String TIME_PATH = "/v1/time";
+
+    private final Supplier<Behavior> behavior;
+    private final Supplier<@Nullable PinnedVersion> oldVersion;
+    private final Supplier<@Nullable SignedRoot> newestRoot;
+
+    FaultDecorator(
+            Supplier<Behavior> behavior,
+            Supplier<@Nullable PinnedVersion> oldVersion,
+            Supplier<@Nullable SignedRoot> newestRoot) {
+        this.behavior = behavior;
+        this.oldVersion = oldVersion;
+        this.newestRoot = newestRoot;
+    }
+
+    @Override
+    public Handler decorate(Route route, Handler honest) {
+        return route.trafficClass() == TrafficClass.OPERATIONS ? honest : new FaultyHandler(route, honest);
+    }
+
+    private final class FaultyHandler implements Handler {
+        private final String path;
+        private final boolean carriesSyncData;
+        private final Handler honest;
+        private final AtomicLong requestCount = new AtomicLong();
+
+        FaultyHandler(Route route, Handler honest) {
+            this.honest = honest;
+            path = route.path();
+            carriesSyncData = route.trafficClass() == TrafficClass.REPAIR || path.equals(PayloadQuery.PATH);
+        }
+
+        @Override
+        public CompletableFuture<Response> handle(Request request) throws Exception {
+            return switch (behavior.get()) {
+                case HONEST, VANISH, CHURN, UNREACHABLE, OFFLINE -> honest.handle(request);
+                case TAMPER -> forgeResponse(request, Forgery.CHANGED_VALUE);
+                case OMIT -> forgeResponse(request, Forgery.OMITTED_RECORD);
+                case FORGE_ABSENCE -> forgeResponse(request, Forgery.FORGED_ABSENCE);
+                case INTERMITTENT ->
+                    requestCount.incrementAndGet() % 5 == 0
+                            ? forgeResponse(request, Forgery.CHANGED_VALUE)
+                            : honest.handle(request);
+                case LIE_TO_CLIENTS ->
+                    path.equals(LOOKUP_PATH) ? forgeResponse(request, Forgery.CHANGED_VALUE) : honest.handle(request);
+                case MIX_VERSIONS -> serveOldVersion(request, newestRoot.get(), 0);
+                case FREEZE -> serveOldVersion(request, null, 0);
+                case ROLLBACK ->
+                    requestCount.incrementAndGet() % 2 == 0
+                            ? serveOldVersion(request, null, 0)
+                            : honest.handle(request);
+                case LAG ->
+                    path.equals(Announcement.PATH)
+                            ? honest.handle(request).thenCompose(response -> FaultyResponses.delayValue(response, LAG))
+                            : serveOldVersion(
+                                    request, null, getParameters(request).longParameter("min_version", 0));
+                case STALL -> FaultyResponses.stallResponse();
+                case TRICKLE -> honest.handle(request).thenApply(FaultyResponses::trickleBody);
+                case ENDLESS -> FaultyResponses.createEndlessResponse().toFuture();
+                case CORRUPT_SYNC ->
+                    carriesSyncData
+                            ? honest.handle(request).thenApply(FaultyResponses::flipRandomBit)
+                            : honest.handle(request);
+                case WITHHOLD_SYNC, OCCUPY_SLOTS ->
+                    carriesSyncData ? FaultyResponses.stallResponse() : honest.handle(request);
+            };
+        }
+
+        private CompletableFuture<Response> forgeResponse(Request request, Forgery forgery) throws Exception {
+            return honest.handle(request).thenApply(response -> {
+                try {
+                    return response.status() != 200
+                            ? response
+                            : switch (path) {
+                                case LOOKUP_PATH ->
+                                    response.withBody(
+                                            forgery.forgeAnswer(response.body(), TreeId.DATA, decodeQuery(request)));
+                                case DIRECTORY_PATH ->
+                                    response.withBody(forgery.forgeAnswer(
+                                            response.body(), TreeId.DIRECTORY, decodeQuery(request)));
+                                case SectionHandler.PATH ->
+                                    response.withBody(forgery.forgeSection(response.body(), decodeQuery(request)));
+                                case TIME_PATH -> FaultyResponses.flipRandomBit(response);
+                                default -> response;
+                            };
+                } catch (VerificationException e) {
+                    throw new IllegalStateException("the honest response does not decode", e);
+                }
+            });
+        }
+
+        /** Serves the pinned version under {@code claimedRoot}, or under its own root if that is null. */
+        private CompletableFuture<Response> serveOldVersion(
+                Request request, @Nullable SignedRoot claimedRoot, long minVersion) throws Exception {
+            PinnedVersion version = oldVersion.get();
+            if (version == null || !(path.equals(LOOKUP_PATH) || path.equals(ROOT_PATH))) {
+                return honest.handle(request);
+            }
+            SignedRoot root = requireNonNullElse(claimedRoot, version.root());
+            if (path.equals(ROOT_PATH) || root.getVersion() < minVersion) {
+                return Response.text(
+                                path.equals(ROOT_PATH) ? 200 : 409,
+                                root.getEncoded().toUtf8())
+                        .toFuture();
+            }
+            return version.answerQuery(decodeQuery(request), root).toFuture();
+        }
+    }
+
+    private static Query decodeQuery(Request request) throws VerificationException {
+        return Query.decode(BinaryParameters.decode("q", getParameters(request).requireParameter("q")));
+    }
+
+    private static Request getParameters(Request request) {
+        return request.method().equals("POST")
+                ? request.withQuery(request.bodyText().strip())
+                : request;
+    }
+}
