@@ -13,8 +13,10 @@ import {
   type AnswerMetadata,
   runQueryAttempt,
 } from './network/query-attempt.js';
+import { utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import { createPrefixRange, hashPartitionKey, Query, type TreeName } from './protocol/query.js';
+import { parseTrustRoot } from './protocol/trust-root.js';
 import { loadZstdDecoder } from './protocol/zstd.js';
 import { Directory, type NodeEntry } from './selection/directory.js';
 import { NodeSelector } from './selection/node-selector.js';
@@ -116,9 +118,17 @@ export class FinchpostClient {
    * @param configJson the parsed contents of `client.json`
    */
   static async open(configJson: unknown, options: ClientOptions): Promise<FinchpostClient> {
+    return FinchpostClient.openValidated((await parseClientConfig(configJson)).config, options);
+  }
+
+  /** Like `open`, for a `config` that has passed `parseClientConfig`, perhaps at build time. */
+  static async openValidated(
+    config: ClientConfig,
+    options: ClientOptions,
+  ): Promise<FinchpostClient> {
     // Compiles while the first request is in flight; verification awaits it and reports an error.
     loadZstdDecoder().catch(() => undefined);
-    const { config, trustRoot } = await parseClientConfig(configJson);
+    const trustRoot = parseTrustRoot(utf8ToBytes(config.trust_root));
     const client = new FinchpostClient(
       config,
       options,

@@ -13,7 +13,7 @@ export async function openClient(
   options: Omit<ClientOptions, 'store'> = {},
 ): Promise<FinchpostClient> {
   const { config } = await parseClientConfig(JSON.parse(await readFile(configPath, 'utf8')));
-  return FinchpostClient.open(config, {
+  return FinchpostClient.openValidated(config, {
     store: new FileStateStore(statePath),
     fetch: createNodeFetch(config),
     ...options,

@@ -4,30 +4,33 @@ import type { NodeSelector } from './node-selector.js';
 /** The first this many candidates, and every this-many-th after them, are from the own region. */
 const OWN_REGION_PERIOD = 6;
 
+type Group = 'local' | 'remote' | 'penalized';
+
 /** One pass over the mirrors, in the candidate order of docs/client.md. */
 export class CandidateQueue {
   readonly #preferred: NodeEntry[];
-  readonly #local: NodeEntry[] = [];
-  readonly #remote: NodeEntry[] = [];
-  readonly #penalized: NodeEntry[] = [];
+  readonly #unordered: Record<Group, NodeEntry[]> = { local: [], remote: [], penalized: [] };
+  /** Each group is ordered on first use, because most searches end at a preferred mirror. */
+  readonly #groups: Partial<Record<Group, NodeEntry[]>> = {};
   /** The regions to take in turn; empty if the own region is known. */
   readonly #rotation: readonly string[];
   #takenCount = 0;
 
-  constructor(mirrors: readonly NodeEntry[], selector: NodeSelector) {
+  constructor(
+    private readonly mirrors: readonly NodeEntry[],
+    private readonly selector: NodeSelector,
+  ) {
     const { ownRegion } = selector;
     this.#preferred = selector.listPreferred(mirrors);
-    for (const node of selector.orderByWeight(mirrors)) {
+    for (const node of mirrors) {
       if (this.#preferred.includes(node)) continue;
-      if (node.status !== 'online' || selector.getRemainingPenaltyMs(node) > 0)
-        this.#penalized.push(node);
-      else (node.region === ownRegion ? this.#local : this.#remote).push(node);
+      const isPenalized = node.status !== 'online' || selector.getRemainingPenaltyMs(node) > 0;
+      const regionGroup = node.region === ownRegion ? 'local' : 'remote';
+      this.#unordered[isPenalized ? 'penalized' : regionGroup].push(node);
     }
-    // Demoted mirrors have the longest penalties, so they come last.
-    this.#penalized.sort(
-      (left, right) => selector.getRemainingPenaltyMs(left) - selector.getRemainingPenaltyMs(right),
-    );
-    this.#rotation = ownRegion ? [] : [...new Set(this.#remote.map((node) => node.region))];
+    this.#rotation = ownRegion
+      ? []
+      : [...new Set(this.#unordered.remote.map((node) => node.region))];
   }
 
   get rotatingRegionCount(): number {
@@ -35,9 +38,7 @@ export class CandidateQueue {
   }
 
   get isEmpty(): boolean {
-    return [this.#preferred, this.#local, this.#remote, this.#penalized].every(
-      (nodes) => nodes.length === 0,
-    );
+    return this.#takenCount >= this.mirrors.length;
   }
 
   /**
@@ -50,17 +51,32 @@ export class CandidateQueue {
       (!isWidened && position <= OWN_REGION_PERIOD) || position % OWN_REGION_PERIOD === 0;
     return (
       this.#preferred.shift() ??
-      (isLocalTurn ? this.#local.shift() : undefined) ??
+      (isLocalTurn ? this.#getGroup('local').shift() : undefined) ??
       this.#takeRemote(position, failedRegion) ??
-      this.#local.shift() ??
-      this.#penalized.shift()
+      this.#getGroup('local').shift() ??
+      this.#getGroup('penalized').shift()
     );
   }
 
   #takeRemote(position: number, failedRegion: string | undefined): NodeEntry | undefined {
-    if (this.#rotation.length === 0) return this.#remote.shift();
+    if (this.#rotation.length === 0) return this.#getGroup('remote').shift();
     const region = failedRegion ?? this.#rotation[position % this.#rotation.length];
-    const index = this.#remote.findIndex((node) => node.region === region);
-    return this.#remote.splice(Math.max(index, 0), 1)[0];
+    const index = this.#getGroup('remote').findIndex((node) => node.region === region);
+    return this.#getGroup('remote').splice(Math.max(index, 0), 1)[0];
+  }
+
+  #getGroup(group: Group): NodeEntry[] {
+    if (!this.#groups[group]) {
+      const { selector } = this;
+      const nodes = selector.orderByWeight(this.#unordered[group]);
+      // Demoted mirrors have the longest penalties, so they come last.
+      if (group === 'penalized')
+        nodes.sort(
+          (left, right) =>
+            selector.getRemainingPenaltyMs(left) - selector.getRemainingPenaltyMs(right),
+        );
+      this.#groups[group] = nodes;
+    }
+    return this.#groups[group];
   }
 }

@@ -1,5 +1,6 @@
 /** The background worker: the only part of the extension that uses the network. */
 import {
+  type ClientConfig,
   type FetchFunction,
   FinchpostClient,
   getErrorMessage,
@@ -30,7 +31,7 @@ const log = new DiagnosticsLog();
 let pendingClient: Promise<FinchpostClient> | undefined;
 
 function getClient(): Promise<FinchpostClient> {
-  pendingClient ??= FinchpostClient.open(JSON.parse(CLIENT_CONFIG_JSON), {
+  pendingClient ??= FinchpostClient.openValidated(JSON.parse(CLIENT_CONFIG_JSON) as ClientConfig, {
     store: new IndexedDbStateStore(STATE_DATABASE_NAME),
     sessionStore,
     fetch: fetchWithoutIdentifier,
