@@ -5,5 +5,9 @@ import picocli.CommandLine.Command;
 @Command(
         name = "bench",
         description = "Run a benchmark; see docs/performance.md.",
-        subcommands = {})
+        subcommands = {
+            NetworkBenchCommand.class,
+            BlackoutBenchCommand.class,
+            HonestMirrorBenchCommand.class,
+        })
 public final class BenchCommand {}

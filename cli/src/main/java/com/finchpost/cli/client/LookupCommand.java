@@ -17,6 +17,7 @@ import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.proof.RangeResult;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -116,7 +117,8 @@ public final class LookupCommand implements Callable<Integer> {
                 "--after '%s' must start with '%s'",
                 afterKey,
                 CompanyKeys.REVIEW_PREFIX);
-        return CompanyKeys.parseKey(companies.getFirst(), afterKey).sortKey().appendByte(0);
+        return RangeResult.computeCursor(
+                CompanyKeys.parseKey(companies.getFirst(), afterKey).sortKey());
     }
 
     private FinchpostClient buildClient() throws IOException {

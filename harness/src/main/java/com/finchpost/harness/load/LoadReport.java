@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** The merged and checked results of any number of readers and writers. */
 public final class LoadReport {
-    private static final int WINDOW_SECONDS = 10;
+
     private static final List<LoadCounter> COST_COUNTERS = List.of(
             LoadCounter.BYTES_SENT,
             LoadCounter.LOOKUP_ATTEMPTS,
@@ -80,11 +80,11 @@ public final class LoadReport {
         figures.putRounded("p999_ms", total.computeWaitMillis(99.9, ClientClass.values()))
                 .putRounded(
                         "worst_10s_p99_ms",
-                        findWorstWindow(window -> window.computeWaitMillis(99, ClientClass.values())))
+                        findWorstWindow(10, window -> window.computeWaitMillis(99, ClientClass.values())))
                 .putRounded("origin_share", total.computePerLookup(LoadCounter.ORIGIN_ANSWERS))
                 .putRounded(
                         "worst_10s_origin_share",
-                        findWorstWindow(window -> window.computePerLookup(LoadCounter.ORIGIN_ANSWERS)))
+                        findWorstWindow(10, window -> window.computePerLookup(LoadCounter.ORIGIN_ANSWERS)))
                 .putCount("origin_attempts", total.getCount(LoadCounter.ORIGIN_ATTEMPTS))
                 .putCount("rejected_responses", total.getCount(LoadCounter.REJECTED_RESPONSES))
                 .putCount("unavailable_responses", total.getCount(LoadCounter.UNAVAILABLE_RESPONSES))
@@ -138,10 +138,11 @@ public final class LoadReport {
                         .compute(measured.stream().map(WrittenEdit::waitMillis).toList()));
     }
 
-    private double findWorstWindow(ToDoubleFunction<IntervalStatistics> figure) {
+    /** Returns the maximum of {@code figure} over all intervals of {@code windowSeconds}. */
+    public double findWorstWindow(int windowSeconds, ToDoubleFunction<IntervalStatistics> figure) {
         return seconds.keySet().stream()
-                .limit(Math.max(1, seconds.size() - WINDOW_SECONDS + 1))
-                .mapToDouble(second -> figure.applyAsDouble(mergeSeconds(second, second + WINDOW_SECONDS)))
+                .limit(Math.max(1, seconds.size() - windowSeconds + 1))
+                .mapToDouble(second -> figure.applyAsDouble(mergeSeconds(second, second + windowSeconds)))
                 .max()
                 .orElse(Double.NaN);
     }

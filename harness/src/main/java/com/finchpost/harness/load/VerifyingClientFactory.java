@@ -28,6 +28,14 @@ public record VerifyingClientFactory(
         IntFunction<ChannelCustomizer> networkPath,
         ObjIntConsumer<ClientBuilder> options)
         implements SimulatedClient.Factory {
+    /** Returns a factory that applies {@code moreOptions} after this one's options. */
+    public VerifyingClientFactory withOptions(ObjIntConsumer<ClientBuilder> moreOptions) {
+        return new VerifyingClientFactory(network, eventLoops, networkPath, (builder, clientIndex) -> {
+            options.accept(builder, clientIndex);
+            moreOptions.accept(builder, clientIndex);
+        });
+    }
+
     @Override
     public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
         HttpTransport transport = network.createTransport(

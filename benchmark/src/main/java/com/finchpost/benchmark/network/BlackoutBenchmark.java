@@ -1,0 +1,114 @@
+package com.finchpost.benchmark.network;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.client.selection.DeviceClock;
+import com.finchpost.harness.cluster.ClusterNode;
+import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.load.ClientClass;
+import com.finchpost.harness.load.Figures;
+import com.finchpost.harness.load.LoadReport;
+import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.harness.load.SimulatedClient;
+import com.finchpost.harness.load.VerifyingClientFactory;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * On top of the reference faults, the mirrors of whole regions fall silent under load, and the clients there restart:
+ * they keep their stored state, but lose their connections and their time proofs. The first region is lost after a
+ * fifth of the measured time, and the others after half of it.
+ */
+public final class BlackoutBenchmark {
+    private final FleetSettings settings;
+    private final Fleet fleet;
+    private final Set<String> lostRegions = ConcurrentHashMap.newKeySet();
+
+    private BlackoutBenchmark(FleetSettings settings, Fleet fleet) {
+        this.settings = settings;
+        this.fleet = fleet;
+    }
+
+    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount)
+            throws IOException, InterruptedException, ExecutionException {
+        checkArgument(
+                lostRegionCount >= 1 && lostRegionCount <= settings.regionCount(),
+                "lost region count is %s; expected 1 to %s",
+                lostRegionCount,
+                settings.regionCount());
+        try (Fleet fleet = Fleet.start(settings.createClusterSpec().referenceFaults())) {
+            return new BlackoutBenchmark(settings, fleet).measureBlackout(settings.startSchedule(), lostRegionCount);
+        }
+    }
+
+    private BenchmarkResult measureBlackout(LoadSchedule schedule, int lostRegionCount)
+            throws IOException, InterruptedException, ExecutionException {
+        FutureTask<Set<String>> faults = new FutureTask<>(() -> {
+            loseRegions(fleet.regions.subList(0, 1), schedule, 0.2);
+            loseRegions(fleet.regions.subList(1, lostRegionCount), schedule, 0.5);
+            return lostRegions;
+        });
+        Thread.startVirtualThread(faults);
+        LoadReport report = fleet.runLoad(settings, schedule, createRestartingClients());
+        faults.get();
+        Figures figures = report.summarize()
+                .putRounded(
+                        "worst_1s_p99_ms",
+                        report.findWorstWindow(1, second -> second.computeWaitMillis(99, ClientClass.values())));
+        return BenchmarkResult.of(figures, report);
+    }
+
+    private void loseRegions(List<String> regions, LoadSchedule schedule, double elapsedShare)
+            throws IOException, InterruptedException {
+        double dueSecond = schedule.getFirstMeasuredSecond() + elapsedShare * schedule.durationSeconds();
+        Thread.sleep(Math.max(0, (long) (dueSecond * 1000) - System.currentTimeMillis()));
+        List<String> mirrorIds = regions.stream()
+                .flatMap(region -> fleet.listMirrorsIn(region).stream())
+                .filter(mirror -> mirror.behavior() != Behavior.OFFLINE)
+                .map(ClusterNode::id)
+                .toList();
+        fleet.cluster.setBehavior(mirrorIds, Behavior.UNREACHABLE);
+        lostRegions.addAll(regions);
+    }
+
+    private SimulatedClient.Factory createRestartingClients() {
+        VerifyingClientFactory clients = fleet.createClientFactory(settings)
+                .withOptions((builder, clientIndex) ->
+                        builder.clock(new RestartingClock(fleet.getClientRegion(clientIndex))));
+        return (clientIndex, recorder) -> {
+            String region = fleet.getClientRegion(clientIndex);
+            AtomicBoolean restarted = new AtomicBoolean(lostRegions.contains(region));
+            SimulatedClient client = clients.createClient(clientIndex, recorder);
+            return new SimulatedClient(
+                    company -> {
+                        if (lostRegions.contains(region) && !restarted.getAndSet(true)) {
+                            client.transport().closeConnections();
+                        }
+                        return client.lookup().apply(company);
+                    },
+                    client.transport(),
+                    client.resources());
+        };
+    }
+
+    /** A monotonic clock that jumps at the restart, which voids the client's time proof. */
+    private final class RestartingClock implements DeviceClock {
+        private static final long JUMP_MILLIS = 3_000;
+
+        private final String region;
+
+        RestartingClock(String region) {
+            this.region = region;
+        }
+
+        @Override
+        public long readMonotonicMillis() {
+            return SYSTEM.readMonotonicMillis() + (lostRegions.contains(region) ? JUMP_MILLIS : 0);
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package com.finchpost.benchmark.network;
+
+import com.finchpost.client.NetworkProfile;
+import com.finchpost.files.DurableFiles;
+import com.finchpost.harness.cluster.ClusterNode;
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.LoadReport;
+import com.finchpost.harness.load.LoadResult;
+import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.harness.load.ReadLoad;
+import com.finchpost.harness.load.SimulatedClient;
+import com.finchpost.harness.load.VerifyingClientFactory;
+import com.finchpost.harness.load.WriteLoad;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.EventLoops;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
+
+/** A running cluster in a temporary directory, for one measurement. It is also removed if the JVM is interrupted. */
+final class Fleet implements Closeable {
+    final LocalCluster cluster;
+    final NetworkProfile network;
+    final List<String> regions;
+    final EventLoops eventLoops = createEventLoops();
+
+    private final Path directory;
+    private final List<ChannelCustomizer> linkDelays;
+    private final List<LoadResult> writeResults = new ArrayList<>();
+    private final Thread shutdownHook = new Thread(this::removeCluster);
+
+    private Fleet(ClusterSpec spec) throws IOException {
+        directory = Files.createTempDirectory("finchpost-bench-");
+        cluster = LocalCluster.create(directory, spec);
+        network = NetworkProfile.of(cluster.getClientConfig());
+        regions = cluster.getTopology().listRegions();
+        linkDelays =
+                regions.stream().map(cluster.getTopology()::createLinkDelay).toList();
+    }
+
+    /** Returns when every node is ready. If the start fails, the directory stays, for its logs. */
+    static Fleet start(ClusterSpec spec) throws IOException {
+        Fleet fleet = new Fleet(spec);
+        Runtime.getRuntime().addShutdownHook(fleet.shutdownHook);
+        try {
+            fleet.cluster.startAll();
+        } catch (IOException e) {
+            Runtime.getRuntime().removeShutdownHook(fleet.shutdownHook);
+            throw e;
+        }
+        return fleet;
+    }
+
+    /** Leaves most processors to the nodes. */
+    static EventLoops createEventLoops() {
+        return EventLoops.create(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+    }
+
+    String getClientRegion(int clientIndex) {
+        return regions.get(clientIndex % regions.size());
+    }
+
+    ChannelCustomizer getLinkDelay(int clientIndex) {
+        return linkDelays.get(clientIndex % regions.size());
+    }
+
+    List<ClusterNode> listMirrorsIn(String region) {
+        return cluster.getMirrors().stream()
+                .filter(mirror -> mirror.region().equals(region))
+                .toList();
+    }
+
+    VerifyingClientFactory createClientFactory(FleetSettings settings) {
+        return new VerifyingClientFactory(
+                network,
+                eventLoops,
+                this::getLinkDelay,
+                (builder, clientIndex) -> builder.racePolicy(settings.racePolicy())
+                        .region(settings.regionIsKnown() ? getClientRegion(clientIndex) : null));
+    }
+
+    /** Writes edits without any reads. Later loads continue the edit stream, and check answers against all of it. */
+    void writeBacklog(Dataset dataset, int seconds, int editsPerSecond) throws IOException, InterruptedException {
+        writeResults.add(writeEdits(dataset, LoadSchedule.startNow(0, seconds), editsPerSecond));
+    }
+
+    /** Runs the read load and the write load together, and checks the answers. */
+    LoadReport runLoad(FleetSettings settings, LoadSchedule schedule, SimulatedClient.Factory clients)
+            throws IOException, InterruptedException, ExecutionException {
+        FutureTask<LoadResult> writes =
+                new FutureTask<>(() -> writeEdits(settings.dataset(), schedule, settings.editsPerSecond()));
+        Thread.startVirtualThread(writes);
+        long editCount = countWrittenEdits() + WriteLoad.countEdits(schedule, settings.editsPerSecond());
+        LoadResult reads = ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, editCount);
+        writeResults.add(writes.get());
+        return new LoadReport(
+                Stream.concat(Stream.of(reads), writeResults.stream()).toList());
+    }
+
+    @Override
+    public void close() {
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        eventLoops.close();
+        removeCluster();
+    }
+
+    private LoadResult writeEdits(Dataset dataset, LoadSchedule schedule, int editsPerSecond)
+            throws IOException, InterruptedException {
+        return WriteLoad.run(dataset, cluster.getAdminConfig(), schedule, editsPerSecond, countWrittenEdits());
+    }
+
+    private long countWrittenEdits() {
+        return writeResults.stream().mapToLong(result -> result.edits().size()).sum();
+    }
+
+    private void removeCluster() {
+        try {
+            cluster.close();
+            DurableFiles.deleteRecursively(directory);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package com.finchpost.cli.bench;
+
+import com.finchpost.benchmark.network.BenchmarkResult;
+import com.finchpost.benchmark.network.HonestMirrorBenchmark;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "honest-mirror", description = "Time how long new clients take to find the only honest mirror.")
+public final class HonestMirrorBenchCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--mirrors", description = "Mirrors, the honest one included.")
+    private int mirrorCount = 1400;
+
+    @Option(names = "--lying-share", description = "Fraction of the other mirrors that lie. The rest are silent.")
+    private double lyingShare = 0.1;
+
+    @Option(names = "--clients", description = "Clients, each with its own search.")
+    private int clientCount = 16;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws Exception {
+        BenchmarkResult result = HonestMirrorBenchmark.run(mirrorCount, lyingShare, clientCount);
+        spec.commandLine().getOut().println(result.figures().format(json));
+        return result.wrongAnswerCount() == 0 ? 0 : 1;
+    }
+}
