@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.function.LongSupplier;
 
 /**
  * Limits how long a vote or an acknowledgement can wait for the rest of its majority.
@@ -18,24 +17,19 @@ final class Acknowledgements {
 
     private record Confirmation(long sentNanos, LongConsumer matchIndexLimiter) {}
 
-    private final LongSupplier nanoClock;
     private final Map<String, Confirmation> confirmations = new HashMap<>();
     private long electionTerm;
     private long electionStartNanos;
 
-    Acknowledgements(LongSupplier nanoClock) {
-        this.nanoClock = nanoClock;
-    }
-
     boolean isExpired(long sentNanos) {
-        return nanoClock.getAsLong() - sentNanos > LIFETIME.toNanos();
+        return System.nanoTime() - sentNanos > LIFETIME.toNanos();
     }
 
     /** Returns when the first vote request of the newest term was sent. */
     synchronized long getElectionStartNanos(long term) {
         if (term > electionTerm) {
             electionTerm = term;
-            electionStartNanos = nanoClock.getAsLong();
+            electionStartNanos = System.nanoTime();
         }
         return electionStartNanos;
     }

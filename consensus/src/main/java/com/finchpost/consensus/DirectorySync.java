@@ -1,12 +1,10 @@
 package com.finchpost.consensus;
 
 import com.finchpost.files.DurableFiles;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -49,7 +47,11 @@ final class DirectorySync {
         Path known = syncedOpenSegment;
         if (known == null || truncated.get() || !Files.exists(known)) {
             DurableFiles.syncPath(directory);
-            syncedOpenSegment = listFiles("log_inprogress_").stream().findAny().orElse(null);
+            syncedOpenSegment = SegmentFile.listSegments(directory).stream()
+                    .filter(segment -> segment.lastIndex() == null)
+                    .map(SegmentFile::path)
+                    .findAny()
+                    .orElse(null);
         }
     }
 
@@ -60,20 +62,14 @@ final class DirectorySync {
     /** Call after an append has been flushed, before the next append begins. */
     void syncTruncation() throws IOException {
         if (truncated.getAndSet(false)) {
-            for (Path segment : listFiles("log_")) {
+            for (SegmentFile segment : SegmentFile.listSegments(directory)) {
                 try {
-                    DurableFiles.syncPath(segment);
+                    DurableFiles.syncPath(segment.path());
                 } catch (NoSuchFileException _) {
                     // Purged since it was listed.
                 }
             }
             DurableFiles.syncPath(directory);
         }
-    }
-
-    private List<Path> listFiles(String prefix) throws IOException {
-        return MoreFiles.listFiles(directory).stream()
-                .filter(file -> file.getFileName().toString().startsWith(prefix))
-                .toList();
     }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 
@@ -13,13 +12,7 @@ record GatedHandler(RaftHandler delegate, VoteGate gate) implements RaftHandler 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (!gate.permitsVote(request)) {
-            return RequestVoteReplyProto.newBuilder()
-                    .setServerReply(RaftRpcReplyProto.newBuilder()
-                            .setRequestorId(request.getServerRequest().getRequestorId())
-                            .setReplyId(request.getServerRequest().getReplyId())
-                            .setSuccess(false))
-                    .setTerm(gate.requireFloor().term())
-                    .build();
+            return RatisTypes.createVoteRefusal(request, gate.requireFloor().term());
         }
         RequestVoteReplyProto reply = delegate.requestVote(request);
         if (!request.getPreVote() && reply.getServerReply().getSuccess()) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param runtimeDirectory a directory on tmpfs for the restart marker; when it is null or on another file system, every
  *     start waits for peers
  * @param tls required unless every address is a loopback address
- * @param retainedEntryCount log indexes kept behind the durable state, and the interval between compactions
+ * @param retainedEntryCount entries that a compaction keeps, and the interval between compactions; both are also limited to 10 KB times this count
  */
 public record LogConfig(
         String clusterId,

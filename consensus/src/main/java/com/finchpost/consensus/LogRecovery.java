@@ -1,15 +1,12 @@
 package com.finchpost.consensus;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -25,7 +22,6 @@ import org.slf4j.LoggerFactory;
  */
 final class LogRecovery {
     private static final Logger LOG = LoggerFactory.getLogger(LogRecovery.class);
-    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)(?:-(\\d+))?");
 
     /**
      * @param lastIndex of the last readable entry
@@ -80,10 +76,11 @@ final class LogRecovery {
 
     private static List<Segment> readSegments(Path directory, LogPosition applied) throws IOException {
         List<Segment> segments = new ArrayList<>();
-        for (Path file : MoreFiles.listFiles(directory)) {
-            Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
+        for (SegmentFile named : SegmentFile.listSegments(directory)) {
+            Path file = named.path();
             LogSegmentPath segmentPath = LogSegmentPath.matchLogSegment(file);
-            if (segmentPath == null || !name.matches()) {
+            if (segmentPath == null) {
+                // An empty open segment, which Ratis has just deleted.
                 continue;
             }
             AtomicBoolean conflicting = new AtomicBoolean();
@@ -98,12 +95,11 @@ final class LogRecovery {
                             conflicting.set(true);
                         }
                     });
-            long firstIndex = Long.parseLong(name.group(1));
+            long firstIndex = named.firstIndex();
             long lastIndex = firstIndex + entryCount - 1;
             segments.add(new Segment(
-                    file, firstIndex, lastIndex, Long.toString(lastIndex).equals(name.group(2)), conflicting.get()));
+                    file, firstIndex, lastIndex, Objects.equals(named.lastIndex(), lastIndex), conflicting.get()));
         }
-        segments.sort(Comparator.comparingLong(Segment::firstIndex));
         return segments;
     }
 }

@@ -110,6 +110,11 @@ final class PeerClient implements AutoCloseable {
         return reply;
     }
 
+    /** Keeps a connection open and detects a dead one early, so that an election does not have to. */
+    void sendPing(String memberId) {
+        var _ = call(memberId, PeerMethod.PING, new byte[0], Duration.ofSeconds(1));
+    }
+
     private synchronized Connection getConnection(Route route) {
         checkState(!closed, "the log is closed");
         Connection connection = connections.get(route);

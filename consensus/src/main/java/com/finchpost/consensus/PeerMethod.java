@@ -10,6 +10,7 @@ import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 
 /** The calls between members: unary gRPC methods whose messages are byte arrays. */
 enum PeerMethod {
+    PING,
     REQUEST_VOTE,
     APPEND_ENTRIES,
     REPORT_LOG,

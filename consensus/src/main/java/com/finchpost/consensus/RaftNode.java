@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class RaftNode implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int POLLS_PER_PING = 10;
     private static final byte[] NO_CONTENT = {};
 
     private interface Task {
@@ -46,6 +47,7 @@ final class RaftNode implements ReplicatedLog {
     private final Thread lifecycleThread;
     private final Thread monitorThread;
     private final AtomicBoolean stopped = new AtomicBoolean();
+    private long pollCount;
 
     private RaftNode(LogConfig config, StateMachine stateMachine, LogDirectory directory) throws IOException {
         this.config = config;
@@ -92,6 +94,12 @@ final class RaftNode implements ReplicatedLog {
     private void monitorServer() throws IOException {
         proposer.abandonCallsToFormerLeaders();
         exports.releaseIdleExports();
+        if (++pollCount % POLLS_PER_PING == 0) {
+            getStatus().members().stream()
+                    .map(Member::id)
+                    .filter(id -> !id.equals(config.nodeId()))
+                    .forEach(peers::sendPing);
+        }
         Optional<RatisServer> server = getServer();
         try {
             if (server.isPresent()) {
@@ -115,6 +123,7 @@ final class RaftNode implements ReplicatedLog {
 
     private byte[] dispatchCall(PeerMethod method, byte[] request) throws IOException, AppendException {
         return switch (method) {
+            case PING -> NO_CONTENT;
             case REQUEST_VOTE ->
                 lifecycle
                         .requireRunning()

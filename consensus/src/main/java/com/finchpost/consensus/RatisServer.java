@@ -39,6 +39,7 @@ final class RatisServer implements RaftHandler, AutoCloseable {
     private final Division division;
     private final DirectorySync directorySync;
     private final Consumer<Throwable> fatalErrorHandler;
+    private final PreVoteTieBreaker tieBreaker = new PreVoteTieBreaker();
     private final ClientId clientId = ClientId.randomId();
     private volatile long leaderContactNanos = System.nanoTime();
     private int unstoredTermCheckCount;
@@ -66,9 +67,13 @@ final class RatisServer implements RaftHandler, AutoCloseable {
                 .setGroup(RaftGroup.valueOf(groupId, RatisTypes.toPeers(config.members())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.createProperties(directory.getRatisRoot(), config.retainedEntryCount()))
-                .setParameters(new RatisTransport(sender, directorySync, fatalErrorHandler).toParameters())
+                .setParameters(new RatisTransport(sender, directorySync, tieBreaker, fatalErrorHandler).toParameters())
                 .setStateMachine(new StateMachineAdapter(
-                        state, applied, directorySync, config.retainedEntryCount(), fatalErrorHandler))
+                        state,
+                        applied,
+                        directorySync,
+                        new LogRetention(segmentDirectory, config.retainedEntryCount()),
+                        fatalErrorHandler))
                 .build();
         try {
             division = server.getDivision(groupId);
@@ -87,7 +92,7 @@ final class RatisServer implements RaftHandler, AutoCloseable {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        return server.requestVote(request);
+        return tieBreaker.losesTie(request) ? RatisTypes.createVoteRefusal(request, 0) : server.requestVote(request);
     }
 
     @Override

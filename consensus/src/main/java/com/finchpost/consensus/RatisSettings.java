@@ -67,12 +67,8 @@ final class RatisSettings {
     }
 
     private static void configureCompaction(RaftProperties properties, int retainedEntryCount) {
-        Snapshot.setAutoTriggerEnabled(properties, true);
-        Snapshot.setAutoTriggerThreshold(properties, retainedEntryCount);
-        Snapshot.setTriggerWhenStopEnabled(properties, false);
-        // Otherwise a dead peer blocks purging.
-        Log.setPurgeUptoSnapshotIndex(properties, true);
-        Log.setPurgePreservationLogNum(properties, retainedEntryCount);
+        // StateMachineAdapter purges the log itself, whatever the peers have received.
+        Snapshot.setAutoTriggerEnabled(properties, false);
         Log.setPurgeGap(properties, 1);
         // Only whole segments are purged, so a segment of small entries must not outlast the retention by much.
         SizeInBytes segmentSize = SizeInBytes.valueOf(

@@ -44,15 +44,21 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     private final RaftSender sender;
     private final DirectorySync directorySync;
+    private final PreVoteTieBreaker tieBreaker;
     private final Consumer<Throwable> fatalErrorHandler;
-    private final Acknowledgements acknowledgements = new Acknowledgements(System::nanoTime);
+    private final Acknowledgements acknowledgements = new Acknowledgements();
     private long votedTerm;
     private int voteCount;
     private long electedTerm;
 
-    RatisTransport(RaftSender sender, DirectorySync directorySync, Consumer<Throwable> fatalErrorHandler) {
+    RatisTransport(
+            RaftSender sender,
+            DirectorySync directorySync,
+            PreVoteTieBreaker tieBreaker,
+            Consumer<Throwable> fatalErrorHandler) {
         this.sender = sender;
         this.directorySync = directorySync;
+        this.tieBreaker = tieBreaker;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -71,6 +77,7 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
+            tieBreaker.recordOwnRequest(request);
             return sender.requestVote(request);
         }
         // The candidate's vote for itself must be durable before it can win.

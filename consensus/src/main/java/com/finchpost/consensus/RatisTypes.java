@@ -5,6 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -30,6 +33,16 @@ final class RatisTypes {
         return request.getEntriesCount() == 0
                 ? toPosition(request.getPreviousLog())
                 : toPosition(request.getEntriesList().getLast());
+    }
+
+    static RequestVoteReplyProto createVoteRefusal(RequestVoteRequestProto request, long term) {
+        return RequestVoteReplyProto.newBuilder()
+                .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setRequestorId(request.getServerRequest().getRequestorId())
+                        .setReplyId(request.getServerRequest().getReplyId())
+                        .setSuccess(false))
+                .setTerm(term)
+                .build();
     }
 
     static List<Member> toMembers(Collection<RaftPeer> peers) {

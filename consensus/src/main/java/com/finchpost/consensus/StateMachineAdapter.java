@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -29,23 +28,21 @@ final class StateMachineAdapter extends BaseStateMachine {
 
     private final ExclusiveState state;
     private final DirectorySync directorySync;
-    private final int compactionInterval;
+    private final LogRetention retention;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile LogPosition snapshot;
-    private long lastCompactionIndex;
 
     StateMachineAdapter(
             ExclusiveState state,
             LogPosition applied,
             DirectorySync directorySync,
-            int compactionInterval,
+            LogRetention retention,
             Consumer<Throwable> fatalErrorHandler) {
         this.state = state;
         this.directorySync = directorySync;
-        this.compactionInterval = compactionInterval;
+        this.retention = retention;
         this.fatalErrorHandler = fatalErrorHandler;
         snapshot = applied;
-        lastCompactionIndex = applied.index();
         setLastAppliedTermIndex(TermIndex.valueOf(applied.term(), applied.index()));
     }
 
@@ -58,10 +55,14 @@ final class StateMachineAdapter extends BaseStateMachine {
                     RatisTypes.toPosition(entry),
                     entry.getStateMachineLogEntry().getLogData());
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            if (retention.countEntry(entry.getSerializedSize()) && !state.isCompactionSuspended()) {
+                compactLog(entry.getIndex());
+            }
             return CompletableFuture.completedFuture(Message.valueOf(ByteString.copyFrom(reply)));
-        } catch (RuntimeException | Error e) {
+        } catch (IOException | RuntimeException | Error e) {
             fatalErrorHandler.accept(e);
-            throw e;
+            // Unlike a failed future, an exception keeps Ratis from applying the next entry.
+            throw new IllegalStateException("applying index " + entry.getIndex() + " failed", e);
         }
     }
 
@@ -79,27 +80,16 @@ final class StateMachineAdapter extends BaseStateMachine {
         return new FileListSnapshotInfo(List.of(), position.term(), position.index());
     }
 
-    /** Ratis repeats this call after every entry until the snapshot is recent, so it keeps its own interval. */
-    @Override
-    public long takeSnapshot() throws IOException {
-        long appliedIndex = getLastAppliedTermIndex().getIndex();
-        if (appliedIndex - lastCompactionIndex < compactionInterval || state.isCompactionSuspended()) {
-            return RaftLog.INVALID_LOG_INDEX;
+    /** Replaces Ratis's snapshot trigger, which ignores bytes and counts from zero after every restart. */
+    private void compactLog(long appliedIndex) throws IOException {
+        LogPosition durable = state.makeDurable();
+        // The membership file must be durable before the entry that it copies is purged.
+        directorySync.syncRenames();
+        if (snapshot.isBefore(durable)) {
+            snapshot = durable;
         }
-        lastCompactionIndex = appliedIndex;
-        try {
-            LogPosition durable = state.makeDurable();
-            // The membership file must be durable before the entry that it copies is purged.
-            directorySync.syncRenames();
-            if (snapshot.isBefore(durable)) {
-                snapshot = durable;
-                return durable.index();
-            }
-            return RaftLog.INVALID_LOG_INDEX;
-        } catch (IOException | RuntimeException e) {
-            fatalErrorHandler.accept(e);
-            throw e;
-        }
+        long purgeIndex = Math.min(durable.index(), retention.computePurgeIndex(appliedIndex));
+        var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(purgeIndex);
     }
 
     /** Called by the log writer before each flush, on leaders and followers. */

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.finchpost.protocol.codec.Json;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ final class ListStateMachine implements StateMachine {
 
     final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     final AtomicInteger installCount = new AtomicInteger();
+    volatile long checkpointPaddingBytes;
     private final Path file;
     private final List<String> entries = new ArrayList<>();
     private LogPosition position;
@@ -75,12 +77,15 @@ final class ListStateMachine implements StateMachine {
     @Override
     public synchronized void createCheckpoint(Path directory) throws IOException {
         Files.copy(file, Files.createDirectories(directory.resolve("nested")).resolve("state.json"));
-        Files.createFile(directory.resolve("empty"));
+        try (RandomAccessFile padding =
+                new RandomAccessFile(directory.resolve("padding").toFile(), "rw")) {
+            padding.setLength(checkpointPaddingBytes);
+        }
     }
 
     @Override
     public synchronized void installCheckpoint(Path directory) throws IOException {
-        Files.delete(directory.resolve("empty"));
+        Files.delete(directory.resolve("padding"));
         Files.move(directory.resolve("nested/state.json"), file, StandardCopyOption.ATOMIC_MOVE);
         loadState();
         installCount.incrementAndGet();
