@@ -11,6 +11,7 @@ import com.finchpost.cli.demo.DemoCommand;
 import com.finchpost.cli.harness.ClusterCommand;
 import com.finchpost.cli.harness.GenerateCommand;
 import com.finchpost.cli.load.LoadCommand;
+import com.finchpost.cli.mirror.MirrorCommand;
 import com.finchpost.cli.operator.OriginCommand;
 import com.google.common.base.Throwables;
 import java.io.PrintWriter;
@@ -35,6 +36,7 @@ import picocli.CommandLine.Command;
             WriteCommand.class,
             DemoCommand.class,
             ClusterCommand.class,
+            MirrorCommand.class,
             GenerateCommand.class,
             LoadCommand.class,
             BenchCommand.class,

@@ -1,0 +1,169 @@
+package com.finchpost.cli.mirror;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.mirror.enrolment.Enroller;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.replica.enrolment.Invitation;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Ascii;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code finchpost mirror join}. */
+@Command(
+        name = "join",
+        sortOptions = false,
+        description =
+                "Create a key, enrol with an invitation, synchronise and serve. Repeat it to change the settings.")
+public final class MirrorJoinCommand implements Callable<Integer> {
+    /** Below this, the store's write-ahead log and compaction output alone could exceed the quota. */
+    private static final long MIN_DISK_QUOTA_BYTES = 500_000_000;
+
+    private static final int MAX_TOKEN_BYTES = 1024 * 1024;
+    private static final Path DATA_DIRECTORY = Path.of("data");
+
+    @Spec
+    private CommandSpec spec;
+
+    @Parameters(paramLabel = "TOKEN", description = "The invitation token, or - to read it from standard input.")
+    private String token;
+
+    @Option(
+            names = "--url",
+            required = true,
+            paramLabel = "URL",
+            description = "Base URL at which clients reach the mirror.")
+    private URI url;
+
+    @Option(
+            names = "--region",
+            required = true,
+            paramLabel = "NAME",
+            description = "The network's name for the mirror's region.")
+    private String region;
+
+    @Option(names = "--id", paramLabel = "NAME", description = "Name in the directory. Default: derived from the URL.")
+    private @Nullable String id;
+
+    @Option(
+            names = "--directory",
+            defaultValue = MirrorCommand.DEFAULT_DIRECTORY,
+            paramLabel = "DIR",
+            description = "Where to keep mirror.json and the data.")
+    private Path directory;
+
+    @Option(
+            names = "--disk-quota",
+            defaultValue = "8GiB",
+            converter = ByteCountConverter.class,
+            paramLabel = "SIZE",
+            description = "Cap on all of the mirror's files.")
+    private long diskQuotaBytes;
+
+    @Mixin
+    private MirrorServerOptions serverOptions;
+
+    @Option(names = "--enrol-only", description = "Exit after enrolment, for a service manager to run the mirror.")
+    private boolean enrolOnly;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Invitation invitation =
+                Invitation.parse(token.equals("-") ? new String(System.in.readNBytes(MAX_TOKEN_BYTES), UTF_8) : token);
+        Path configFile = directory.resolve(MirrorCommand.CONFIG_FILE_NAME);
+        MirrorConfig config = buildConfig(invitation.network(), configFile);
+        DirectoryEntry entry = enrolMirror(config, invitation.secret());
+        JsonFiles.writeFile(
+                configFile, config.toBuilder().dataDirectory(DATA_DIRECTORY).build());
+        PrintWriter output = spec.commandLine().getOut();
+        output.printf(
+                "Enrolled %s in region %s with %d of %d shards%n",
+                entry.id(), entry.region(), entry.shards().size(), entry.shardCount());
+        output.println("To start it later: finchpost mirror run --config " + configFile);
+        if (!enrolOnly) {
+            MirrorRunner.runUntilTerminated(config, output);
+        }
+        return 0;
+    }
+
+    private MirrorConfig buildConfig(ClientConfig network, Path configFile) throws IOException {
+        checkArgument(
+                url.getHost() != null && ("https".equals(url.getScheme()) || "http".equals(url.getScheme())),
+                "--url is %s; expected https://HOST[:PORT]",
+                url);
+        checkArgument(
+                diskQuotaBytes >= MIN_DISK_QUOTA_BYTES,
+                "--disk-quota is %s bytes; expected at least 500MB",
+                diskQuotaBytes);
+        return MirrorConfig.builder(
+                        selectId(configFile),
+                        region,
+                        directory.resolve(DATA_DIRECTORY).toAbsolutePath(),
+                        network.decodeTrustRoot())
+                .url(url.toString())
+                .origins(network.origins())
+                .mirrors(network.mirrors())
+                .server(serverOptions.buildServerConfig(url))
+                .diskQuotaBytes(diskQuotaBytes)
+                .caCertificate(network.caCertificate())
+                .allowPrivateAddresses(network.permitsPrivateAddresses())
+                .build();
+    }
+
+    private String selectId(Path configFile) throws IOException {
+        if (Files.exists(configFile)) {
+            String enrolledId = MirrorConfig.readFile(configFile).id();
+            checkArgument(
+                    id == null || id.equals(enrolledId),
+                    "--id is %s, but %s belongs to mirror %s",
+                    id,
+                    directory,
+                    enrolledId);
+            return enrolledId;
+        }
+        String derivedId = url.getAuthority()
+                .toLowerCase(Locale.ROOT)
+                .replaceAll("[^a-z0-9]+", " ")
+                .strip()
+                .replace(' ', '-');
+        return id != null ? id : Ascii.truncate(derivedId, 63, "");
+    }
+
+    /** The key is saved before it is sent, so that a repeated command completes an enrolment of unknown outcome. */
+    private static DirectoryEntry enrolMirror(MirrorConfig config, String invitationSecret)
+            throws IOException, InterruptedException {
+        Path keyFile = config.resolvePath(MirrorConfig.KEY_FILE_NAME);
+        if (Files.notExists(keyFile)) {
+            DurableFiles.writePrivateFile(
+                    keyFile, SigningKey.generate("mirror").encodePrivate().getBytes(UTF_8));
+        }
+        try (NodeRuntime runtime = NodeRuntime.create();
+                HttpTransport transport =
+                        runtime.createTransport(config.caCertificate(), config.createAddressPolicy())) {
+            return new Enroller(config, config.readKey(), transport, runtime.clock())
+                    .submitStatement(
+                            config.origins().stream().map(NodeAddress::url).toList(), invitationSecret);
+        }
+    }
+}
