@@ -28,11 +28,7 @@ public final class OriginFeed {
     private @Nullable VersionManifest newestManifest;
 
     public OriginFeed(String networkId, String ownNodeId, NodeRuntime runtime, Metrics metrics) {
-        this(networkId, ownNodeId, RETAINED_VERSIONS, runtime, metrics);
-    }
-
-    public OriginFeed(String networkId, String ownNodeId, int retainedVersions, NodeRuntime runtime, Metrics metrics) {
-        log = new FeedLog(retainedVersions, RETAINED_BYTES);
+        log = new FeedLog(RETAINED_VERSIONS, RETAINED_BYTES);
         policy = new OriginPolicy(networkId, ownNodeId, log, runtime.scheduler());
         server = new FeedServer(log, policy, runtime, metrics);
         editBytes = metrics.counter(EDIT_BYTES_METRIC, "Uncompressed bytes of all shard deltas.");

@@ -1,0 +1,211 @@
+package com.finchpost.mirror.sync;
+
+import static com.finchpost.mirror.sync.RecordingMirror.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.replica.feed.FeedServer;
+import com.finchpost.replica.feed.PayloadQuery;
+import com.finchpost.server.HandlerDecorator;
+import com.finchpost.server.Metrics;
+import com.finchpost.server.Response;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SynchronizerTest {
+    private static final HandlerDecorator REFUSE_ALL =
+            (_, _) -> _ -> Response.text(503, "down").toFuture();
+
+    @TempDir
+    Path directory;
+
+    private FeedNetwork network;
+
+    @BeforeEach
+    void startNetwork() throws IOException {
+        network = new FeedNetwork(directory);
+    }
+
+    @AfterEach
+    void stopNetwork() {
+        network.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void fleetWithFaultyMirrorsGetsEveryEditWithinTenOriginCopies(int pushUpstreams) throws IOException {
+        for (int index = 0; index < 40; index++) {
+            network.addMirror(
+                    index % 5 < 2 ? FeedNetwork.ALL_SHARDS : List.of(index % FeedNetwork.SHARD_COUNT),
+                    new SyncConfig(null, pushUpstreams));
+        }
+        network.mirrors.subList(0, 8).forEach(mirror -> mirror.fault = REFUSE_ALL);
+        network.mirrors.subList(8, 11).forEach(mirror -> mirror.fault = FeedFault.FORGED_DELTA.createDecorator());
+        network.publishDirectory();
+        awaitNewVersions(1, network.mirrors);
+        Metrics metrics = network.originServer.metrics();
+        double sentBefore = metrics.getTotal(FeedServer.SENT_BYTES_METRIC);
+        double streamBefore = metrics.getTotal(FeedServer.STREAM_BYTES_METRIC);
+
+        awaitNewVersions(20, network.mirrors);
+
+        double sentBytes = metrics.getTotal(FeedServer.SENT_BYTES_METRIC) - sentBefore;
+        assertThat(sentBytes / (metrics.getTotal(FeedServer.STREAM_BYTES_METRIC) - streamBefore))
+                .isBetween(1.0, 10.0);
+        network.mirrors.forEach(RecordingMirror::assertEditsAreExact);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lyingUpstreamIsDroppedAndNothingForgedIsAppliedOrRelayed(FeedFault fault) throws IOException {
+        RecordingMirror liar = network.addRelay();
+        RecordingMirror honest = network.addRelay();
+        awaitNewVersions(1, List.of(honest));
+        RecordingMirror subject = addFollower(liar);
+        RecordingMirror downstream = addFollower(subject);
+
+        liar.fault = fault.createDecorator();
+        await().atMost(TIMEOUT).until(() -> subject.countDrops(fault.expectedReason) > 0);
+        subject.followMirrors(liar, honest);
+
+        awaitNewVersions(1, List.of(subject, downstream));
+        subject.assertEditsAreExact();
+        assertThat(subject.resynchronizedVersions).hasSize(1);
+        assertThat(downstream.countDrops(DropReason.INVALID)).isZero();
+    }
+
+    @Test
+    void stalledDownloadIsHedgedBeforeItsTimeout() throws IOException {
+        RecordingMirror staller = network.addRelay();
+        RecordingMirror honest = network.addRelay();
+        awaitNewVersions(1, List.of(honest));
+        RecordingMirror subject = addFollower(staller);
+        CompletableFuture<Response> stalledResponse = new CompletableFuture<>();
+        staller.fault = (route, handler) -> route.path().equals(PayloadQuery.PATH) ? _ -> stalledResponse : handler;
+        await().atMost(TIMEOUT).until(() -> stalledResponse.getNumberOfDependents() > 0);
+
+        subject.followMirrors(staller, honest);
+
+        awaitNewVersions(1, List.of(subject));
+        assertThat(subject.server.metrics().getTotal("finchpost_sync_overtaken_downloads_total"))
+                .isPositive();
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void upstreamThatOmitsAnAssignedShardIsDroppedAsLagging() throws IOException {
+        RecordingMirror withholder = network.addRelay();
+        withholder.fault = FeedFault.hideShard(1);
+        RecordingMirror subject = addFollower(withholder, network.addRelay());
+
+        await().atMost(TIMEOUT).until(() -> subject.countDrops(DropReason.LAGGING) > 0);
+    }
+
+    @Test
+    void lateDeltaDelaysNoOtherTopicAndIsAppliedInOrder() throws IOException {
+        RecordingMirror relay = network.addRelay();
+        RecordingMirror subject = addFollower(relay);
+
+        relay.fault = FeedFault.hideShard(1);
+        await().atMost(TIMEOUT)
+                .until(() -> subject.listEditVersions(0).getLast()
+                        > subject.listEditVersions(1).getLast() + 5);
+        assertThat(subject.getActiveRoot().getVersion())
+                .isGreaterThan(subject.listEditVersions(1).getLast());
+        relay.fault = HandlerDecorator.NONE;
+
+        awaitNewVersions(1, List.of(subject));
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void gapWithinRetentionIsFilledFromTheFeed() throws IOException {
+        RecordingMirror subject = missVersions(40);
+
+        assertThat(subject.resynchronizedVersions).hasSize(1);
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void gapBeyondRetentionResynchronizes() throws IOException {
+        assertThat(missVersions(200).resynchronizedVersions.getLast()).isGreaterThan(200);
+    }
+
+    @Test
+    void rotationIsRelayedWithoutResynchronizing() throws IOException {
+        RecordingMirror subject = addFollower(network.addRelay());
+
+        network.startNextEpoch(false);
+
+        awaitNewVersions(2, List.of(subject));
+        assertThat(subject.getActiveRoot().header().keyEpoch()).isEqualTo(2);
+        assertThat(subject.resynchronizedVersions).hasSize(1);
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void recoveryVoidsAHugeVersionAndSurvivesARestart() throws IOException {
+        RecordingMirror subject = addFollower(network.addRelay());
+        network.setVersion(1L << 60);
+        awaitNewVersions(1, List.of(subject));
+
+        network.recoverAtVersion(1_000);
+
+        await().atMost(TIMEOUT)
+                .until(() -> subject.getActiveRoot().getVersion() < 2_000 && subject.appliedVersion < 2_000);
+        subject.close();
+        String id = subject.entry.id();
+        try (var restarted = new RecordingMirror(
+                id, "region-0", List.of(), SyncConfig.DEFAULT, directory.resolve(id), network.runtime)) {
+            assertThat(restarted.trustRoots).hasSize(2);
+        }
+    }
+
+    @Test
+    void mirrorWithoutSlotOrWorkingPeerFallsBackToTheOrigin() throws IOException {
+        RecordingMirror dead = network.addMirror();
+        dead.fault = REFUSE_ALL;
+        RecordingMirror subject = network.addMirror();
+
+        // The subject is not in its own directory, so it computes no slot for itself.
+        subject.peers.setDirectory(List.of(dead.entry), network.origins);
+
+        awaitNewVersions(10, List.of(subject));
+        subject.assertEditsAreExact();
+    }
+
+    private RecordingMirror missVersions(int versionCount) throws IOException {
+        RecordingMirror subject = network.addRelay();
+        awaitNewVersions(1, List.of(subject));
+        subject.followMirrors();
+        await().atMost(TIMEOUT)
+                .until(() -> subject.synchronizer.getStatus().upstreams().isEmpty());
+        for (int index = 0; index < versionCount; index++) {
+            network.sealVersion();
+        }
+        network.publishDirectory();
+        awaitNewVersions(1, List.of(subject));
+        return subject;
+    }
+
+    private RecordingMirror addFollower(RecordingMirror... upstreams) throws IOException {
+        RecordingMirror follower = network.addMirror();
+        follower.followMirrors(upstreams);
+        awaitNewVersions(1, List.of(follower));
+        return follower;
+    }
+
+    private void awaitNewVersions(int versionCount, List<RecordingMirror> mirrors) {
+        long version = network.getVersion() + versionCount;
+        mirrors.forEach(mirror -> mirror.awaitVersion(version));
+    }
+}
