@@ -1,0 +1,147 @@
+package com.finchpost.replica.feed;
+
+import static com.finchpost.replica.feed.FeedCredential.ORIGIN_AUDIENCE;
+import static com.finchpost.replica.feed.FeedFixtures.signCredential;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.tree.TreeHashes;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.server.HttpException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.LongAdder;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OriginPolicyTest {
+    private static final List<DirectoryEntry> MIRRORS = FeedFixtures.createEntries("mirror", 400);
+    private static final List<DirectoryEntry> ORIGINS = FeedFixtures.createEntries("origin", 1);
+    private static final List<FeedCredential> CREDENTIALS = MIRRORS.stream()
+            .map(mirror -> signCredential(mirror.id(), ORIGIN_AUDIENCE))
+            .toList();
+
+    private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+    private final FeedLog log = new FeedLog(120, Long.MAX_VALUE);
+    private final OriginPolicy policy = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler);
+    private final Map<FeedCredential, CompletableFuture<Void>> requests = new HashMap<>();
+    private final LongAdder sentBytes = new LongAdder();
+
+    @BeforeEach
+    void suspendTimeouts() {
+        // Occupies the only thread, so that no queued request expires on a slow machine.
+        var _ = scheduler.submit(() -> new CompletableFuture<>().get());
+        policy.setDirectory(MIRRORS, ORIGINS);
+    }
+
+    @AfterEach
+    void stopScheduler() {
+        scheduler.shutdownNow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2, 50})
+    void egressStaysWithinTenCopiesWhenEveryMirrorAsksForEveryVersion(int backlogVersions) {
+        for (int index = 0; index < 200; index++) {
+            requestFromAll(CREDENTIALS, Math.max(1, sealVersion() - backlogVersions));
+        }
+
+        assertThat(sentBytes.doubleValue() / log.getAppendedBytes()).isBetween(OriginPolicy.FALLBACK_COPIES, 10.0);
+    }
+
+    @Test
+    void slotHolderGetsAPayloadOnceWithoutQueueing() {
+        long version = sealVersion();
+        String holderId = new SlotSchedule(MIRRORS, ORIGINS)
+                .getSlots(Topics.GLOBAL, 1_000)
+                .getFirst()
+                .mirrorId();
+        FeedCredential holder = signCredential(holderId, ORIGIN_AUDIENCE);
+        requestFromAll(
+                CREDENTIALS.stream()
+                        .filter(credential -> !credential.equals(holder))
+                        .toList(),
+                version);
+
+        assertThat(policy.readBatch(holder, Map.of(Topics.GLOBAL, version)).getNow(List.of()))
+                .hasSize(1);
+        assertThat(policy.readBatch(holder, Map.of(Topics.GLOBAL, version))).isNotDone();
+    }
+
+    @Test
+    void mirrorThatAsksRarelyOvertakesThoseThatAskConstantly() {
+        long version = 0;
+        for (int index = 0; index < 30; index++) {
+            version = sealVersion();
+            requestFromAll(CREDENTIALS.subList(0, 10), version);
+        }
+        CompletableFuture<List<Payload>> batch = policy.readBatch(CREDENTIALS.get(200), Map.of(Topics.GLOBAL, version));
+        assertThat(batch).isNotDone();
+        long sentBefore = sentBytes.sum();
+        CompletableFuture<Long> sentWhenServed = batch.thenApply(_ -> sentBytes.sum());
+
+        for (int index = 0; index < 30; index++) {
+            sealVersion();
+        }
+
+        assertThat(sentWhenServed).isCompletedWithValue(sentBefore);
+    }
+
+    @Test
+    void credentialOfAnotherKeyAudienceNetworkOrMirrorIsRefused() {
+        policy.admitSubscriber(CREDENTIALS.getFirst());
+        for (FeedCredential credential : List.of(
+                FeedCredential.sign(
+                        TestNetwork.NETWORK_ID, "mirror-0", ORIGIN_AUDIENCE, TestNetwork.deriveKey("mirror-1")),
+                FeedCredential.sign("other", "mirror-0", ORIGIN_AUDIENCE, TestNetwork.deriveKey("mirror-0")),
+                signCredential("mirror-0", "mirror-1"),
+                signCredential("unlisted", ORIGIN_AUDIENCE))) {
+            assertThatThrownBy(() -> policy.admitSubscriber(credential)).isInstanceOf(HttpException.class);
+        }
+    }
+
+    @Test
+    void cachedCredentialEndsWithItsDirectoryEntry() {
+        policy.admitSubscriber(CREDENTIALS.getFirst());
+
+        policy.setDirectory(MIRRORS.subList(1, 10), ORIGINS);
+
+        assertThatThrownBy(() -> policy.admitSubscriber(CREDENTIALS.getFirst()))
+                .hasMessageContaining("does not list mirror mirror-0");
+    }
+
+    private long sealVersion() {
+        long version = FeedFixtures.appendPayload(log, Topics.GLOBAL, 10_000);
+        policy.recordVersion(
+                new VersionHeader(
+                        TestNetwork.NETWORK_ID,
+                        1,
+                        version,
+                        version * 1_000,
+                        4,
+                        TreeHashes.EMPTY_BUCKET,
+                        TreeHashes.EMPTY_BUCKET),
+                10_000);
+        return version;
+    }
+
+    private void requestFromAll(List<FeedCredential> credentials, long version) {
+        for (FeedCredential credential : credentials) {
+            if (!requests.containsKey(credential) || requests.get(credential).isDone()) {
+                requests.put(
+                        credential,
+                        policy.readBatch(credential, Map.of(Topics.GLOBAL, version))
+                                .thenAccept(batch -> sentBytes.add(Payload.sumLengths(batch))));
+            }
+        }
+    }
+}
