@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
         name = "bench",
         description = "Run a benchmark; see docs/performance.md.",
         subcommands = {
+            DisseminationBenchCommand.class,
             NetworkBenchCommand.class,
             BlackoutBenchCommand.class,
             HonestMirrorBenchCommand.class,

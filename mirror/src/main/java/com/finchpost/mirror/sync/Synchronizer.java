@@ -15,6 +15,7 @@ import com.finchpost.replica.feed.SubscriberTable;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import com.finchpost.server.HttpServer;
+import com.finchpost.server.Metrics;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -30,9 +31,11 @@ import org.slf4j.LoggerFactory;
  * verifies, and the {@link VersionApplier} writes to the sink.
  */
 public final class Synchronizer implements AutoCloseable {
+    public static final String DELAY_METRIC = "finchpost_sync_delay_seconds";
     public static final String RECEIVED_BYTES_METRIC = "finchpost_sync_received_bytes_total";
     public static final String DROPPED_UPSTREAMS_METRIC = "finchpost_sync_dropped_upstreams_total";
 
+    private static final double[] DELAY_BOUNDS_SECONDS = {0.25, 0.5, 1, 2, 5, 15};
     private static final Logger LOG = LoggerFactory.getLogger(Synchronizer.class);
     private static final long TICK_MILLIS = 200;
     private static final long RETAINED_BYTES = 32L * 1024 * 1024;
@@ -89,7 +92,16 @@ public final class Synchronizer implements AutoCloseable {
         originLinks = new OriginLinks(peers, chain, starvation, entry -> subscribe(entry, true));
         gapResolver = new GapResolver(chain, runtime.clock());
         downloader = new PayloadDownloader(chain, executor, config.pushUpstreams(), server.metrics());
-        applier = new VersionApplier(log, sink, feed::getRoot);
+        Metrics.Histogram delays = server.metrics()
+                .histogram(
+                        DELAY_METRIC,
+                        "Time from a version's timestamp until it is stored, by the local clock.",
+                        DELAY_BOUNDS_SECONDS);
+        applier = new VersionApplier(
+                log,
+                sink,
+                feed::getRoot,
+                header -> delays.observe((runtime.clock().millis() - header.timestampMillis()) / 1e3));
         server.metrics()
                 .gauge(
                         "finchpost_sync_upstreams",

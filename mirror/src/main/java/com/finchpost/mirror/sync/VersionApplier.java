@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.feed.FeedLog;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,6 +43,7 @@ final class VersionApplier implements Runnable {
     private final FeedLog log;
     private final VersionSink sink;
     private final Supplier<@Nullable SignedRoot> releasedRoot;
+    private final Consumer<VersionHeader> appliedListener;
     private final Semaphore changes = new Semaphore(0);
     private final Map<Integer, Long> nextDeltaVersions = new HashMap<>();
     private @Nullable VersionManifest applied;
@@ -49,7 +52,12 @@ final class VersionApplier implements Runnable {
     private volatile @Nullable String lastFailure;
     private volatile boolean stopped;
 
-    VersionApplier(FeedLog log, VersionSink sink, Supplier<@Nullable SignedRoot> releasedRoot) {
+    VersionApplier(
+            FeedLog log,
+            VersionSink sink,
+            Supplier<@Nullable SignedRoot> releasedRoot,
+            Consumer<VersionHeader> appliedListener) {
+        this.appliedListener = appliedListener;
         this.log = log;
         this.sink = sink;
         this.releasedRoot = releasedRoot;
@@ -128,6 +136,7 @@ final class VersionApplier implements Runnable {
                 collectMutations(manifest.getVersion()));
         applied = manifest;
         baseVersion = manifest.getVersion();
+        appliedListener.accept(manifest.header());
         // On one core, a long catch-up would otherwise keep the sync thread from running.
         Thread.sleep(0);
         return true;

@@ -1,0 +1,42 @@
+package com.finchpost.benchmark.network;
+
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.load.Figures;
+import com.finchpost.harness.load.LoadReport;
+import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.mirror.sync.SyncConfig;
+import com.finchpost.origin.config.OriginSettings;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
+
+/** Measures how quickly edits reach a fleet under read and write load, and what that costs the origin and the mirrors. */
+public final class DisseminationBenchmark {
+    private DisseminationBenchmark() {}
+
+    /** Runs one fleet. Without {@code faultyCounts}, 20% of its mirrors are offline and 10% of the rest are faulty. */
+    public static BenchmarkResult run(
+            FleetSettings settings,
+            OriginSettings originSettings,
+            SyncConfig syncConfig,
+            @Nullable Map<Behavior, Integer> faultyCounts)
+            throws IOException, InterruptedException, ExecutionException {
+        ClusterSpec spec = settings.createClusterSpec()
+                .originSettings(originSettings)
+                .mirrorCustomizer(config -> config.sync(syncConfig));
+        try (Fleet fleet = Fleet.start(faultyCounts == null ? spec.referenceFaults() : spec.faulty(faultyCounts))) {
+            LoadSchedule schedule = settings.startSchedule();
+            try (var fleetMonitor = new FleetMonitor(fleet.cluster, schedule);
+                    var syncMonitor = new SyncMonitor(fleet.cluster, schedule)) {
+                LoadReport report = fleet.runLoad(settings, schedule, fleet.createClientFactory(settings));
+                Figures figures =
+                        report.summarize().putCount("seed", settings.dataset().seed());
+                fleetMonitor.putFigures(report, figures);
+                syncMonitor.putFigures(figures);
+                return BenchmarkResult.of(figures, report);
+            }
+        }
+    }
+}
