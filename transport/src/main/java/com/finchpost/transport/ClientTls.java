@@ -17,6 +17,7 @@ import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -38,11 +39,17 @@ public final class ClientTls {
      * @throws IllegalArgumentException if {@code caCertificatePem} holds no valid certificate
      */
     public static ClientTls create(@Nullable String caCertificatePem) {
+        return create(caCertificatePem, builder -> {});
+    }
+
+    /** Like {@link #create(String)}, with further options set by {@code customizer}. */
+    public static ClientTls create(@Nullable String caCertificatePem, Consumer<SslContextBuilder> customizer) {
         try {
             SslContextBuilder builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
             if (caCertificatePem != null) {
                 builder.trustManager(createTrustManagers(caCertificatePem));
             }
+            customizer.accept(builder);
             return new ClientTls(TlsSettings.buildContext(builder));
         } catch (SSLException e) {
             throw new UncheckedIOException(e);

@@ -1,0 +1,37 @@
+package com.finchpost.benchmark.mirror;
+
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.replica.BinaryParameters;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The mirror or one of its peers.
+ *
+ * @param urlPrefix what precedes the encoded query in a URL
+ */
+record MeasuredServer(String name, ProcessHandle process, String urlPrefix) {
+    String createUrl(Query query) {
+        return urlPrefix + BinaryParameters.encode(query.encode());
+    }
+
+    Duration readCpuTime() {
+        return process.info().totalCpuDuration().orElseThrow(() -> new IllegalStateException(name + " has exited"));
+    }
+
+    /** Returns a memory size from {@code /proc/PID/status}, such as VmHWM. */
+    double readMebibytes(String field) throws IOException {
+        return Long.parseLong(readStatusField(process, field).replace(" kB", "")) / 1024.0;
+    }
+
+    static String readStatusField(ProcessHandle process, String field) throws IOException {
+        return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+                .filter(line -> line.startsWith(field + ":"))
+                .findFirst()
+                .orElseThrow()
+                .substring(field.length() + 1)
+                .strip();
+    }
+}

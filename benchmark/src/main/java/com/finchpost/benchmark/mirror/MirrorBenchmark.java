@@ -1,0 +1,279 @@
+package com.finchpost.benchmark.mirror;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.finchpost.benchmark.mirror.ClosedLoopLoad.Concurrency;
+import com.finchpost.benchmark.mirror.ClosedLoopLoad.Totals;
+import com.finchpost.files.DurableFiles;
+import com.finchpost.harness.cluster.ClusterNode;
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.Figures;
+import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.harness.load.WriteLoad;
+import com.finchpost.replica.BinaryParameters;
+import com.finchpost.transport.ClientTls;
+import com.finchpost.transport.EventLoops;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.math.Quantiles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.netty.handler.ssl.OpenSslContextOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Measures one mirror process on one core while it applies edits, in alternation with nginx and bare Netty. */
+public final class MirrorBenchmark {
+    /**
+     * The options of {@code finchpost bench mirror}.
+     *
+     * @param coverage the fraction of the shards that the mirror holds; further mirrors hold the rest
+     * @param cacheBytes null for the mirror's default
+     */
+    public record Settings(
+            Dataset dataset,
+            double coverage,
+            @Nullable Long cacheBytes,
+            List<String> jvmOptions,
+            List<Workload> workloads,
+            boolean withPeers,
+            int editsPerSecond,
+            int runCount,
+            Duration runDuration,
+            Duration warmupDuration) {
+        public Settings {
+            checkArgument(coverage > 0 && coverage <= 1, "coverage is %s; expected above 0, up to 1", coverage);
+            checkArgument(runCount >= 1 && runDuration.isPositive(), "runs and duration must be positive");
+        }
+    }
+
+    private static final int MAX_CLIENT_THREADS = 12;
+    private static final int SIZE_SAMPLE_COUNT = 5000;
+    private static final Duration UNLIMITED = Duration.ofDays(1);
+
+    private record Run(double lookupsPerSecond, double cpuUtilization, Totals totals) {}
+
+    private final Settings settings;
+    private final Consumer<String> progress;
+    private final ReservedCore core;
+    private final LocalCluster cluster;
+    private final ClusterNode mirrorNode;
+    private final MeasuredServer mirror;
+    private final ClosedLoopLoad load;
+    private final AnswerVerifier verifier;
+    private final Figures figures = new Figures();
+
+    /** Sampled at the end of each run; it would grow if the saturated mirror stopped applying edits. */
+    private double maxRootAgeSeconds;
+
+    private MirrorBenchmark(
+            Settings settings,
+            Consumer<String> progress,
+            ReservedCore core,
+            LocalCluster cluster,
+            EventLoops eventLoops) {
+        this.settings = settings;
+        this.progress = progress;
+        this.core = core;
+        this.cluster = cluster;
+        mirrorNode = cluster.getMirrors().getFirst();
+        mirror = new MeasuredServer(
+                "mirror", cluster.findProcess(mirrorNode.id()).orElseThrow(), mirrorNode.url() + "/v1/lookup?q=");
+        // nginx's OpenSSL may lack the hybrid post-quantum group that the two Java servers would select.
+        load = new ClosedLoopLoad(
+                eventLoops,
+                ClientTls.create(
+                        cluster.getClientConfig().caCertificate(),
+                        builder -> builder.option(OpenSslContextOption.GROUPS, new String[] {"X25519"})));
+        verifier = new AnswerVerifier(cluster.getClientConfig().decodeTrustRoot());
+    }
+
+    /** Throws {@link IllegalStateException} at the first failed request or wrong answer. */
+    public static Figures run(Settings settings, Consumer<String> progress) throws IOException {
+        ClusterSpec spec = new ClusterSpec()
+                .origins(1)
+                .mirrors((int) Math.ceil(1 / settings.coverage()))
+                .mirrorCoverage(settings.coverage())
+                .tls(true)
+                .dataset(settings.dataset())
+                .mirrorJvmOptions(settings.jvmOptions())
+                .mirrorCustomizer(
+                        config -> Optional.ofNullable(settings.cacheBytes()).ifPresent(config::cacheBytes));
+        int clientThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, MAX_CLIENT_THREADS);
+        Path directory = Files.createTempDirectory("finchpost-bench-mirror");
+        progress.accept("Importing and syncing " + settings.dataset().recordCount() + " records in " + directory);
+        try (ReservedCore core = new ReservedCore();
+                LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), spec);
+                EventLoops eventLoops = EventLoops.create(clientThreadCount)) {
+            cluster.startAll();
+            return new MirrorBenchmark(settings, progress, core, cluster, eventLoops)
+                    .measureAll(directory.resolve("answers"));
+        } finally {
+            DurableFiles.deleteRecursively(directory);
+        }
+    }
+
+    private Figures measureAll(Path answerDirectory) throws IOException {
+        FutureTask<?> edits = new FutureTask<>(() -> WriteLoad.run(
+                settings.dataset(),
+                cluster.getAdminConfig(),
+                LoadSchedule.startNow(0, (int) UNLIMITED.toSeconds()),
+                settings.editsPerSecond(),
+                0));
+        Thread.ofVirtual().start(edits);
+        Path nodeDirectory = cluster.getNodeDirectory(mirrorNode.id()).getPath();
+        try (PeerServers peerServers = new PeerServers(
+                answerDirectory, nodeDirectory.resolve("server.pem"), nodeDirectory.resolve("server.key"))) {
+            List<MeasuredServer> allServers = List.of(mirror);
+            if (settings.withPeers()) {
+                saveAnswers(answerDirectory);
+                allServers = List.of(mirror, peerServers.startNginx(), peerServers.startNetty());
+            }
+            figures.putCount("records", settings.dataset().recordCount());
+            measureAnswerSizes();
+            ClusterNode origin = cluster.getOrigins().getFirst();
+            long startNanos = System.nanoTime();
+            Map<String, Double> metricsBefore = fetchMetrics(origin);
+            for (Workload workload : settings.workloads()) {
+                measureWorkload(workload, workload.hasPeers ? allServers : List.of(mirror));
+            }
+            double editCount =
+                    computeIncrease(metricsBefore, fetchMetrics(origin), "finchpost_origin_transactions_total");
+            return figures.putRounded("edits_per_s", editCount * 1e9 / (System.nanoTime() - startNanos))
+                    .putRounded("max_root_age_s", maxRootAgeSeconds)
+                    .putRounded("peak_rss_mib", mirror.readMebibytes("VmHWM"))
+                    .putRounded("anonymous_rss_mib", mirror.readMebibytes("RssAnon"))
+                    .putCount("verified_answers", verifier.getVerifiedCount());
+        } finally {
+            edits.cancel(true);
+        }
+    }
+
+    private void saveAnswers(Path answerDirectory) throws IOException {
+        progress.accept("Saving the mirror's answers for the peers");
+        Files.createDirectories(answerDirectory);
+        int queryCount = Workload.countReferenceQueries(settings.dataset());
+        Totals totals = load.runLoad(
+                mirror,
+                index -> Workload.getReferenceQuery(settings.dataset(), index),
+                (query, body) -> {
+                    verifier.verifyAnswer(query, body);
+                    Files.write(answerDirectory.resolve(BinaryParameters.encode(query.encode())), body);
+                },
+                Concurrency.WARM,
+                queryCount,
+                UNLIMITED);
+        checkState(totals.answerCount() == queryCount, "the mirror shed %s lookups", totals.shedCount());
+    }
+
+    private void measureAnswerSizes() {
+        figures.putRounded("score_overhead_bytes", sampleSizes(Workload.SCORE).computeOverheadBytes());
+        figures.putRounded("page_bytes_vs_zstd", sampleSizes(Workload.ZIPF).computeRatioToZstd());
+    }
+
+    private AnswerSizes sampleSizes(Workload workload) {
+        AnswerSizes sizes = new AnswerSizes();
+        load.runLoad(
+                mirror,
+                _ -> workload.sampleQuery(settings.dataset(), ThreadLocalRandom.current()),
+                (query, body) -> sizes.addAnswer(query, body, verifier.verifyAnswer(query, body)),
+                Concurrency.WARM,
+                SIZE_SAMPLE_COUNT,
+                UNLIMITED);
+        return sizes;
+    }
+
+    private void measureWorkload(Workload workload, List<MeasuredServer> servers) throws IOException {
+        // Unpinned, because the JIT compiler takes over a minute when it shares a saturated core.
+        servers.forEach(server -> runWorkload(workload, server, settings.warmupDuration()));
+        Map<String, Double> metricsBefore = fetchMetrics(mirrorNode);
+        ListMultimap<MeasuredServer, Run> runs = ArrayListMultimap.create();
+        for (int runIndex = 0; runIndex < settings.runCount(); runIndex++) {
+            for (MeasuredServer server : servers) {
+                runs.put(server, measureRun(workload, server));
+            }
+        }
+        String prefix = workload.getFigurePrefix();
+        double mirrorRate = reportRuns(prefix, runs.get(mirror));
+        for (MeasuredServer peer : servers.subList(1, servers.size())) {
+            double peerRate = reportRuns(prefix + peer.name() + "_", runs.get(peer));
+            figures.putRounded(prefix + "throughput_vs_" + peer.name(), mirrorRate / peerRate);
+        }
+        Totals last = runs.get(mirror).getLast().totals();
+        figures.putRounded(prefix + "answer_bytes", (double) last.answerBytes() / last.answerCount());
+        figures.putCount(
+                prefix + "shed_lookups",
+                runs.get(mirror).stream()
+                        .mapToLong(run -> run.totals().shedCount())
+                        .sum());
+        Map<String, Double> metricsAfter = fetchMetrics(mirrorNode);
+        for (String source : List.of("cache", "forwarded")) {
+            figures.putRounded(
+                    prefix + source + "_ratio",
+                    computeIncrease(metricsBefore, metricsAfter, "finchpost_sections_total{source=\"" + source)
+                            / computeIncrease(metricsBefore, metricsAfter, "finchpost_sections_total"));
+        }
+    }
+
+    private Run measureRun(Workload workload, MeasuredServer server) throws IOException {
+        core.pinProcess(server.process());
+        Duration cpuBefore = server.readCpuTime();
+        Totals totals = runWorkload(workload, server, settings.runDuration());
+        double cpuSeconds = server.readCpuTime().minus(cpuBefore).toNanos() / 1e9;
+        maxRootAgeSeconds = Math.max(
+                maxRootAgeSeconds,
+                fetchMetrics(mirrorNode).getOrDefault("finchpost_mirror_root_age_seconds", Double.NaN));
+        core.unpinProcess(server.process());
+        Run run = new Run(totals.answerCount() / totals.seconds(), cpuSeconds / totals.seconds(), totals);
+        progress.accept("%s %s: %.0f lookups/s, core %.0f%% busy"
+                .formatted(workload, server.name(), run.lookupsPerSecond(), 100 * run.cpuUtilization()));
+        return run;
+    }
+
+    @CanIgnoreReturnValue
+    private Totals runWorkload(Workload workload, MeasuredServer server, Duration duration) {
+        return load.runLoad(
+                server,
+                _ -> workload.sampleQuery(settings.dataset(), ThreadLocalRandom.current()),
+                verifier::verifyAnswer,
+                workload.concurrency,
+                Integer.MAX_VALUE,
+                duration);
+    }
+
+    /** Adds the range of the runs' rates and their lowest CPU utilization, and returns the median rate. */
+    private double reportRuns(String prefix, List<Run> runs) {
+        List<Double> rates = runs.stream().map(Run::lookupsPerSecond).toList();
+        double median = Quantiles.median().compute(rates);
+        figures.putRounded(prefix + "lookups_per_s", median)
+                .putRounded(prefix + "lookups_per_s_min", Collections.min(rates))
+                .putRounded(prefix + "lookups_per_s_max", Collections.max(rates))
+                .putRounded(
+                        prefix + "cpu_utilization_min",
+                        runs.stream().mapToDouble(Run::cpuUtilization).min().orElseThrow());
+        return median;
+    }
+
+    private Map<String, Double> fetchMetrics(ClusterNode node) {
+        return cluster.getProbe().fetchMetrics(node).join();
+    }
+
+    private static double computeIncrease(Map<String, Double> before, Map<String, Double> after, String samplePrefix) {
+        return after.entrySet().stream()
+                .filter(sample -> sample.getKey().startsWith(samplePrefix))
+                .mapToDouble(sample -> sample.getValue() - before.getOrDefault(sample.getKey(), 0.0))
+                .sum();
+    }
+}

@@ -1,0 +1,2 @@
+/** {@code finchpost bench mirror}: lookups per second on one core. See docs/performance/mirror.md. */
+package com.finchpost.benchmark.mirror;
