@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             DisseminationBenchCommand.class,
             NetworkBenchCommand.class,
+            MirrorBenchCommand.class,
             BlackoutBenchCommand.class,
             HonestMirrorBenchCommand.class,
         })
