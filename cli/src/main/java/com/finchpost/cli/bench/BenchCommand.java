@@ -11,5 +11,6 @@ import picocli.CommandLine.Command;
             MirrorBenchCommand.class,
             BlackoutBenchCommand.class,
             HonestMirrorBenchCommand.class,
+            RepairBenchCommand.class,
         })
 public final class BenchCommand {}
