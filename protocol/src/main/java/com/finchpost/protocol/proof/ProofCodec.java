@@ -55,7 +55,7 @@ public final class ProofCodec {
             }
             ProofNode node = readItem(reader, tag, leftChildren.size());
             while (!leftChildren.isEmpty() && leftChildren.getFirst().isPresent()) {
-                node = joinChildren(leftChildren.pop().orElseThrow(), node);
+                node = new ProofNode.Branch(leftChildren.pop().orElseThrow(), node);
             }
             if (leftChildren.poll() == null) {
                 reader.expectEnd();
@@ -96,13 +96,6 @@ public final class ProofCodec {
                 new ProofNode.ValueLeaf(readKey(reader), reader.readVarintPrefixed(Limits.MAX_VALUE_BYTES));
             default -> throw VerificationException.malformed("invalid proof node tag " + tag + " at depth " + depth);
         };
-    }
-
-    private static ProofNode joinChildren(ProofNode left, ProofNode right) throws VerificationException {
-        if (left instanceof ProofNode.Pruned && right instanceof ProofNode.Pruned) {
-            throw VerificationException.badProof("a branch has two pruned children");
-        }
-        return new ProofNode.Branch(left, right);
     }
 
     private RecordKey readKey(ByteReader reader) throws VerificationException {

@@ -21,6 +21,11 @@ final class RangeVerifier {
 
     /** Returns one result per range of {@code subQuery}. */
     static List<RangeResult> verifyRanges(ProofNode proof, Query subQuery) throws VerificationException {
+        for (ProofNode node : proof.listNodes()) {
+            if (node instanceof ProofNode.Branch(ProofNode.Pruned _, ProofNode.Pruned _)) {
+                throw VerificationException.badProof("a branch has two pruned children");
+            }
+        }
         RangeVerifier verifier = new RangeVerifier(proof);
         List<RangeResult> results = new ArrayList<>();
         for (KeyRange range : subQuery.ranges()) {
