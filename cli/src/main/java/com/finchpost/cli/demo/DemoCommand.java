@@ -7,8 +7,10 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.data.DatasetWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
@@ -40,10 +42,14 @@ public final class DemoCommand implements Callable<Integer> {
         checkArgument(recordCount >= 100, "--records is %s; expected at least 100", recordCount);
         PrintWriter output = command.commandLine().getOut();
         Dataset dataset = new Dataset(1, recordCount);
+        SampleShops shops = new SampleShops();
         Path directory = Files.createTempDirectory("finchpost-demo-");
         output.printf(Locale.ROOT, "Importing %,d generated records into %s%n", recordCount, directory);
         LocalCluster cluster = LocalCluster.create(
-                directory, new ClusterSpec().dataset(dataset).faulty(DemoScenario.LIARS));
+                directory,
+                new ClusterSpec()
+                        .records(() -> new SequenceInputStream(DatasetWriter.openStream(dataset), shops.openRecords()))
+                        .faulty(DemoScenario.LIARS));
         ShutdownHooks.closeOnExit(() -> {
             cluster.close();
             DurableFiles.deleteRecursively(directory);
@@ -54,6 +60,8 @@ public final class DemoCommand implements Callable<Integer> {
         cluster.startAll();
 
         new DemoScenario(cluster, dataset, directory.resolve("demo-state.json"), output).runSteps();
+
+        shops.startServing(cluster.getNetworkFiles(), output);
 
         if (!keepRunning) {
             output.println("\nStopping the network. Pass --keep-running to try it yourself.");

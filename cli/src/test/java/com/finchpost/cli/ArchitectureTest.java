@@ -1,0 +1,70 @@
+package com.finchpost.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ArchitectureTest {
+    private static final JavaClasses CLASSES = new ClassFileImporter()
+            .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+            .importPackages("com.finchpost");
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            protocol,  protocol
+            files,     protocol
+            transport, transport
+            server,    protocol files transport
+            store,     protocol files
+            consensus, protocol files
+            client,    protocol files transport
+            replica,   protocol files transport server store
+            mirror,    protocol files transport server store replica
+            origin,    protocol files transport server store replica consensus
+            harness,   protocol files transport server store replica consensus client mirror origin
+            """)
+    void moduleDependsOnlyOnTheModulesBelowIt(String module, String allowedModules) {
+        String[] allowedPackages = Stream.of((module + " " + allowedModules).split(" ", -1))
+                .map(name -> "com.finchpost." + name + "..")
+                .toArray(String[]::new);
+
+        noClasses()
+                .that()
+                .resideInAPackage(allowedPackages[0])
+                .should()
+                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage("com.finchpost..")
+                        .and(DescribedPredicate.not(JavaClass.Predicates.resideInAnyPackage(allowedPackages))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void protocolDoesNoInputOrOutput() {
+        noClasses()
+                .that()
+                .resideInAPackage("com.finchpost.protocol..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage("java.net..", "java.nio.file..", "java.nio.channels..")
+                .check(CLASSES);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"org.apache.ratis.., com.finchpost.consensus..", "org.rocksdb.., com.finchpost.store.."})
+    void engineIsVisibleToOneModule(String enginePackage, String modulePackage) {
+        noClasses()
+                .that()
+                .resideOutsideOfPackages(modulePackage, "com.finchpost.benchmark..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage(enginePackage)
+                .check(CLASSES);
+    }
+}
