@@ -1,0 +1,2 @@
+/** Measures the store alone: import, uncached proofs and edits. */
+package com.finchpost.benchmark.store;
