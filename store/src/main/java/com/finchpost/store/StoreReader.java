@@ -2,20 +2,22 @@ package com.finchpost.store;
 
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
-import com.finchpost.protocol.proof.KeyRange;
-import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
-import com.finchpost.store.trie.TrieProver;
 import com.finchpost.store.trie.TrieSearch;
-import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads at one state of a store. Methods that reach the disk may throw {@link StoreException}. */
+/**
+ * Reads at one state of a store. Methods that reach the disk may throw {@link StoreException}.
+ *
+ * <p>Callers need not rehash what they read: damaged data causes {@link StoreCorruptionException}. Every value is hashed
+ * and compared with its leaf. Every page passes the engine's block checksum, and the hash recorded at its root is
+ * compared with its parent's reference, up to the bucket hash.
+ */
 public interface StoreReader {
     /** Returns the hash of this store's own records in a bucket. Reads nothing from disk. */
     Hash getBucketHash(TreeId tree, int bucketIndex);
@@ -53,11 +55,6 @@ public interface StoreReader {
     default boolean hasPartition(TreeId tree, Hash partitionHash) {
         TrieNode root = getTrie(tree, partitionHash.getBucketIndex(getBucketBits(tree)));
         return root != null && TrieSearch.findPartition(root, partitionHash) != null;
-    }
-
-    /** Returns the minimal proof of {@code ranges}, which must all lie in the given bucket. */
-    default ProofNode prove(TreeId tree, int bucketIndex, List<KeyRange> ranges) {
-        return TrieProver.proveRanges(getTrie(tree, bucketIndex), ranges, leaf -> readValue(tree, leaf));
     }
 
     /** Returns the smallest key whose partition hash is at least {@code fromPartitionHash}. */

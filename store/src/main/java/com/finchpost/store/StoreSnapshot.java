@@ -5,12 +5,16 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.engine.Column;
 import com.finchpost.store.engine.Engine;
 import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
+import com.finchpost.store.trie.TrieProver;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +60,11 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
     @Override
     public Bytes readValue(TreeId tree, TrieLeaf leaf) {
         return getTree(tree).readValue(leaf);
+    }
+
+    /** Returns the minimal proof of {@code ranges}, which must all lie in the given bucket. */
+    public ProofNode prove(TreeId tree, int bucketIndex, List<KeyRange> ranges) {
+        return TrieProver.proveRanges(getTrie(tree, bucketIndex), ranges, getTree(tree)::readAdjacentValues);
     }
 
     @Override

@@ -12,7 +12,11 @@ import com.finchpost.store.trie.PageDecoder;
 import com.finchpost.store.trie.PageSource;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** One tree in one engine snapshot. Every page and value read is compared with the hash that refers to it. */
@@ -61,15 +65,30 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
     }
 
     Bytes readValue(TrieLeaf leaf) {
-        Bytes inlineValue = leaf.inlineValue();
-        if (inlineValue != null) {
-            return inlineValue;
+        return readAdjacentValues(List.of(leaf)).getFirst();
+    }
+
+    /** Reads the values of adjacent leaves of one partition with a single seek. */
+    List<Bytes> readAdjacentValues(List<TrieLeaf> leaves) {
+        List<TrieLeaf> externalLeaves = new ArrayList<>(leaves);
+        externalLeaves.removeIf(leaf -> leaf.inlineValue() != null);
+        Queue<byte[]> storedValues = externalLeaves.isEmpty()
+                ? new ArrayDeque<>(0)
+                : snapshot.readAdjacentValues(
+                        KeySpace.encodeValueKey(id, externalLeaves.getFirst().key()), externalLeaves.size());
+        List<Bytes> values = new ArrayList<>(leaves.size());
+        for (TrieLeaf leaf : leaves) {
+            Bytes inlineValue = leaf.inlineValue();
+            values.add(inlineValue != null ? inlineValue : verifyValue(leaf, storedValues.poll()));
         }
-        byte[] key = KeySpace.encodeValueKey(id, leaf.key());
-        byte[] value = snapshot.get(Column.VALUES, key);
+        return values;
+    }
+
+    private Bytes verifyValue(TrieLeaf leaf, byte @Nullable [] value) {
         if (value == null || !TreeHashes.hashValue(Bytes.wrap(value)).equals(leaf.valueHash())) {
             throw engine.reportCorruptEntry(
-                    key, id + " value with hash " + leaf.valueHash() + " is missing or differs");
+                    KeySpace.encodeValueKey(id, leaf.key()),
+                    id + " value with hash " + leaf.valueHash() + " is missing or differs");
         }
         return Bytes.wrap(value);
     }

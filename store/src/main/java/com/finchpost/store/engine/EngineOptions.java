@@ -15,7 +15,7 @@ final class EngineOptions implements AutoCloseable {
     private static final int MAX_OPEN_FILES = 4096;
     private static final long ARENA_BLOCK_BYTES = 64L << 10;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
-    private static final int VALUE_BLOCK_BYTES = 16 << 10;
+    private static final int VALUE_BLOCK_BYTES = 8 << 10;
 
     // Declared first: initialising SharedResources loads the native library.
     private final Cache blockCache = SharedResources.BLOCK_CACHE;
@@ -70,9 +70,12 @@ final class EngineOptions implements AutoCloseable {
         return switch (column) {
             case METADATA -> options.setCompressionType(CompressionType.LZ4_COMPRESSION);
             case PAGES -> options.setCompressionType(CompressionType.NO_COMPRESSION);
+            // The prefix filter lets a seek skip the levels that hold no value of its partition.
             case VALUES ->
-                options.setCompressionType(CompressionType.LZ4_COMPRESSION)
-                        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION);
+                options.useCappedPrefixExtractor(KeySpace.PARTITION_PREFIX_BYTES)
+                        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                        .setBottommostCompressionOptions(SharedResources.FAST_ZSTD);
         };
     }
 

@@ -1,6 +1,8 @@
 package com.finchpost.store.engine;
 
 import com.finchpost.store.StoreException;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -19,7 +21,7 @@ public final class EngineSnapshot implements AutoCloseable {
     EngineSnapshot(Engine engine, Snapshot snapshot) {
         this.engine = engine;
         this.snapshot = snapshot;
-        this.readOptions = new ReadOptions().setSnapshot(snapshot);
+        this.readOptions = new ReadOptions().setSnapshot(snapshot).setPrefixSameAsStart(true);
     }
 
     public byte @Nullable [] get(Column column, byte[] key) {
@@ -27,13 +29,33 @@ public final class EngineSnapshot implements AutoCloseable {
         return engine.call(database -> database.get(engine.getHandle(column), readOptions, key));
     }
 
+    /** Returns up to {@code count} consecutive values of one partition, starting at {@code firstKey}. */
+    public Queue<byte[]> readAdjacentValues(byte[] firstKey, int count) {
+        checkOpen();
+        return engine.call(database -> {
+            Queue<byte[]> values = new ArrayDeque<>(count);
+            try (RocksIterator iterator = database.newIterator(engine.getHandle(Column.VALUES), readOptions)) {
+                for (iterator.seek(firstKey); iterator.isValid(); iterator.next()) {
+                    values.add(iterator.value());
+                    if (values.size() == count) {
+                        break;
+                    }
+                }
+                iterator.status();
+            }
+            return values;
+        });
+    }
+
     /** Visits the entries from {@code fromKey} up to, but excluding, {@code toKey} while the visitor returns true. */
     public void scanRange(Column column, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
         checkOpen();
         engine.run(database -> {
             try (Slice upperBound = new Slice(toKey);
-                    ReadOptions scanOptions =
-                            new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
+                    ReadOptions scanOptions = new ReadOptions()
+                            .setSnapshot(snapshot)
+                            .setTotalOrderSeek(true)
+                            .setIterateUpperBound(upperBound);
                     RocksIterator iterator = database.newIterator(engine.getHandle(column), scanOptions)) {
                 iterator.seek(fromKey);
                 while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {

@@ -18,6 +18,7 @@ public enum KeySpace {
     /** Partition hash and sort key -> value, unless the value is inlined in its page. */
     VALUES(Column.VALUES, 0x30);
 
+    static final int PARTITION_PREFIX_BYTES = 1 + Hash.BYTES;
     private static final int PREFIX_BYTES = 1 + Integer.BYTES;
 
     private final Column column;
@@ -67,10 +68,10 @@ public enum KeySpace {
 
     public static byte[] encodeValueKey(TreeId tree, RecordKey recordKey) {
         byte[] sortKey = recordKey.sortKey().array();
-        byte[] key = new byte[1 + Hash.BYTES + sortKey.length];
+        byte[] key = new byte[PARTITION_PREFIX_BYTES + sortKey.length];
         key[0] = VALUES.encodeTag(tree);
         recordKey.partitionHash().write(key, 1);
-        System.arraycopy(sortKey, 0, key, 1 + Hash.BYTES, sortKey.length);
+        System.arraycopy(sortKey, 0, key, PARTITION_PREFIX_BYTES, sortKey.length);
         return key;
     }
 

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
@@ -37,6 +38,8 @@ final class SharedResources {
             new WriteBufferManager(WRITE_BUFFER_BYTES, new LRUCache(WRITE_BUFFER_BYTES));
 
     static final Filter BLOOM_FILTER = new BloomFilter(10);
+    static final CompressionOptions FAST_ZSTD =
+            new CompressionOptions().setEnabled(true).setLevel(1);
     static final WriteOptions BUFFERED_WRITE = new WriteOptions();
     static final WriteOptions SYNCED_WRITE = new WriteOptions().setSync(true);
 

@@ -4,6 +4,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.tree.RecordKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,16 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** Builds the one minimal proof that docs/protocol.md accepts for a bucket's sub-query. */
 public final class TrieProver {
     private final TrieNode root;
-    private final Function<TrieLeaf, Bytes> valueReader;
+    private final Function<List<TrieLeaf>, List<Bytes>> valueReader;
     private final NavigableMap<Integer, ProofNode.Leaf> revealedByRank = new TreeMap<>();
 
-    private TrieProver(TrieNode root, Function<TrieLeaf, Bytes> valueReader) {
+    private TrieProver(TrieNode root, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
         this.root = root;
         this.valueReader = valueReader;
     }
 
+    /** Calls {@code valueReader} once per range, with the adjacent leaves that form its result. */
     public static ProofNode proveRanges(
-            @Nullable TrieNode root, List<KeyRange> ranges, Function<TrieLeaf, Bytes> valueReader) {
+            @Nullable TrieNode root, List<KeyRange> ranges, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
         if (root == null) {
             return new ProofNode.EmptyBucket();
         }
@@ -41,19 +43,26 @@ public final class TrieProver {
                         || !TrieSearch.getLeaf(root, firstRank).key().equals(low))) {
             revealNeighbor(firstRank - 1);
         }
+        List<TrieLeaf> results = new ArrayList<>();
         long valueBytes = 0;
         for (int rank = firstRank; rank < root.leafCount(); rank++) {
             TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
             int order = leaf.key().compareTo(high);
             if (order > 0) {
                 revealNeighbor(rank);
-                return;
+                break;
             }
-            revealedByRank.put(rank, new ProofNode.ValueLeaf(leaf.key(), valueReader.apply(leaf)));
+            results.add(leaf);
             valueBytes += leaf.valueLength();
-            if (order == 0 || range.isFilledBy(rank - firstRank + 1, valueBytes)) {
-                return;
+            if (order == 0 || range.isFilledBy(results.size(), valueBytes)) {
+                break;
             }
+        }
+        List<Bytes> values = valueReader.apply(results);
+        for (int index = 0; index < results.size(); index++) {
+            revealedByRank.put(
+                    firstRank + index,
+                    new ProofNode.ValueLeaf(results.get(index).key(), values.get(index)));
         }
     }
 
