@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -249,6 +251,16 @@ final class FollowerReplicator extends LogAppenderBase {
 
     private void delayNextBatch() {
         nextBatchNanos = nextHeartbeatNanos;
+    }
+
+    /**
+     * Does not wait for the thread: a resigning leader awaits this future under the division's lock, which the thread
+     * may be about to take. A stopped replicator has no further effect.
+     */
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        var _ = super.stopAsync();
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
     }
 
     @Override

@@ -115,12 +115,22 @@ final class PeerClient implements AutoCloseable {
         var _ = call(memberId, PeerMethod.PING, new byte[0], Duration.ofSeconds(1));
     }
 
+    /** Starts connecting if the answer is false. */
+    boolean isConnected(String memberId) {
+        try {
+            return getConnection(new Route(memberId, false)).channel.getState(true) == ConnectivityState.READY;
+        } catch (IllegalArgumentException | IllegalStateException _) {
+            return false;
+        }
+    }
+
     private synchronized Connection getConnection(Route route) {
         checkState(!closed, "the log is closed");
         Connection connection = connections.get(route);
         if (connection == null || connection.needsReplacement()) {
             if (connection != null) {
-                connection.channel.shutdown();
+                // Also ends the calls that would wait on a dead connection until their own timeouts.
+                connection.channel.shutdownNow();
             }
             connection = openConnection(route.memberId());
             connections.put(route, connection);

@@ -66,7 +66,11 @@ final class Proposer {
         }
     }
 
-    private CompletableFuture<byte[]> forwardToLeader(String leaderId, PeerMethod method, byte[] proposal) {
+    private CompletableFuture<byte[]> forwardToLeader(String leaderId, PeerMethod method, byte[] proposal)
+            throws AppendException.Refused {
+        if (!peers.isConnected(leaderId)) {
+            throw new AppendException.Refused("node " + nodeId + " has no connection to leader " + leaderId);
+        }
         ForwardedCall call = new ForwardedCall(leaderId, peers.call(leaderId, method, proposal, getTimeout(method)));
         forwardedCalls.add(call);
         return call.reply().whenComplete((_, _) -> forwardedCalls.remove(call));
