@@ -12,5 +12,6 @@ import picocli.CommandLine.Command;
             BlackoutBenchCommand.class,
             HonestMirrorBenchCommand.class,
             RepairBenchCommand.class,
+            StoreBenchCommand.class,
         })
 public final class BenchCommand {}

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "store", description = "Measure import, uncached proofs and edits on one store, and print JSON.")
-public final class BenchStoreCommand implements Callable<Integer> {
+public final class StoreBenchCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
 
