@@ -21,12 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Requests sections by bucket hash: from nearby ready holders, then distant ones, then the origin. Thread-safe. */
 public final class Forwarder implements SectionSource {
     private static final int MAX_MIRROR_REQUESTS = 6;
     private static final int MAX_ORIGIN_REQUESTS = 2;
+    private static final int MAX_REQUESTS = MAX_MIRROR_REQUESTS + MAX_ORIGIN_REQUESTS;
 
     /** Holders share the load if their latency is within a third, plus this margin, of the lowest. */
     private static final long LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(3);
@@ -61,13 +63,19 @@ public final class Forwarder implements SectionSource {
 
         @Override
         public @Nullable Holder selectNext(boolean lastResort) {
-            Holder next = requested.size() - originRequestCount < MAX_MIRROR_REQUESTS ? selectMirror() : null;
+            Holder next = requested.size() - originRequestCount < MAX_MIRROR_REQUESTS
+                    ? selectMirror(Holder::acceptsLookups)
+                    : null;
             if (next == null && lastResort && originRequestCount < MAX_ORIGIN_REQUESTS) {
                 next = holders.listOrigins().stream()
                         .filter(origin -> !requested.contains(origin))
                         .findFirst()
                         .orElse(null);
                 originRequestCount++;
+            }
+            if (next == null && lastResort && requested.size() < MAX_REQUESTS) {
+                // An outage of this mirror's own link penalises honest holders too.
+                next = selectMirror(_ -> true);
             }
             if (next != null) {
                 requested.add(next);
@@ -86,12 +94,12 @@ public final class Forwarder implements SectionSource {
             return body;
         }
 
-        private @Nullable Holder selectMirror() {
+        private @Nullable Holder selectMirror(Predicate<Holder> filter) {
             // While warm holders remain, asking for only that many opens no further connection.
             HolderTable.Selection selection = holders.selectHolders(
                     shard,
                     Math.max(1, HolderTable.WARM_HOLDER_COUNT - requested.size()),
-                    holder -> holder.acceptsLookups() && !requested.contains(holder));
+                    holder -> filter.test(holder) && !requested.contains(holder));
             if (selection.usable().isEmpty()) {
                 return selection.unprobed().isEmpty()
                         ? null

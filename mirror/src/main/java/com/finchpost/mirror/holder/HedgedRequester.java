@@ -36,6 +36,7 @@ public final class HedgedRequester {
 
     private final HttpTransport transport;
     private final ScheduledExecutorService scheduler;
+    private final HedgeBudget budget = new HedgeBudget(System::nanoTime);
     private final Map<PeerOutcome, LongAdder> outcomeCounts = new EnumMap<>(PeerOutcome.class);
 
     /** What to request, from whom, and how to verify it. */
@@ -73,7 +74,8 @@ public final class HedgedRequester {
     /** Returns the first verified response, or fails with status 503 after every node of {@code plan} has failed. */
     public <T> CompletableFuture<T> requestFirst(Plan<T> plan) {
         Race<T> race = new Race<>(plan);
-        race.startAttempts();
+        budget.recordRequest();
+        race.startAttempts(false);
         return race.result;
     }
 
@@ -94,12 +96,13 @@ public final class HedgedRequester {
             this.plan = plan;
         }
 
-        void startAttempts() {
+        /** {@code optional} attempts are those that overload would multiply; they need a token of the budget. */
+        void startAttempts(boolean optional) {
             for (int count = 0; count < MAX_IMMEDIATE_REQUESTS && !result.isDone(); count++) {
                 Holder holder;
                 boolean exhausted;
                 synchronized (this) {
-                    holder = selectHolder();
+                    holder = selectHolder(optional || count > 0);
                     exhausted = pendingCount == 0;
                 }
                 if (exhausted) {
@@ -112,14 +115,16 @@ public final class HedgedRequester {
         }
 
         @GuardedBy("this")
-        private @Nullable Holder selectHolder() {
+        private @Nullable Holder selectHolder(boolean optional) {
             long remainingNanos = lastResortNanos - System.nanoTime();
-            Holder holder = plan.selectNext(pendingCount == 0 || remainingNanos <= 0);
+            Holder holder = optional && !budget.tryAcquireToken()
+                    ? null
+                    : plan.selectNext(pendingCount == 0 || remainingNanos <= 0);
             if (holder != null) {
                 pendingCount++;
             } else if (pendingCount > 0 && remainingNanos > 0 && !lastResortScheduled) {
                 lastResortScheduled = true;
-                var _ = scheduler.schedule(this::startAttempts, remainingNanos, NANOSECONDS);
+                var _ = scheduler.schedule(() -> startAttempts(true), remainingNanos, NANOSECONDS);
             }
             return holder;
         }
@@ -136,7 +141,7 @@ public final class HedgedRequester {
                     () -> {
                         if (!decided.getAndSet(true)) {
                             holder.recordOverdueRequest();
-                            startAttempts();
+                            startAttempts(true);
                         }
                     },
                     hedgeDelayNanos,
@@ -156,7 +161,7 @@ public final class HedgedRequester {
                         synchronized (this) {
                             pendingCount--;
                         }
-                        startAttempts();
+                        startAttempts(outcome == PeerOutcome.BUSY || wasOverdue);
                     });
             return reliable;
         }

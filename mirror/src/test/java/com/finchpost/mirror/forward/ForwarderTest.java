@@ -6,6 +6,8 @@ import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.testing.TestOrigin;
@@ -60,6 +62,20 @@ class ForwarderTest extends FleetTestBase {
         TestMirror holder = startHolder("holder", "europe");
         TestMirror mirror = startMirror("partial", "europe", List.of());
         stopMirror(holder);
+
+        checkAllCompanies(mirror);
+    }
+
+    @Test
+    void penalizedHolderIsUsedWhenNoOtherSourceRemains() throws Exception {
+        TestMirror holder = startHolder("holder", "europe");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        origin.getServer().close();
+        holder.server().setFault(TestServer.Fault.TAMPER);
+        Query query = Query.of(KeyRange.ofPoint(TestOrigin.createKey(0, 0)));
+        assertThat(mirror.server().sendLookup(query, "").join().status()).isEqualTo(503);
+
+        holder.server().setFault(TestServer.Fault.NONE);
 
         checkAllCompanies(mirror);
     }
