@@ -21,6 +21,7 @@
     <module>harness</module>
     <module>benchmark</module>
     <module>cli</module>
+    <module>experiments/storage</module>
   </modules>
 
   <properties>

@@ -11,13 +11,8 @@ import com.finchpost.store.bulk.ImportResult;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.Pipe;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,14 +43,11 @@ public final class ImportBenchmark {
         LongAccumulator peakDiskBytes = new LongAccumulator(Math::max, 0);
         AtomicLong inputBytes = new AtomicLong();
         AtomicLong readingEndNanos = new AtomicLong();
-        Pipe pipe = Pipe.open();
         long startNanos = System.nanoTime();
         try (var executor = Executors.newScheduledThreadPool(2);
-                InputStream input = Channels.newInputStream(pipe.source())) {
+                InputStream input = DatasetWriter.openStream(dataset)) {
             var _ = executor.scheduleWithFixedDelay(
                     () -> peakDiskBytes.accumulate(measureSize(parentDirectory)), 0, 500, TimeUnit.MILLISECONDS);
-            CompletableFuture<Void> generation =
-                    CompletableFuture.runAsync(() -> writeDataset(dataset, pipe), executor);
             ImportResult imported =
                     BulkImport.importRecords(input, storeDirectory, ImportBenchmark::selectBucketBits, progress -> {
                         if (progress.phase() == ImportProgress.Phase.READING) {
@@ -63,7 +55,6 @@ public final class ImportBenchmark {
                             readingEndNanos.set(System.nanoTime());
                         }
                     });
-            generation.join();
             checkState(
                     imported.recordCount() == dataset.recordCount(),
                     "Imported %s records, expected %s",
@@ -78,14 +69,6 @@ public final class ImportBenchmark {
                     (System.nanoTime() - startNanos) / 1e9,
                     Math.max(peakDiskBytes.get(), storeBytes),
                     storeBytes);
-        }
-    }
-
-    private static void writeDataset(Dataset dataset, Pipe pipe) {
-        try (OutputStream output = Channels.newOutputStream(pipe.sink())) {
-            DatasetWriter.writeRecords(dataset, output);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 

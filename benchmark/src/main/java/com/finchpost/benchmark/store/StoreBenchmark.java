@@ -41,6 +41,7 @@ public record StoreBenchmark(Dataset dataset, Path directory, int lookupCount, i
         ImportBenchmark.Result bulkImport =
                 Files.exists(storeDirectory) ? null : ImportBenchmark.importDataset(dataset, storeDirectory);
         StoreOptions options = StoreOptions.forMirror(ImportBenchmark.selectBucketBits(dataset.recordCount()));
+        PageCache.preloadFiles(storeDirectory);
         long startNanos = System.nanoTime();
         double openSeconds;
         Map<ProofWorkload, ProofBenchmark.Result> proofs;
