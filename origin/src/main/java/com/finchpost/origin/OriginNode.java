@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
 public final class OriginNode implements AutoCloseable {
@@ -160,6 +161,11 @@ public final class OriginNode implements AutoCloseable {
                 batchRoot -> CompletableFuture.completedFuture(
                         publisher.requireTimeSigner().signTime(time.requireMillis(), batchRoot)));
         monitor.register(server, runtime.executor());
+        LongAdder failedReadCount = server.metrics()
+                .counter(
+                        "finchpost_origin_corrupt_reads_total",
+                        "Reads that found the store damaged; rebuild this node's data.");
+        replica.setCorruptionListener((_, _) -> failedReadCount.increment());
         server.start();
     }
 

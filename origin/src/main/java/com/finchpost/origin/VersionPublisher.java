@@ -33,6 +33,9 @@ final class VersionPublisher implements AutoCloseable {
     private static final int MAX_QUEUED_VERSIONS = 4;
     private static final long POLL_MILLIS = 50;
 
+    /** At a high version rate the delay shortens, because a root is useless once its version has left the window. */
+    private static final int MAX_DELAYED_ROOTS = Replica.WINDOW_SIZE * 3 / 4;
+
     private final Replica replica;
     private final OriginFeed feed;
     private final long rootDelayNanos;
@@ -139,8 +142,9 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     private void releaseRoots(long minAgeNanos) throws VerificationException {
-        while (!delayedRoots.isEmpty()
-                && System.nanoTime() - delayedRoots.getFirst().publishedNanos() >= minAgeNanos) {
+        while (delayedRoots.size() >= MAX_DELAYED_ROOTS
+                || (!delayedRoots.isEmpty()
+                        && System.nanoTime() - delayedRoots.getFirst().publishedNanos() >= minAgeNanos)) {
             DelayedRoot due = delayedRoots.removeFirst();
             replica.activate(due.root());
             released = due;

@@ -27,7 +27,6 @@ import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustState;
 import com.finchpost.protocol.trust.VerifiedAnswer;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
@@ -70,6 +69,9 @@ final class OriginCluster implements AutoCloseable {
             {"company": "shop.example", "key": "score", "value": "4.5"}
             {"company": "shop.example", "key": "review/1", "value": "imported"}
             """;
+
+    private static final AtomicInteger NEXT_PORT =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(5_000, 9_000));
 
     final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
     final HttpTransport transport = runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
@@ -217,7 +219,8 @@ final class OriginCluster implements AutoCloseable {
         await().atMost(TIMEOUT).until(() -> nodes.get(id).getStatus().version() >= Math.max(1, minVersion));
         Query query = Query.of(KeyRange.ofPrefix(CompanyHost.hashCompany(COMPANY), "", Limits.MAX_QUERY_RECORDS));
         Answer answer = fetchAnswer(id, query);
-        AcceptanceRules rules = createRules(null);
+        AcceptanceRules rules =
+                new AcceptanceRules(new TrustState(readConfig(id).decodeTrustRoot(), null), Clock.systemUTC());
         rules.adoptChain(fetchTrustChain(id), answer.getRoot());
         VerifiedAnswer verified = rules.verifyAnswer(TreeId.DATA, query, answer);
         rules.acceptRoot(verified);
@@ -235,11 +238,6 @@ final class OriginCluster implements AutoCloseable {
 
     TrustChain fetchTrustChain(String id) throws VerificationException {
         return TrustChain.decode(sendGet(id, "/v1/trust?after=1").body());
-    }
-
-    /** Returns the rules of a client that knows only the first key epoch. */
-    AcceptanceRules createRules(SignedRoot floor) throws IOException {
-        return new AcceptanceRules(new TrustState(readConfig("origin-0").decodeTrustRoot(), floor), Clock.systemUTC());
     }
 
     @Override
@@ -270,7 +268,4 @@ final class OriginCluster implements AutoCloseable {
                         },
                         port -> port > 0);
     }
-
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(5_000, 9_000));
 }

@@ -1,6 +1,7 @@
 package com.finchpost.cli.operator;
 
 import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.protocol.config.AdminConfig;
 import java.io.IOException;
@@ -18,6 +19,12 @@ final class AdminOptions {
 
     AdminConfig readConfig() throws IOException {
         return JsonFiles.readFile(file, AdminConfig.class);
+    }
+
+    AdminApi.Overview fetchOverview() throws IOException, InterruptedException {
+        try (AdminClient client = openClient()) {
+            return client.fetchOverview();
+        }
     }
 
     AdminClient openClient() throws IOException {

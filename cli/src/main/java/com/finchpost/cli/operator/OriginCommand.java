@@ -1,32 +1,39 @@
 package com.finchpost.cli.operator;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.consensus.LogStatus;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.OriginNode;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.setup.Genesis;
+import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.origin.setup.NodeReplacement;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.server.NodeRuntime;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
+import picocli.CommandLine.Parameters;
 
-/** {@code finchpost origin}. */
 @Command(name = "origin", description = "Run and manage origin nodes.")
-public final class OriginCommand {
-    @Spec
-    private CommandSpec spec;
+public final class OriginCommand extends PrintingCommand {
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(30);
 
     @Command(name = "run", description = "Run an origin node until it is terminated.")
     void runNode(
@@ -91,7 +98,82 @@ public final class OriginCommand {
         return allReady ? 0 : 1;
     }
 
-    private PrintWriter getOutput() {
-        return spec.commandLine().getOut();
+    @Command(
+            name = "import",
+            description = "Import the initial records on the first node, after 'network create --defer-import'.")
+    void importRecords(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's origin.json.")
+                    Path configFile,
+            @Parameters(paramLabel = "RECORDS", description = "JSON Lines, or - for standard input.") Path recordsFile)
+            throws IOException {
+        OriginConfig config = OriginConfig.readFile(configFile);
+        RecordImport.runImport(
+                recordsFile, getOutput(), (records, listener) -> Genesis.importOnNode(config, records, listener));
+    }
+
+    @Command(name = "replace", description = "Replace a node with one on another host. If interrupted, run it again.")
+    void replaceNode(
+            @Mixin AdminOptions options,
+            @Option(
+                            names = "--directory",
+                            required = true,
+                            paramLabel = "DIR",
+                            description = "The network directory, with offline/node-template.")
+                    Path directory,
+            @Option(
+                            names = "--node",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The new node, like one element of 'origins' in network.json.")
+                    Path nodeFile,
+            @Parameters(paramLabel = "OLD_ID", description = "The node to remove.") String oldId)
+            throws IOException, InterruptedException {
+        NodeSpec node = JsonFiles.readFile(nodeFile, NodeSpec.class);
+        AdminConfig config = options.readConfig();
+        try (AdminClient client = options.openClient()) {
+            NodeReplacement replacement = NodeReplacement.plan(client.fetchOverview(), oldId, node);
+            getOutput()
+                    .printf(
+                            "Move %s to its host and start it. Waiting until it has copied the data.%n",
+                            replacement.writeNodeDirectory(new NetworkFiles(directory)));
+            while (!hasCopiedData(client, node)) {
+                Thread.sleep(POLL_INTERVAL);
+            }
+            client.changeMembers(replacement.membership(), MEMBERSHIP_TIMEOUT);
+            List<String> urls = replacement.membership().origins().stream()
+                    .map(NodeAddress::url)
+                    .toList();
+            JsonFiles.writePrivateFile(
+                    options.file, new AdminConfig(AdminConfig.FORMAT, urls, config.token(), config.caCertificate()));
+        }
+        getOutput()
+                .printf(
+                        "Replaced %s with %s, and updated %s. Stop %1$s and erase its directory.%n",
+                        oldId, node.id(), options.file);
+    }
+
+    @Command(
+            name = "override-gate",
+            description =
+                    "Let a restarted node vote without waiting for absent peers. If its disk is old, acknowledged writes can be lost.")
+    void overrideGate(
+            @Mixin AdminOptions options,
+            @Parameters(paramLabel = "URL", description = "The waiting node, as in admin.json.") String url)
+            throws IOException, InterruptedException {
+        List<String> origins = options.readConfig().origins();
+        checkArgument(origins.contains(url), "%s is not one of %s", url, origins);
+        try (AdminClient client = options.openClient()) {
+            client.overrideGate(url);
+        }
+        getOutput().println(url + " no longer waits for absent peers.");
+    }
+
+    private static boolean hasCopiedData(AdminClient client, NodeSpec node) throws InterruptedException {
+        try {
+            OriginStatus status = client.fetchStatus(node.url());
+            return status.id().equals(node.id()) && status.log().gateState() != LogStatus.GateState.AWAITING_CHECKPOINT;
+        } catch (IOException _) {
+            return false;
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.finchpost.cli.operator;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,7 +17,10 @@ final class TextTable {
     }
 
     void addRow(Object... cells) {
-        rows.add(Stream.of(cells).map(Object::toString).toList());
+        rows.add(Stream.of(cells)
+                .map(cell ->
+                        cell instanceof Enum<?> constant ? constant.name().toLowerCase(Locale.ROOT) : cell.toString())
+                .toList());
     }
 
     void printTo(PrintWriter output) {

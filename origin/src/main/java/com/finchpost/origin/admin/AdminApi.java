@@ -38,14 +38,14 @@ public final class AdminApi {
             List<MirrorRecord> mirrors,
             List<Credential> credentials,
             List<InvitationRecord> invitations) {
-        public TrustRoot decodeLatestTrustRoot() {
-            return KeyEpoch.parseTrustRoot(trustRoots.getLast());
+        public List<TrustRoot> decodeTrustRoots() {
+            return trustRoots.stream().map(KeyEpoch::parseTrustRoot).toList();
         }
 
         /** Returns a current {@code client.json}. */
         public ClientConfig toClientConfig() {
             return ClientConfig.of(
-                    decodeLatestTrustRoot(),
+                    decodeTrustRoots().getLast(),
                     origins,
                     mirrors.stream().map(mirror -> mirror.entry().toAddress()).toList(),
                     caCertificate,
@@ -57,11 +57,7 @@ public final class AdminApi {
             return new Invitation(
                     secret,
                     ClientConfig.of(
-                            KeyEpoch.parseTrustRoot(trustRoots.getFirst()),
-                            origins,
-                            List.of(),
-                            caCertificate,
-                            allowPrivateAddresses));
+                            decodeTrustRoots().getFirst(), origins, List.of(), caCertificate, allowPrivateAddresses));
         }
     }
 

@@ -7,14 +7,12 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.InvitationRecord;
-import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.control.NextEpoch;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
-import com.finchpost.protocol.note.SigningKey;
-import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.AddressPolicy;
@@ -95,12 +93,11 @@ public final class AdminClient implements AutoCloseable {
         return fetchOverview().toInvitation(secret);
     }
 
-    public void rotateKey(TrustRoot next, SigningKey onlineKey) throws IOException, InterruptedException {
-        // Checked here as well, so that an offline key that is passed by mistake never leaves this machine.
-        KeyEpoch.checkOnlineKey(next, onlineKey);
+    public void rotateKey(NextEpoch next) throws IOException, InterruptedException {
         postJson(
                 AdminApi.KEYS_PATH,
-                new AdminApi.KeyChange(next.getEncoded().toUtf8(), onlineKey.encodePrivate()),
+                new AdminApi.KeyChange(
+                        next.trustRoot().getEncoded().toUtf8(), next.onlineKey().encodePrivate()),
                 FAILOVER_TIMEOUT);
     }
 

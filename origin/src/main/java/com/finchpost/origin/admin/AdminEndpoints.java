@@ -68,17 +68,17 @@ public final class AdminEndpoints {
     }
 
     private Response executeCommand(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.OPERATOR);
-        state.commitCommand(JsonBodies.decodeRequest(request, OperatorCommand.class));
+        Credential operator = state.authenticate(request, Credential.Role.OPERATOR);
+        state.commitCommand(JsonBodies.decodeRequest(request, OperatorCommand.class), operator);
         return Response.noContent();
     }
 
     private Response rotateKey(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.OPERATOR);
+        Credential operator = state.authenticate(request, Credential.Role.OPERATOR);
         AdminApi.KeyChange change = JsonBodies.decodeRequest(request, AdminApi.KeyChange.class);
         KeyEpoch next = JsonBodies.validateInput(() -> KeyEpoch.of(
                 KeyEpoch.parseTrustRoot(change.trustRoot()), SigningKey.parsePrivate(change.onlineKey()), secret));
-        state.commitCommand(new ControlCommand.RotateKey(next));
+        state.commitCommand(new ControlCommand.RotateKey(next), operator);
         return Response.noContent();
     }
 

@@ -5,6 +5,8 @@ import com.finchpost.server.Request;
 
 /** Checks a request's bearer token against the replicated credentials. */
 public final class Authenticator {
+    public static final String REVOKED_MESSAGE = "the credential's token is unknown or revoked";
+
     private static final String SCHEME = "Bearer ";
 
     private Authenticator() {}
@@ -17,10 +19,8 @@ public final class Authenticator {
         }
         // Hashes are compared, so timing reveals nothing about a token.
         String tokenHash = Tokens.hashToken(header.substring(SCHEME.length()).strip());
-        Credential credential = state.credentials().values().stream()
-                .filter(candidate -> candidate.tokenHash().equals(tokenHash))
-                .findFirst()
-                .orElseThrow(() -> new HttpException(401, "the credential's token is unknown or revoked"));
+        Credential credential =
+                state.findCredential(tokenHash).orElseThrow(() -> new HttpException(401, REVOKED_MESSAGE));
         if (required == Credential.Role.OPERATOR && credential.role() != required) {
             throw new HttpException(403, "credential '" + credential.name() + "' lacks the operator role");
         }

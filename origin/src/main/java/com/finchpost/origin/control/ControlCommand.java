@@ -1,10 +1,7 @@
 package com.finchpost.origin.control;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
-import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -37,20 +34,7 @@ public sealed interface ControlCommand
             if (current.policy().equals(successor.policy())) {
                 return state;
             }
-            try {
-                current.verifySuccessor(successor);
-            } catch (VerificationException e) {
-                throw new IllegalArgumentException(e.getMessage(), e);
-            }
-            for (TrustRoot earlier : state.listTrustRoots()) {
-                checkArgument(
-                        !earlier.policy()
-                                .onlineKey()
-                                .publicKey()
-                                .equals(successor.policy().onlineKey().publicKey()),
-                        "the online key was already used in key epoch %s",
-                        earlier.getKeyEpoch());
-            }
+            KeyEpoch.checkSuccessor(state.listTrustRoots(), successor);
             return state.withKeyEpoch(next);
         }
     }

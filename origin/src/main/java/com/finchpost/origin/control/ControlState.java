@@ -41,6 +41,12 @@ public record ControlState(
         return mirrors.values().stream().map(MirrorRecord::entry).toList();
     }
 
+    public Optional<Credential> findCredential(String tokenHash) {
+        return credentials.values().stream()
+                .filter(credential -> credential.tokenHash().equals(tokenHash))
+                .findFirst();
+    }
+
     /** Returns the unexpired invitation whose token has the hash {@code tokenHash}. */
     public Optional<InvitationRecord> findInvitation(@Nullable String tokenHash, long nowMillis) {
         return Optional.ofNullable(tokenHash)
@@ -81,7 +87,7 @@ public record ControlState(
         return withMirrors(putOrRemove(mirrors, id, mirror));
     }
 
-    ControlState withMirrors(Map<String, MirrorRecord> newMirrors) {
+    public ControlState withMirrors(Map<String, MirrorRecord> newMirrors) {
         return new ControlState(keyEpochs, credentials, invitations, newMirrors, origins);
     }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One trust root, and its online private key as encrypted by {@link ClusterSecret} unless that was discarded. */
@@ -15,7 +16,25 @@ public record KeyEpoch(String trustRoot, @Nullable String encryptedOnlineKey) {
         return new KeyEpoch(trustRoot.getEncoded().toUtf8(), secret.encryptKey(onlineKey));
     }
 
-    public static void checkOnlineKey(TrustRoot trustRoot, SigningKey onlineKey) {
+    /** Throws {@link IllegalArgumentException} unless {@code successor} extends {@code chain} with an unused key. */
+    public static void checkSuccessor(List<TrustRoot> chain, TrustRoot successor) {
+        try {
+            chain.getLast().verifySuccessor(successor);
+        } catch (VerificationException e) {
+            throw new IllegalArgumentException(e.getMessage(), e);
+        }
+        for (TrustRoot earlier : chain) {
+            checkArgument(
+                    !earlier.policy()
+                            .onlineKey()
+                            .publicKey()
+                            .equals(successor.policy().onlineKey().publicKey()),
+                    "the online key was already used in key epoch %s",
+                    earlier.getKeyEpoch());
+        }
+    }
+
+    static void checkOnlineKey(TrustRoot trustRoot, SigningKey onlineKey) {
         checkArgument(
                 trustRoot.policy().onlineKey().equals(onlineKey.getVerifierKey()),
                 "the online key is %s, but the trust root names %s",

@@ -9,15 +9,14 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.TrustHistory;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Ascii;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.ExecutionException;
 
 /** One audit: the lookup that a client would send, verified as a client would verify it. */
@@ -63,15 +62,10 @@ final class MirrorProbe {
         }
         VersionHeader header = answer.getRoot().header();
         try {
-            List<TrustRoot> trustRoots = control.listTrustRoots();
-            trustRoots.stream()
-                    .filter(root -> root.getKeyEpoch() == header.keyEpoch())
-                    .findFirst()
-                    .orElse(trustRoots.getLast())
+            new TrustHistory(control.listTrustRoots())
+                    .selectRoot(header.keyEpoch())
                     .verifyRoot(answer.getRoot());
             answer.verifyProof(TreeId.DATA, query);
-            // Checked after the proof, so that naming an old epoch does not excuse a forgery.
-            trustRoots.getLast().verifyRoot(answer.getRoot());
         } catch (VerificationException e) {
             return createResult(
                     mirror,

@@ -56,14 +56,7 @@ public final class NetworkCreator {
         this.spec = spec;
         this.offlineKeys = offlineKeys;
         files = new NetworkFiles(directory);
-        Stream.concat(
-                        Stream.of(
-                                files.getOfflineDirectory(),
-                                files.getAdminConfigFile(),
-                                getFirstNode().getDataDirectory()),
-                        spec.origins().stream()
-                                .map(node -> files.getNodeFiles(node.id()).getConfigFile()))
-                .forEach(path -> checkArgument(!Files.exists(path), "%s already exists; use a new directory", path));
+
         List<KeyEpoch> keyEpochs = new ArrayList<>();
         trustRoots
                 .subList(0, trustRoots.size() - 1)
@@ -100,6 +93,19 @@ public final class NetworkCreator {
         NetworkCreator creator = generateKeys(spec, directory);
         creator.writeFiles(creator.control);
         JsonFiles.writePrivateFile(creator.getFirstNode().getGenesisFile(), creator.createGenesis());
+    }
+
+    /** Checks that {@code directory} holds no network, and returns the files of the node that gets the data. */
+    static NodeFiles checkUnused(NetworkSpec spec, Path directory) {
+        NetworkFiles files = new NetworkFiles(directory);
+        List<NodeFiles> nodes = spec.origins().stream()
+                .map(node -> files.getNodeFiles(node.id()))
+                .toList();
+        Stream.concat(
+                        Stream.of(files.getOfflineDirectory(), files.getAdminConfigFile()),
+                        nodes.stream().flatMap(node -> Stream.of(node.getConfigFile(), node.getDataDirectory())))
+                .forEach(path -> checkArgument(!Files.exists(path), "%s already exists; use a new directory", path));
+        return nodes.getFirst();
     }
 
     ControlState getControl() {
@@ -152,6 +158,7 @@ public final class NetworkCreator {
     }
 
     private static NetworkCreator generateKeys(NetworkSpec spec, Path directory) {
+        checkUnused(spec, directory);
         SigningKey onlineKey = SigningKey.generate(spec.networkId());
         List<SigningKey> offlineKeys = IntStream.rangeClosed(1, spec.offlineKeyCount())
                 .mapToObj(number -> SigningKey.generate("offline-" + number))

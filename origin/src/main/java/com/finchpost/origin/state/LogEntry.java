@@ -4,19 +4,27 @@ import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
+import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The entries of the replicated log. A change to how one applies needs a new format or tag. */
+/**
+ * The entries of the replicated log. A change to how one applies needs a new format or tag.
+ *
+ * <p>An entry names the credential that requested it by {@code tokenHash}, because the proposing node may not have
+ * applied that credential's revocation yet.
+ */
 public sealed interface LogEntry {
     int FORMAT = 1;
 
     byte[] encode();
 
     /** Transactions that apply in order. The reply is an {@link Outcome} for each. */
-    record Transactions(List<EncodedTransaction> transactions) implements LogEntry {
+    record Transactions(String tokenHash, List<EncodedTransaction> transactions) implements LogEntry {
         private static final int TAG = 0;
 
         @Override
@@ -24,9 +32,13 @@ public sealed interface LogEntry {
             int capacity = transactions.stream()
                             .mapToInt(EncodedTransaction::getEncodedBytes)
                             .sum()
+                    + tokenHash.length()
                     + Long.BYTES;
-            ByteWriter writer =
-                    new ByteWriter(capacity).writeU8(FORMAT).writeU8(TAG).writeVarint(transactions.size());
+            ByteWriter writer = new ByteWriter(capacity)
+                    .writeU8(FORMAT)
+                    .writeU8(TAG)
+                    .writeU8Prefixed(Bytes.ofUtf8(tokenHash))
+                    .writeVarint(transactions.size());
             transactions.forEach(transaction -> transaction.write(writer));
             return writer.toByteArray();
         }
@@ -52,8 +64,8 @@ public sealed interface LogEntry {
         }
     }
 
-    /** The reply is empty, or the UTF-8 reason for refusing the command. */
-    record Control(ControlCommand command) implements LogEntry {
+    /** The reply is empty, or the UTF-8 reason for a refusal. A node's own commands have no {@code tokenHash}. */
+    record Control(@Nullable String tokenHash, ControlCommand command) implements LogEntry {
         private static final int TAG = 2;
 
         @Override
@@ -61,6 +73,7 @@ public sealed interface LogEntry {
             return new ByteWriter()
                     .writeU8(FORMAT)
                     .writeU8(TAG)
+                    .writeU8Prefixed(Bytes.ofUtf8(Strings.nullToEmpty(tokenHash)))
                     .writeBytes(Json.encode(command))
                     .toByteArray();
         }
@@ -72,14 +85,18 @@ public sealed interface LogEntry {
         int tag = reader.readU8();
         LogEntry entry = switch (tag) {
             case Transactions.TAG -> {
+                String tokenHash = reader.readU8Prefixed().toUtf8();
                 List<EncodedTransaction> transactions = new ArrayList<>();
                 for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
                     transactions.add(EncodedTransaction.read(reader));
                 }
-                yield new Transactions(transactions);
+                yield new Transactions(tokenHash, transactions);
             }
             case Seal.TAG -> new Seal(reader.readLong(), reader.readLong(), reader.readHash());
-            case Control.TAG -> new Control(Json.decode(reader.readBytes(reader.getRemaining()), ControlCommand.class));
+            case Control.TAG ->
+                new Control(
+                        Strings.emptyToNull(reader.readU8Prefixed().toUtf8()),
+                        Json.decode(reader.readBytes(reader.getRemaining()), ControlCommand.class));
             default -> throw VerificationException.malformed("log entry has the unknown tag " + tag);
         };
         reader.expectEnd();

@@ -1,5 +1,6 @@
 package com.finchpost.origin.state;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -7,8 +8,8 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.StateMachine;
 import com.finchpost.files.DurableFiles;
+import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.ClusterSecret;
-import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
@@ -20,7 +21,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +85,8 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
         try {
             return switch (LogEntry.decode(entry)) {
-                case LogEntry.Transactions batch -> applyTransactions(position, batch.transactions());
-                case LogEntry.Control wrapper -> applyCommand(wrapper.command());
+                case LogEntry.Transactions batch -> applyTransactions(position, batch);
+                case LogEntry.Control wrapper -> applyCommand(wrapper);
                 case LogEntry.Seal seal -> {
                     checkSameHistory(seal);
                     sealVersion(position, seal.timestampMillis());
@@ -160,11 +160,14 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private byte[] applyTransactions(LogPosition position, List<EncodedTransaction> transactions)
-            throws VerificationException {
+    private byte[] applyTransactions(LogPosition position, LogEntry.Transactions batch) throws VerificationException {
+        boolean authorized = control.findCredential(batch.tokenHash()).isPresent();
         ByteWriter reply = new ByteWriter();
-        for (EncodedTransaction transaction : transactions) {
-            getBuilder().applyTransaction(transaction).write(reply);
+        for (EncodedTransaction transaction : batch.transactions()) {
+            Outcome outcome = authorized
+                    ? getBuilder().applyTransaction(transaction)
+                    : new Outcome(Outcome.Kind.CREDENTIAL_REVOKED, 0);
+            outcome.write(reply);
         }
         if (getBuilder().getPendingBytes() >= MAX_VERSION_BYTES) {
             // Reusing the previous timestamp can only make the version look older than it is.
@@ -174,9 +177,13 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private byte[] applyCommand(ControlCommand command) {
+    private byte[] applyCommand(LogEntry.Control entry) {
         try {
-            getBuilder().applyCommand(command);
+            checkArgument(
+                    entry.tokenHash() == null
+                            || control.findCredential(entry.tokenHash()).isPresent(),
+                    Authenticator.REVOKED_MESSAGE);
+            getBuilder().applyCommand(entry.command());
             control = getBuilder().getControl();
             return EMPTY_REPLY;
         } catch (IllegalArgumentException e) {

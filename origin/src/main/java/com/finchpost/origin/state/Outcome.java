@@ -7,17 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The final result of a transaction in the log.
+ * The result of a transaction in the log.
  *
  * @param detail the version that contains the transaction, or the index of the failed precondition
  */
 public record Outcome(Kind kind, long detail) {
-    private static final List<Kind> KINDS_BY_TAG = List.of(Kind.APPLIED, Kind.PRECONDITION_FAILED, Kind.ID_REUSED);
+    private static final List<Kind> KINDS_BY_TAG =
+            List.of(Kind.APPLIED, Kind.PRECONDITION_FAILED, Kind.ID_REUSED, Kind.CREDENTIAL_REVOKED);
 
     public enum Kind {
         APPLIED,
         PRECONDITION_FAILED,
-        ID_REUSED
+        ID_REUSED,
+        /** Not final: an earlier attempt may have applied, and another credential may retry the id. */
+        CREDENTIAL_REVOKED
     }
 
     public static List<Outcome> decodeAll(byte[] reply) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Outcomes by transaction id, in two generations. Starting a generation drops the one before last with a single range
  * deletion, so expiry costs nothing per transaction. An outcome is kept for at least {@link #RETENTION}.
  */
-record OutcomeTable(long generation, long generationStartMillis) {
+public record OutcomeTable(long generation, long generationStartMillis) {
     static final Duration RETENTION = Duration.ofHours(24);
 
     private static final byte[] PREFIX = "outcome/".getBytes(UTF_8);

@@ -11,6 +11,7 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** What request handlers and background tasks use: this node's copy of the state, and the log that changes it. */
 public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
@@ -42,7 +43,12 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
 
     /** Blocks until {@code command} is committed. Throws status 409 if it is refused, and 503 if it may be retried. */
     public void commitCommand(ControlCommand command) throws InterruptedException {
-        byte[] refusal = commitEntry(new LogEntry.Control(command));
+        commitCommand(command, null);
+    }
+
+    /** Commits {@code command} unless the {@code requester}'s credential is revoked first. */
+    public void commitCommand(ControlCommand command, @Nullable Credential requester) throws InterruptedException {
+        byte[] refusal = commitEntry(new LogEntry.Control(requester == null ? null : requester.tokenHash(), command));
         if (refusal.length > 0) {
             throw new HttpException(409, new String(refusal, UTF_8));
         }

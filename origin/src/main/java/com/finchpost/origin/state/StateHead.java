@@ -11,7 +11,7 @@ import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 
 /** Where the stored state stands: the log entry that it includes last, and what the next version builds on. */
-record StateHead(
+public record StateHead(
         int format,
         LogPosition position,
         long version,
@@ -22,7 +22,7 @@ record StateHead(
 
     private static final Bytes KEY = Bytes.ofUtf8("head");
 
-    StateHead {
+    public StateHead {
         ConfigFormat.checkFormat(format, FORMAT);
     }
 

@@ -32,12 +32,16 @@ public record StateStore(MerkleStore records, TreeLayout layout) implements Auto
         }
     }
 
-    public static StateStore open(Path directory) throws IOException {
+    public static void checkComplete(Path directory) {
         checkArgument(
                 Files.exists(directory.resolve(LAYOUT_FILE)),
                 "%s is not a complete origin store or backup: %s is missing",
                 directory,
                 LAYOUT_FILE);
+    }
+
+    public static StateStore open(Path directory) throws IOException {
+        checkComplete(directory);
         TreeLayout layout = JsonFiles.readFile(directory.resolve(LAYOUT_FILE), LayoutFile.class)
                 .layout();
         return new StateStore(MerkleStore.open(directory, StoreOptions.forOrigin(layout.bucketBits())), layout);
@@ -47,6 +51,12 @@ public record StateStore(MerkleStore records, TreeLayout layout) implements Auto
     public static StateStore adoptImport(Path directory, TreeLayout layout) throws IOException {
         writeLayout(directory, layout);
         return open(directory);
+    }
+
+    public StateHead readHead() {
+        try (StoreSnapshot snapshot = records.openSnapshot()) {
+            return StateHead.read(snapshot);
+        }
     }
 
     public ControlState readControlState() {

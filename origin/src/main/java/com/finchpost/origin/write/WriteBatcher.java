@@ -8,6 +8,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -32,7 +33,10 @@ final class WriteBatcher {
     private int appendCount;
 
     private record Submission(
-            List<EncodedTransaction> transactions, int byteCount, CompletableFuture<List<Outcome>> outcomes) {}
+            String tokenHash,
+            List<EncodedTransaction> transactions,
+            int byteCount,
+            CompletableFuture<List<Outcome>> outcomes) {}
 
     WriteBatcher(ReplicatedLog log, Executor executor) {
         this.log = log;
@@ -40,8 +44,9 @@ final class WriteBatcher {
     }
 
     /** Appends {@code transactions} within one entry. The future fails with an {@link AppendException}. */
-    CompletableFuture<List<Outcome>> submitTransactions(List<EncodedTransaction> transactions) {
+    CompletableFuture<List<Outcome>> submitTransactions(String tokenHash, List<EncodedTransaction> transactions) {
         Submission submission = new Submission(
+                tokenHash,
                 transactions,
                 transactions.stream()
                         .mapToInt(EncodedTransaction::getEncodedBytes)
@@ -62,9 +67,11 @@ final class WriteBatcher {
         if (batch.isEmpty()) {
             return;
         }
-        LogEntry entry = new LogEntry.Transactions(batch.stream()
-                .flatMap(submission -> submission.transactions().stream())
-                .toList());
+        LogEntry entry = new LogEntry.Transactions(
+                batch.getFirst().tokenHash(),
+                batch.stream()
+                        .flatMap(submission -> submission.transactions().stream())
+                        .toList());
         var _ = log.append(entry.encode())
                 .thenApply(Outcome::decodeAll)
                 .whenCompleteAsync(
@@ -84,14 +91,19 @@ final class WriteBatcher {
                         executor);
     }
 
-    /** Returns the next entry's submissions, or none after giving up the caller's append slot. */
+    /** Returns the next entry's submissions, all of one credential, or none after giving up the caller's append slot. */
     private synchronized List<Submission> takeBatch() {
         List<Submission> batch = new ArrayList<>();
         int byteCount = 0;
-        while (!queue.isEmpty()
-                && (batch.isEmpty() || byteCount + queue.getFirst().byteCount() <= TARGET_ENTRY_BYTES)) {
-            byteCount += queue.getFirst().byteCount();
-            batch.add(queue.removeFirst());
+        for (Iterator<Submission> waiting = queue.iterator(); waiting.hasNext(); ) {
+            Submission next = waiting.next();
+            if (batch.isEmpty()
+                    || (next.tokenHash().equals(batch.getFirst().tokenHash())
+                            && byteCount + next.byteCount() <= TARGET_ENTRY_BYTES)) {
+                byteCount += next.byteCount();
+                batch.add(next);
+                waiting.remove();
+            }
         }
         if (batch.isEmpty()) {
             appendCount--;

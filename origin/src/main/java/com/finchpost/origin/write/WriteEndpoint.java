@@ -55,9 +55,11 @@ public final class WriteEndpoint {
 
     private CompletableFuture<Response> handleWrite(Request request) {
         long startNanos = System.nanoTime();
-        state.authenticate(request, Credential.Role.MODERATOR);
+        Credential credential = state.authenticate(request, Credential.Role.MODERATOR);
         return CompletableFuture.supplyAsync(() -> JsonBodies.decodeRequest(request, WriteRequest.class), executor)
-                .thenComposeAsync(body -> new WriteExecution(body, batcher, signedVersions).execute(executor), executor)
+                .thenComposeAsync(
+                        body -> new WriteExecution(body, credential, batcher, signedVersions).execute(executor),
+                        executor)
                 .thenApply(results -> {
                     results.forEach(result ->
                             requireNonNull(outcomeCounts.get(result.outcome())).increment());

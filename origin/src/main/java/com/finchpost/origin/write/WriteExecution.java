@@ -3,6 +3,8 @@ package com.finchpost.origin.write;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.consensus.AppendException;
+import com.finchpost.origin.control.Authenticator;
+import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.state.EncodedTransaction;
 import com.finchpost.origin.state.Outcome;
 import com.finchpost.protocol.write.Transaction;
@@ -27,6 +29,7 @@ final class WriteExecution {
     /** Longer than a leader election, after which the new leader seals what the old one committed. */
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(15);
 
+    private final Credential credential;
     private final WriteBatcher batcher;
     private final SignedVersionWatch signedVersions;
     private final List<String> ids = new ArrayList<>();
@@ -36,7 +39,9 @@ final class WriteExecution {
     private String appendFailure = "";
 
     /** Throws status 400 if a transaction has no id. */
-    WriteExecution(WriteRequest request, WriteBatcher batcher, SignedVersionWatch signedVersions) {
+    WriteExecution(
+            WriteRequest request, Credential credential, WriteBatcher batcher, SignedVersionWatch signedVersions) {
+        this.credential = credential;
         this.batcher = batcher;
         this.signedVersions = signedVersions;
         for (Transaction transaction : request.transactions()) {
@@ -53,7 +58,7 @@ final class WriteExecution {
         }
     }
 
-    /** The future fails, with status 503, only if nothing was proposed. */
+    /** The future fails, with status 401 or 503, only if this request applied nothing. */
     CompletableFuture<List<WriteResult>> execute(Executor executor) {
         return appendRemaining().thenCompose(_ -> waitForSeal()).thenApplyAsync(_ -> collectResults(), executor);
     }
@@ -62,7 +67,8 @@ final class WriteExecution {
         if (outcomes.size() == validTransactions.size() || !appendFailure.isEmpty()) {
             return CompletableFuture.allOf();
         }
-        return batcher.submitTransactions(selectNextChunk())
+        return batcher.submitTransactions(credential.tokenHash(), selectNextChunk())
+                .thenApply(WriteExecution::checkAuthorized)
                 .exceptionally(this::recordFailure)
                 .thenCompose(chunkOutcomes -> {
                     outcomes.addAll(chunkOutcomes);
@@ -82,8 +88,18 @@ final class WriteExecution {
         return validTransactions.subList(outcomes.size(), end);
     }
 
+    private static List<Outcome> checkAuthorized(List<Outcome> chunkOutcomes) {
+        if (chunkOutcomes.getFirst().kind() == Outcome.Kind.CREDENTIAL_REVOKED) {
+            throw new HttpException(401, Authenticator.REVOKED_MESSAGE);
+        }
+        return chunkOutcomes;
+    }
+
     private List<Outcome> recordFailure(Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+        if (cause instanceof HttpException unauthorized && outcomes.isEmpty()) {
+            throw unauthorized;
+        }
         if (cause instanceof AppendException.Refused && outcomes.isEmpty()) {
             throw new HttpException(503, cause.getMessage());
         }
@@ -125,6 +141,7 @@ final class WriteExecution {
                         : WriteResult.ofUnknown(
                                 id, "committed, but version " + outcome.detail() + " is not signed yet");
             case PRECONDITION_FAILED -> WriteResult.ofRefused(id, "preconditions[" + outcome.detail() + "] is not met");
+            case CREDENTIAL_REVOKED -> WriteResult.ofUnknown(id, Authenticator.REVOKED_MESSAGE);
             case ID_REUSED -> WriteResult.ofRefused(id, "the id was already used for a different transaction");
         };
     }

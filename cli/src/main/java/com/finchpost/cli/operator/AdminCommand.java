@@ -1,0 +1,178 @@
+package com.finchpost.cli.operator;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "admin", description = "Manage mirrors, invitations and credentials.")
+public final class AdminCommand extends PrintingCommand {
+    @Command(name = "invite", description = "Print a token with which a volunteer enrols a mirror.")
+    void createInvitation(
+            @Mixin AdminOptions options,
+            @Option(
+                            names = "--operator",
+                            required = true,
+                            paramLabel = "NAME",
+                            description = "Who runs the mirror. A shard's copies go to distinct operators.")
+                    String operator,
+            @Option(
+                            names = "--mirrors",
+                            defaultValue = "1",
+                            paramLabel = "COUNT",
+                            description = "How many mirrors the token admits.")
+                    int mirrorCount,
+            @Option(
+                            names = "--days",
+                            defaultValue = "14",
+                            paramLabel = "DAYS",
+                            description = "How long the token is valid.")
+                    int validDays)
+            throws IOException, InterruptedException {
+        checkArgument(mirrorCount > 0 && validDays > 0, "--mirrors and --days must be at least 1");
+        try (AdminClient client = options.openClient()) {
+            getOutput()
+                    .println(client.createInvitation(
+                                    operator, mirrorCount, Instant.now().plus(Duration.ofDays(validDays)))
+                            .encodeToken());
+        }
+    }
+
+    @Command(name = "invitations", description = "List the invitations that are not exhausted.")
+    void listInvitations(@Mixin AdminOptions options) throws IOException, InterruptedException {
+        TextTable table = new TextTable("ID", "OPERATOR", "REMAINING", "EXPIRES");
+        options.fetchOverview()
+                .invitations()
+                .forEach(invitation -> table.addRow(
+                        invitation.getId(),
+                        invitation.operator(),
+                        invitation.remainingCount(),
+                        Instant.ofEpochMilli(invitation.expiresAtMillis())));
+        table.printTo(getOutput());
+    }
+
+    @Command(name = "revoke-invitation", description = "Void an invitation. Mirrors that used it stay.")
+    void revokeInvitation(@Mixin AdminOptions options, @Parameters(paramLabel = "ID") String id)
+            throws IOException, InterruptedException {
+        executeCommand(options, new OperatorCommand.RevokeInvitation(id), "Revoked invitation " + id);
+    }
+
+    @Command(name = "mirrors", description = "List the mirrors, with the reason for each status.")
+    void listMirrors(
+            @Mixin AdminOptions options,
+            @Option(names = "--json", description = "Print one JSON object per mirror.") boolean json)
+            throws IOException, InterruptedException {
+        List<MirrorRecord> mirrors = options.fetchOverview().mirrors();
+        if (json) {
+            mirrors.forEach(mirror -> getOutput().println(Json.encodeLine(mirror)));
+            return;
+        }
+        TextTable table = new TextTable("ID", "REGION", "OPERATOR", "URL", "WEIGHT", "SHARDS", "STATUS", "REASON");
+        for (MirrorRecord mirror : mirrors) {
+            DirectoryEntry entry = mirror.entry();
+            table.addRow(
+                    entry.id(),
+                    entry.region(),
+                    entry.operator(),
+                    entry.url(),
+                    entry.weight(),
+                    entry.shards().size() + "/" + entry.shardCount(),
+                    entry.status(),
+                    mirror.statusReason());
+        }
+        table.printTo(getOutput());
+    }
+
+    @Command(
+            name = "revoke-mirror",
+            description = "Remove a mirror from the directory, and void the rest of its invitation.")
+    void revokeMirror(@Mixin AdminOptions options, @Parameters(paramLabel = "ID") String id)
+            throws IOException, InterruptedException {
+        executeCommand(options, new OperatorCommand.RevokeMirror(id), "Revoked mirror " + id);
+    }
+
+    @Command(name = "delist-mirror", description = "Make clients try a mirror last, until it is reinstated.")
+    void delistMirror(@Mixin AdminOptions options, @Parameters(paramLabel = "ID") String id)
+            throws IOException, InterruptedException {
+        executeCommand(
+                options,
+                new OperatorCommand.SetDelisted(id, true, System.currentTimeMillis()),
+                "Delisted mirror " + id);
+    }
+
+    @Command(name = "reinstate-mirror", description = "Let a delisted mirror return after its next successful audit.")
+    void reinstateMirror(@Mixin AdminOptions options, @Parameters(paramLabel = "ID") String id)
+            throws IOException, InterruptedException {
+        executeCommand(
+                options,
+                new OperatorCommand.SetDelisted(id, false, System.currentTimeMillis()),
+                "Reinstated mirror " + id);
+    }
+
+    @Command(name = "add-credential", description = "Create an admin.json for a moderator or another operator.")
+    void addCredential(
+            @Mixin AdminOptions options,
+            @Option(
+                            names = "--role",
+                            defaultValue = "moderator",
+                            paramLabel = "ROLE",
+                            description = "moderator or operator.")
+                    Credential.Role role,
+            @Option(
+                            names = "--output",
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The owner-only file to create.")
+                    Path outputFile,
+            @Parameters(paramLabel = "NAME") String name)
+            throws IOException, InterruptedException {
+        checkArgument(!Files.exists(outputFile), "%s already exists", outputFile);
+        try (AdminClient client = options.openClient()) {
+            JsonFiles.writePrivateFile(outputFile, client.createCredential(name, role));
+        }
+        getOutput().println("Wrote credential " + name + " to " + outputFile);
+    }
+
+    @Command(name = "credentials", description = "List the credentials.")
+    void listCredentials(@Mixin AdminOptions options) throws IOException, InterruptedException {
+        TextTable table = new TextTable("NAME", "ROLE");
+        options.fetchOverview().credentials().forEach(credential -> table.addRow(credential.name(), credential.role()));
+        table.printTo(getOutput());
+    }
+
+    @Command(name = "revoke-credential", description = "Void a credential.")
+    void revokeCredential(@Mixin AdminOptions options, @Parameters(paramLabel = "NAME") String name)
+            throws IOException, InterruptedException {
+        executeCommand(options, new OperatorCommand.RevokeCredential(name), "Revoked credential " + name);
+    }
+
+    @Command(
+            name = "client-config",
+            description = "Print a client.json with the current trust root and every mirror, for a release.")
+    void printClientConfig(@Mixin AdminOptions options) throws IOException, InterruptedException {
+        getOutput().println(Json.encodeIndented(options.fetchOverview().toClientConfig()));
+    }
+
+    private void executeCommand(AdminOptions options, OperatorCommand command, String confirmation)
+            throws IOException, InterruptedException {
+        try (AdminClient client = options.openClient()) {
+            client.executeCommand(command);
+        }
+        getOutput().println(confirmation);
+    }
+}

@@ -1,0 +1,38 @@
+package com.finchpost.cli.operator;
+
+import com.finchpost.store.bulk.ImportProgress;
+import com.finchpost.store.bulk.ImportResult;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a bulk import from a file or standard input, with a progress bar. */
+@FunctionalInterface
+public interface RecordImport {
+    ImportResult importRecords(InputStream records, Consumer<ImportProgress> progressListener) throws IOException;
+
+    /** Imports {@code file}: standard input for {@code -}, and no records for null. */
+    static void runImport(@Nullable Path file, PrintWriter output, RecordImport action) throws IOException {
+        ImportResult result;
+        try (InputStream records = openInput(file);
+                ProgressDisplay progress = new ProgressDisplay()) {
+            result = action.importRecords(records, progress::showImport);
+        }
+        output.printf("Imported %d records into 2^%d buckets.%n", result.recordCount(), result.bucketBits());
+        if (result.duplicateCount() > 0) {
+            output.printf(
+                    "%d lines were replaced by a later line with the same company and key.%n", result.duplicateCount());
+        }
+    }
+
+    private static InputStream openInput(@Nullable Path file) throws IOException {
+        if (file == null) {
+            return InputStream.nullInputStream();
+        }
+        return file.toString().equals("-") ? System.in : Files.newInputStream(file);
+    }
+}

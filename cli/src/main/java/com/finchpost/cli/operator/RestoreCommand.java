@@ -1,0 +1,69 @@
+package com.finchpost.cli.operator;
+
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.origin.setup.NetworkRestorer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restore",
+        description =
+                "Create new origin nodes from a backup, rolled forward from the mirrors. Stop the old nodes first.")
+public final class RestoreCommand extends PrintingCommand implements Callable<Integer> {
+    @Option(
+            names = "--backup",
+            required = true,
+            paramLabel = "DIR",
+            description = "The result of 'finchpost backup', or a stopped node's data/store.")
+    private Path backupDirectory;
+
+    @Option(
+            names = "--spec",
+            required = true,
+            paramLabel = "FILE",
+            description = "The network.json. Keep at least one origin URL that mirrors know.")
+    private Path specFile;
+
+    @Option(names = "--directory", required = true, paramLabel = "DIR", description = "Where to write the new files.")
+    private Path directory;
+
+    @Option(
+            names = "--mirror",
+            paramLabel = "URL",
+            description = "A mirror to ask besides those that the backup lists.")
+    private List<String> mirrorUrls = new ArrayList<>();
+
+    @Option(
+            names = "--accept-data-loss",
+            description =
+                    "Do not roll forward. Writes since the backup are lost, and records removed since then return.")
+    private boolean acceptDataLoss;
+
+    @Mixin
+    private NextEpochOptions epochOptions;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        NetworkSpec network = JsonFiles.readFile(specFile, NetworkSpec.class);
+        NetworkRestorer.Result result = new NetworkRestorer(backupDirectory, network, mirrorUrls, !acceptDataLoss)
+                .restoreNetwork(directory, epochOptions.loadFactory());
+        getOutput()
+                .printf(
+                        "The backup has version %d. Recovered version %d, signed at %s. The next version is %d.%n",
+                        result.backupVersion(),
+                        result.recoveredVersion(),
+                        result.recoveredTime(),
+                        result.nextVersion());
+        getOutput().println("Earlier credentials and invitations are void; use the new admin.json.");
+        NetworkCommand.printStartInstructions(network, new NetworkFiles(directory), getOutput());
+        return 0;
+    }
+}

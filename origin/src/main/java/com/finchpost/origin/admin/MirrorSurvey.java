@@ -1,0 +1,103 @@
+package com.finchpost.origin.admin;
+
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.replica.TrustHistory;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpTransport;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+
+/** Asks many untrusted mirrors what they hold, and keeps only what the trust chain verifies. */
+public final class MirrorSurvey {
+    private static final int MAX_CONCURRENT_REQUESTS = 256;
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final HttpTransport transport;
+    private final List<String> urls;
+
+    public MirrorSurvey(HttpTransport transport, List<String> urls) {
+        this.transport = transport;
+        this.urls = List.copyOf(urls);
+    }
+
+    /** Returns {@code known}, followed by the later trust roots that any mirror has. */
+    public List<TrustRoot> extendTrustChain(List<TrustRoot> known) throws InterruptedException {
+        TrustRoot last = known.getLast();
+        List<TrustRoot> longest = fetchFromAll("/v1/trust?after=" + last.getKeyEpoch(), body -> {
+                    TrustChain chain = TrustChain.decode(body);
+                    chain.verifyFrom(last);
+                    return chain.roots();
+                })
+                .values()
+                .stream()
+                .max(Comparator.comparingInt(List::size))
+                .orElse(List.of());
+        return longest.isEmpty()
+                ? known
+                : extendTrustChain(
+                        Stream.concat(known.stream(), longest.stream()).toList());
+    }
+
+    /** Returns the version that each mirror serves to clients, by URL. */
+    public Map<String, VersionHeader> fetchServedVersions(List<TrustRoot> trustRoots) throws InterruptedException {
+        return fetchFromAll("/v1/root", body -> {
+            SignedRoot root = SignedRoot.decode(body);
+            selectTrustRoot(trustRoots, root.header()).verifyRoot(root);
+            return root.header();
+        });
+    }
+
+    /** Returns the newest version that each mirror has applied, by URL. Its root may never have been released. */
+    public Map<String, VersionHeader> fetchAppliedVersions(List<TrustRoot> trustRoots) throws InterruptedException {
+        return fetchFromAll("/v1/manifest", body -> {
+            VersionManifest manifest = VersionManifest.decode(body);
+            selectTrustRoot(trustRoots, manifest.header()).verifyManifest(manifest);
+            return manifest.header();
+        });
+    }
+
+    private static TrustRoot selectTrustRoot(List<TrustRoot> trustRoots, VersionHeader header) {
+        return new TrustHistory(trustRoots).selectRoot(header.keyEpoch());
+    }
+
+    private interface BodyVerifier<T> {
+        T verifyBody(byte[] body) throws VerificationException;
+    }
+
+    private <T> Map<String, T> fetchFromAll(String target, BodyVerifier<T> verifier) throws InterruptedException {
+        Map<String, T> results = new ConcurrentHashMap<>();
+        Semaphore permits = new Semaphore(MAX_CONCURRENT_REQUESTS);
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (String url : urls) {
+                permits.acquire();
+                // A mirror that is unreachable or sends anything invalid is left out of the results.
+                var _ = executor.submit(() -> {
+                    try {
+                        HttpRequest request = HttpRequest.get(url + target)
+                                .withTimeout(TIMEOUT)
+                                .withMaxResponseBytes(TrustChain.MAX_ENCODED_BYTES);
+                        return results.put(
+                                url,
+                                verifier.verifyBody(
+                                        transport.send(request).get().body()));
+                    } finally {
+                        permits.release();
+                    }
+                });
+            }
+        }
+        return results;
+    }
+}

@@ -1,0 +1,59 @@
+package com.finchpost.origin.setup;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.consensus.Member;
+import com.finchpost.origin.admin.AdminApi;
+import com.finchpost.origin.config.NodeFiles;
+import com.finchpost.origin.config.NodeSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Adds {@code newNode} to the Raft group in place of another node. Both steps can be repeated.
+ *
+ * @param membership the group afterwards
+ */
+public record NodeReplacement(NodeSpec newNode, AdminApi.Membership membership) {
+    public static NodeReplacement plan(AdminApi.Overview overview, String oldId, NodeSpec newNode) {
+        checkArgument(
+                !oldId.equals(newNode.id()),
+                "the new node needs a new id; to keep '%s', start that node with an empty data directory",
+                oldId);
+        checkArgument(
+                overview.members().contains(newNode.toMember())
+                        || overview.members().stream()
+                                .anyMatch(member -> member.id().equals(oldId)),
+                "origin node '%s' does not exist",
+                oldId);
+        Set<String> excludedIds = Set.of(oldId, newNode.id());
+        List<Member> remaining = overview.members().stream()
+                .filter(member -> !excludedIds.contains(member.id()))
+                .toList();
+        checkArgument(
+                remaining.size() == overview.members().size() - 1, "origin node '%s' already exists", newNode.id());
+        return new NodeReplacement(
+                newNode,
+                new AdminApi.Membership(
+                        Stream.concat(remaining.stream(), Stream.of(newNode.toMember()))
+                                .toList(),
+                        Stream.concat(
+                                        overview.origins().stream()
+                                                .filter(origin -> !excludedIds.contains(origin.id())),
+                                        Stream.of(newNode.toAddress()))
+                                .toList()));
+    }
+
+    /** Writes the new node's directory, unless it exists, and returns it. */
+    public Path writeNodeDirectory(NetworkFiles network) throws IOException {
+        NodeFiles files = network.getNodeFiles(newNode.id());
+        if (!Files.exists(files.getConfigFile())) {
+            NodeProvisioner.load(network).writeNodeDirectory(files, newNode, membership.members());
+        }
+        return files.directory();
+    }
+}

@@ -1,0 +1,207 @@
+package com.finchpost.origin;
+
+import static com.finchpost.origin.OriginCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.DirectoryEntry.Status;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.proof.Answer;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.enrolment.EnrolmentRequest;
+import com.finchpost.replica.enrolment.Invitation;
+import com.finchpost.replica.enrolment.MirrorStatement;
+import com.finchpost.server.Handler;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.Response;
+import com.finchpost.server.ServerConfig;
+import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.HttpResponse;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DirectoryTest {
+    private static final String NODE = "origin-0";
+    private static final long LARGE_QUOTA_BYTES = 8L << 30;
+
+    private final SigningKey mirrorKey = SigningKey.generate("mirror");
+
+    /** What the test's mirror does to the origin's answers that it relays. */
+    private volatile Function<byte[], Response> mirrorBehavior = Response::binary;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void auditsFollowAMirrorThroughOutageForgeryAndReinstatement() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            HttpResponse response = sendStatement(
+                    cluster,
+                    createStatement(mirrorKey, "mirror", mirror.localUrl(), "europe", 1),
+                    mirrorKey,
+                    createInvitation(cluster, 1));
+            DirectoryEntry entry = Json.decode(response.body(), DirectoryEntry.class);
+            assertThat(entry.status()).isEqualTo(Status.OFFLINE);
+            assertThat(entry.shards()).hasSize(entry.shardCount());
+            awaitStatus(cluster, Status.ONLINE);
+
+            mirrorBehavior = _ -> Response.text(200, "a reverse proxy's default page");
+            awaitStatus(cluster, Status.OFFLINE);
+            mirrorBehavior = Response::binary;
+            awaitStatus(cluster, Status.ONLINE);
+
+            mirrorBehavior = answer -> {
+                answer[answer.length - 1] ^= 1;
+                return Response.binary(answer);
+            };
+            awaitStatus(cluster, Status.DELISTED);
+            mirrorBehavior = Response::binary;
+            sendStatement(cluster, createStatement(mirrorKey, "mirror", mirror.localUrl(), "asia", 2), mirrorKey, null);
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(readDirectory(cluster))
+                            .extracting(DirectoryEntry::region)
+                            .containsExactly("asia"));
+            assertThat(readDirectory(cluster).getFirst().status()).isEqualTo(Status.DELISTED);
+
+            cluster.admin.executeCommand(new OperatorCommand.SetDelisted("mirror", false, 0));
+            awaitStatus(cluster, Status.ONLINE);
+        }
+    }
+
+    @Test
+    void enrolmentNeedsAnInvitationAndUpdatesNeedTheMirrorsKey() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            SigningKey otherKey = SigningKey.generate("other");
+            MirrorStatement first = createStatement(mirrorKey, "mirror", mirror.localUrl(), "europe", 1);
+            MirrorStatement other = createStatement(otherKey, "other", mirror.localUrl() + "/other", "europe", 1);
+            String singleUse = createInvitation(cluster, 1);
+            String multipleUse = createInvitation(cluster, 5);
+            String expired = cluster.admin
+                    .createInvitation("volunteer", 1, Instant.now().minusSeconds(60))
+                    .secret();
+
+            assertThat(sendStatement(cluster, first, mirrorKey, null).status()).isEqualTo(403);
+            assertThat(sendStatement(cluster, first, mirrorKey, expired).status())
+                    .isEqualTo(403);
+            assertThat(sendStatement(cluster, first, otherKey, singleUse).status())
+                    .isEqualTo(400);
+            assertThat(sendStatement(cluster, first, mirrorKey, singleUse).status())
+                    .isEqualTo(200);
+            assertThat(sendStatement(cluster, first, mirrorKey, singleUse).status())
+                    .as("a retry")
+                    .isEqualTo(200);
+            assertThat(sendStatement(cluster, other, otherKey, singleUse).status())
+                    .isEqualTo(403);
+            assertThat(sendStatement(
+                                    cluster,
+                                    createStatement(otherKey, "mirror", other.url(), "europe", 9),
+                                    otherKey,
+                                    multipleUse)
+                            .bodyText())
+                    .contains("belongs to another key");
+            assertThat(sendStatement(
+                                    cluster,
+                                    createStatement(mirrorKey, "mirror", first.url(), "asia", 2),
+                                    mirrorKey,
+                                    null)
+                            .status())
+                    .isEqualTo(200);
+            assertThat(sendStatement(cluster, first, mirrorKey, null).status())
+                    .as("a replay")
+                    .isEqualTo(409);
+
+            assertThat(sendStatement(cluster, other, otherKey, multipleUse).status())
+                    .isEqualTo(200);
+            cluster.admin.executeCommand(new OperatorCommand.RevokeMirror("other"));
+            assertThat(sendStatement(cluster, other, otherKey, multipleUse).status())
+                    .isEqualTo(403);
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(readDirectory(cluster))
+                            .extracting(DirectoryEntry::region)
+                            .containsExactly("asia"));
+        }
+    }
+
+    @Test
+    void privateAddressIsRefusedByDefault() throws Exception {
+        try (OriginCluster cluster =
+                        OriginCluster.start(directory, OriginCluster.createSpec(1, OriginCluster.SETTINGS, false));
+                HttpServer mirror = startMirror(cluster)) {
+            HttpResponse response = sendStatement(
+                    cluster,
+                    createStatement(mirrorKey, "mirror", mirror.localUrl(), "europe", 1),
+                    mirrorKey,
+                    createInvitation(cluster, 1));
+            assertThat(response.bodyText()).contains("names a private address");
+            assertThat(cluster.admin.fetchOverview().mirrors()).isEmpty();
+        }
+    }
+
+    private HttpServer startMirror(OriginCluster cluster) throws IOException {
+        HttpServer server = HttpServer.create(ServerConfig.loopback(0), directory.resolve("mirror"), cluster.runtime);
+        server.router()
+                .get(
+                        "/v1/lookup",
+                        TrafficClass.CLIENT,
+                        Handler.blocking(
+                                cluster.runtime.executor(),
+                                request -> mirrorBehavior.apply(cluster.sendGet(NODE, "/v1/lookup?" + request.query())
+                                        .body())));
+        server.start();
+        return server;
+    }
+
+    private static String createInvitation(OriginCluster cluster, int mirrorCount) throws Exception {
+        String token = cluster.admin
+                .createInvitation("volunteer", mirrorCount, Instant.now().plusSeconds(600))
+                .encodeToken();
+        return Invitation.parse(" " + token.substring(0, 70) + "\r\n" + token.substring(70))
+                .secret();
+    }
+
+    private static MirrorStatement createStatement(
+            SigningKey key, String id, String url, String region, long sequence) {
+        return new MirrorStatement(id, key.getVerifierKey().toString(), url, region, LARGE_QUOTA_BYTES, 40, sequence);
+    }
+
+    private static HttpResponse sendStatement(
+            OriginCluster cluster, MirrorStatement statement, SigningKey signer, String invitationSecret) {
+        return cluster.sendPost(
+                NODE,
+                EnrolmentRequest.PATH,
+                "unused",
+                EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, signer, invitationSecret)
+                        .encode());
+    }
+
+    private static void awaitStatus(OriginCluster cluster, Status expected) {
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(readDirectory(cluster))
+                        .extracting(DirectoryEntry::status)
+                        .containsExactly(expected));
+    }
+
+    private static List<DirectoryEntry> readDirectory(OriginCluster cluster) throws VerificationException {
+        Query query = Query.of(KeyRange.ofPrefix(DirectoryEntry.MIRROR_PARTITION, "", 10));
+        Answer answer =
+                Answer.decode(cluster.sendGet(NODE, "/v1/directory?q=" + BinaryParameters.encode(query.encode()))
+                        .body());
+        return answer.verifyProof(TreeId.DIRECTORY, query).getFirst().records().stream()
+                .map(leaf -> DirectoryEntry.decode(leaf.value()))
+                .toList();
+    }
+}

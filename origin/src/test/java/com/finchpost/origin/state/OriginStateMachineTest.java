@@ -1,0 +1,216 @@
+package com.finchpost.origin.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.InvitationRecord;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.control.RegisterMirror;
+import com.finchpost.origin.control.Tokens;
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.protocol.trust.TrustPolicy;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.replica.enrolment.MirrorStatement;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.bulk.BulkImport;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OriginStateMachineTest {
+    private static final long START_MILLIS = 1_800_000_000_000L;
+    private static final SigningKey OFFLINE_KEY = createKey("offline");
+
+    private static final Credential WRITER =
+            new Credential("writer", Credential.Role.MODERATOR, Tokens.hashToken("token"));
+
+    private final ClusterSecret secret = ClusterSecret.generate();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void replayFromAnyRestartPointSignsTheSameBytes() throws IOException {
+        List<LogEntry> log = createLog();
+        List<SealedVersion> expected = applyLog("reference", log);
+        assertThat(expected)
+                .extracting(version -> version.root().header().keyEpoch())
+                .containsExactly(1L, 1L, 2L, 2L);
+        for (int restartIndex = 0; restartIndex < log.size(); restartIndex++) {
+            List<SealedVersion> actual = applyLog("restart-" + restartIndex, log.subList(0, restartIndex));
+            actual.addAll(applyLog("restart-" + restartIndex, log));
+            assertThat(Lists.transform(actual, SealedVersion::manifest))
+                    .isEqualTo(Lists.transform(expected, SealedVersion::manifest));
+            assertThat(Lists.transform(actual, SealedVersion::root))
+                    .isEqualTo(Lists.transform(expected, SealedVersion::root));
+        }
+    }
+
+    /** Releases that disagree here would sign two roots for one version during a rolling upgrade. */
+    @Test
+    void fixedLogYieldsThePinnedManifestOfFormat1() throws IOException {
+        assertThat(applyLog("node", createLog()).getLast().manifest().computeHash())
+                .hasToString("382d52716e8d44cf604757e17f07806da03291c8b85e5cfa8dfb567cc4f22a19");
+    }
+
+    @Test
+    void earlierSealTimestampDoesNotMoveTimeBackward() throws IOException {
+        assertThat(applyLog("node", List.of(createSeal(0), createSeal(-600_000))))
+                .extracting(version -> version.root().header().timestampMillis())
+                .containsExactly(START_MILLIS, START_MILLIS + 1);
+    }
+
+    @Test
+    void nodeWhoseHistoryDiffersFromTheLeaderStops() {
+        List<LogEntry> log = List.of(createSeal(0), new LogEntry.Seal(START_MILLIS, 1, Hash.digest(new byte[0])));
+        assertThatThrownBy(() -> applyLog("node", log)).hasMessageContaining("has diverged");
+    }
+
+    @Test
+    void outcomeIsKeptForOneToTwoRetentionPeriods() throws IOException {
+        long periodMillis = OutcomeTable.RETENTION.toMillis();
+        LogEntry put = createEntry("id", Operation.ofPut("shop.example", "score", "1"));
+        List<SealedVersion> versions = applyLog(
+                "node",
+                List.of(
+                        createSeal(0),
+                        put,
+                        createSeal(periodMillis),
+                        put,
+                        createSeal(2 * periodMillis),
+                        put,
+                        createSeal(2 * periodMillis)));
+        assertThat(versions)
+                .extracting(version -> version.deltas().stream()
+                        .mapToInt(delta -> delta.mutations().size())
+                        .sum())
+                .containsExactly(0, 1, 0, 1);
+    }
+
+    @Test
+    void burstIsSealedEarlyAtTheSizeLimit() throws IOException {
+        String value = "x".repeat(Limits.MAX_VALUE_BYTES);
+        List<LogEntry> log = IntStream.range(0, OriginStateMachine.MAX_VERSION_BYTES / value.length())
+                .mapToObj(index -> createEntry("id-" + index, Operation.ofPut("shop.example", "score", value)))
+                .toList();
+        assertThat(applyLog("node", log)).hasSize(1);
+    }
+
+    private List<LogEntry> createLog() {
+        MirrorStatement statement = new MirrorStatement(
+                "mirror",
+                createKey("mirror").getVerifierKey().toString(),
+                "https://mirror.example",
+                "europe",
+                1 << 30,
+                40,
+                1);
+        String invitationHash = Tokens.hashToken("invitation");
+        return List.of(
+                createEntry(
+                        "a",
+                        Operation.ofPut("shop.example", "score", "1"),
+                        Operation.ofPut("shop.example", "review/1", "text"),
+                        Operation.ofPut("other.example", "score", "2")),
+                new LogEntry.Control(
+                        null,
+                        new OperatorCommand.AddInvitation(
+                                new InvitationRecord("volunteer", invitationHash, 1, START_MILLIS + 1))),
+                createSeal(0),
+                new LogEntry.Control(null, new RegisterMirror(statement, invitationHash, 16, List.of(3), START_MILLIS)),
+                new LogEntry.Control(
+                        null,
+                        new ControlCommand.SetOrigins(
+                                List.of(new NodeAddress("origin", "https://origin.example", "europe", 1)))),
+                createEntry("b", Operation.ofDelete("shop.example", "review/1")),
+                createSeal(1_000),
+                new LogEntry.Control(null, new ControlCommand.RotateKey(createEpoch(2))),
+                new LogEntry.Control(null, new ControlCommand.AssignShards(Map.of("mirror", List.of(4)))),
+                createEntry("c", Operation.ofDeleteCompany("other.example")),
+                createSeal(2_000),
+                createEntry("b", Operation.ofPut("shop.example", "score", "reused id")),
+                createSeal(3_000));
+    }
+
+    /** Starts the node, applies the entries after its stored position, stops it, and returns what it signed. */
+    private List<SealedVersion> applyLog(String nodeName, List<LogEntry> log) throws IOException {
+        Path storeDirectory = directory.resolve(nodeName);
+        if (!Files.exists(storeDirectory)) {
+            BulkImport.importRecords(InputStream.nullInputStream(), storeDirectory, _ -> 4, _ -> {});
+            try (StateStore store = StateStore.adoptImport(storeDirectory, new TreeLayout(4, 16))) {
+                store.writeInitialState(
+                        new ControlState(
+                                List.of(createEpoch(1)), Map.of(WRITER.name(), WRITER), Map.of(), Map.of(), Map.of()),
+                        0,
+                        0);
+            }
+        }
+        RecordingListener listener = new RecordingListener(new ArrayList<>());
+        try (OriginStateMachine machine = new OriginStateMachine(storeDirectory, secret, listener)) {
+            for (int index = (int) machine.getLastApplied().orElseThrow().index(); index < log.size(); index++) {
+                machine.apply(new LogPosition(1, index + 1L), log.get(index).encode());
+            }
+        }
+        return listener.versions();
+    }
+
+    private KeyEpoch createEpoch(long keyEpoch) {
+        SigningKey onlineKey = createKey("online-" + keyEpoch);
+        TrustPolicy policy = new TrustPolicy(
+                "test", keyEpoch, false, 1, onlineKey.getVerifierKey(), List.of(OFFLINE_KEY.getVerifierKey()));
+        return KeyEpoch.of(TrustRoot.sign(policy, List.of(OFFLINE_KEY)), onlineKey, secret);
+    }
+
+    private static SigningKey createKey(String name) {
+        return SigningKey.fromSeed(name, Hash.digest(name.getBytes(UTF_8)).toByteArray());
+    }
+
+    private static LogEntry createEntry(String id, Operation... operations) {
+        return new LogEntry.Transactions(
+                WRITER.tokenHash(), List.of(EncodedTransaction.of(id, Transaction.of(operations))));
+    }
+
+    private static LogEntry createSeal(long elapsedMillis) {
+        return new LogEntry.Seal(START_MILLIS + elapsedMillis, 0, VersionManifest.NO_PREVIOUS);
+    }
+
+    private record RecordingListener(List<SealedVersion> versions) implements OriginStateMachine.Listener {
+        @Override
+        public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
+            versions.add(version);
+            snapshot.close();
+        }
+
+        @Override
+        public byte[] handlePeerRequest(byte[] request) {
+            throw new AssertionError("unexpected peer request");
+        }
+
+        @Override
+        public void handleFatalError(Throwable cause) {
+            throw new AssertionError(cause);
+        }
+    }
+}
