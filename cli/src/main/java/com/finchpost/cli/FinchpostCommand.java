@@ -12,7 +12,13 @@ import com.finchpost.cli.harness.ClusterCommand;
 import com.finchpost.cli.harness.GenerateCommand;
 import com.finchpost.cli.load.LoadCommand;
 import com.finchpost.cli.mirror.MirrorCommand;
+import com.finchpost.cli.operator.AdminCommand;
+import com.finchpost.cli.operator.BackupCommand;
+import com.finchpost.cli.operator.KeysCommand;
+import com.finchpost.cli.operator.NetworkCommand;
 import com.finchpost.cli.operator.OriginCommand;
+import com.finchpost.cli.operator.RestoreCommand;
+import com.finchpost.cli.operator.ReviewCommand;
 import com.google.common.base.Throwables;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -41,6 +47,12 @@ import picocli.CommandLine.Command;
             LoadCommand.class,
             BenchCommand.class,
             OriginCommand.class,
+            NetworkCommand.class,
+            AdminCommand.class,
+            KeysCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
+            ReviewCommand.class,
         })
 public final class FinchpostCommand {
     private FinchpostCommand() {}
