@@ -17,14 +17,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a lookup of companies into a query, and its result into pages. */
-final class CompanyQuery {
+public final class CompanyQuery {
     private static final RangeResult NO_REVIEWS = new RangeResult(List.of(), null);
 
     private final List<String> hosts;
     private final int reviewCount;
     private final Query query;
 
-    CompanyQuery(List<String> companies, int reviewCount, @Nullable Bytes cursor) {
+    public CompanyQuery(List<String> companies, int reviewCount, @Nullable Bytes cursor) {
         checkArgument(
                 !companies.isEmpty() && companies.size() <= CompanyKeys.MAX_BATCH_COMPANIES,
                 "batch has %s companies; expected 1 to %s",
@@ -45,11 +45,11 @@ final class CompanyQuery {
         this.query = new Query(ranges);
     }
 
-    Query getQuery() {
+    public Query getQuery() {
         return query;
     }
 
-    List<CompanyPage> extractPages(QueryResult result) {
+    public List<CompanyPage> extractPages(QueryResult result) {
         Iterator<RangeResult> ranges = result.results().iterator();
         List<CompanyPage> pages = new ArrayList<>(hosts.size());
         for (String host : hosts) {

@@ -15,11 +15,12 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** The one path from a query to an accepted answer, for lookups and directory reads alike. */
-record QueryTask(NodeFetcher fetcher, TimeSynchronizer time, TrustStore trust, TreeId tree, Query query)
+public record QueryTask(NodeFetcher fetcher, TimeSynchronizer time, TrustStore trust, TreeId tree, Query query)
         implements SearchTask<VerifiedAnswer> {
     @Override
     public VerifiedAnswer fetchResponse(NodeAddress node, Duration timeout)
             throws AttemptException, InterruptedException {
+        time.shareConnection(node);
         return fetcher.fetchAnswer(node, tree, query, timeout);
     }
 

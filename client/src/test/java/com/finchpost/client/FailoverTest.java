@@ -119,6 +119,19 @@ class FailoverTest {
     }
 
     @Test
+    void concurrentSlowLookupsShareOneRetryBudget() throws IOException {
+        network.addMirrors("near", 200).forEach(node -> node.behavior = FakeNetwork.SILENT);
+        try (FinchpostClient client = network.configureClient().build()) {
+            var lookups = IntStream.range(0, 20)
+                    .mapToObj(_ -> client.lookupCompany(COMPANY, 0))
+                    .toList();
+            lookups.forEach(CompletableFuture::join);
+        }
+        // Each lookup races 3 mirrors and has at most 6 late hedges before it asks the origin.
+        assertThat(network.listAskedNodes("/v1/lookup")).hasSizeLessThan(20 * 14);
+    }
+
+    @Test
     void originIsNotAskedAgainBeforeRetryAfter() throws IOException {
         network.addMirrors("near", 2).forEach(node -> node.behavior = FakeNetwork.REFUSING);
         network.origin.behavior = (path, response) -> CompletableFuture.completedFuture(

@@ -197,12 +197,14 @@ final class FakeNetwork {
                             .withKeyValueSeparator('=')
                             .split(text));
             try {
-                return node.behavior.respond(request.path(), serveHonestly(request));
+                CompletableFuture<HttpResponse> response =
+                        node.behavior.respond(request.path(), serveHonestly(request));
+                var _ = response.thenRun(() -> connectedUrls.add(node.address.url()));
+                return response;
             } catch (VerificationException e) {
                 throw new AssertionError(e);
             } finally {
                 requests.add(request);
-                connectedUrls.add(node.address.url());
             }
         }
 

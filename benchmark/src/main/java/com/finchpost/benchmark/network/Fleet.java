@@ -62,7 +62,7 @@ final class Fleet implements Closeable {
 
     /** Leaves most processors to the nodes. */
     static EventLoops createEventLoops() {
-        return EventLoops.create(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
+        return EventLoops.create(Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
     }
 
     String getClientRegion(int clientIndex) {

@@ -17,10 +17,6 @@ final class FailureSummary {
         count++;
     }
 
-    int getCount() {
-        return count;
-    }
-
     boolean contains(NodeAddress node) {
         return failuresByNode.containsKey(node);
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Asks more and more nodes until one gives an acceptable response, on the schedule in docs/client.md.
@@ -20,14 +21,11 @@ import java.util.concurrent.TimeUnit;
  * calls {@link #run}, which it may do once.
  */
 public final class HedgedSearch<R> {
-    /** The attempts that each hedge starts. The last size repeats. */
-    private static final int[] HEDGE_SIZES = {2, 6, 16, 32, 64};
-
-    /** Enough for a response from another region on a new connection. */
-    private static final long MIN_LATE_HEDGE_MILLIS = 500;
+    /** For this time, an unanswered request on an established connection is taken as a sign of congestion. */
+    private static final long CONGESTION_WINDOW_MILLIS = 2_000;
 
     private static final int MAX_IN_FLIGHT = 128;
-    private static final int MAX_IMMEDIATE_REPLACEMENTS = 16;
+
     private static final Duration FIRST_PASS_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LATER_PASS_TIMEOUT = Duration.ofSeconds(20);
 
@@ -44,7 +42,14 @@ public final class HedgedSearch<R> {
     /** The accepted response, and the node that sent it. */
     public record Winner<R>(NodeAddress node, R response) {}
 
-    private record Attempt(NodeAddress node, int hedgeNumber, boolean wasConnected, Thread thread) {}
+    /** The search does not fail while a {@code required} attempt is in flight. Others only fill that wait. */
+    private record Attempt(
+            NodeAddress node,
+            int hedgeNumber,
+            long startMillis,
+            boolean required,
+            boolean wasConnected,
+            Thread thread) {}
 
     private sealed interface Event<R> {}
 
@@ -53,7 +58,7 @@ public final class HedgedSearch<R> {
 
     private record Failed<R>(NodeAddress node, Thread thread, AttemptException failure) implements Event<R> {}
 
-    private record Suggested<R>(NodeAddress node) implements Event<R> {}
+    private record Suggested<R>(NodeAddress node, boolean hasResponded) implements Event<R> {}
 
     private final SearchContext context;
     private final NodeSelector selector;
@@ -62,6 +67,7 @@ public final class HedgedSearch<R> {
     private final SearchTask<R> task;
     private final Extent extent;
     private final CandidateSequence candidates;
+    private final HedgeSchedule hedges;
     private final OriginSchedule origins;
     private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
     private final Map<String, Attempt> attemptsByUrl = new HashMap<>();
@@ -69,8 +75,7 @@ public final class HedgedSearch<R> {
     private final long startNanos = System.nanoTime();
     private boolean racingRegions;
     private long pausedNanos;
-    private long nextHedgeMillis;
-    private int hedgeCount;
+
     private int completedPassCount;
 
     public HedgedSearch(SearchContext context, Purpose purpose, SearchPlan plan, SearchTask<R> task) {
@@ -83,18 +88,18 @@ public final class HedgedSearch<R> {
         candidates = new CandidateSequence(selector, extent.mirrorCount());
         origins = new OriginSchedule(selector.getDirectory().getOrigins());
         racingRegions = selector.getRegion() == null;
-        nextHedgeMillis = plan.firstHedgeMillis();
+        hedges = new HedgeSchedule(context.getRetryBudget(purpose), plan);
     }
 
     /** Blocks until a response is accepted, or throws {@link SearchFailedException} when the nodes are exhausted. */
     public Winner<R> run() throws IOException, InterruptedException {
-        try {
+        try (hedges) {
             startFirstAttempts();
             while (true) {
-                long waitMillis = Math.min(nextHedgeMillis, origins.getDueMillis()) - getElapsedMillis();
+                long waitMillis = Math.min(hedges.getDueMillis(), origins.getDueMillis()) - getElapsedMillis();
                 switch (events.poll(waitMillis, TimeUnit.MILLISECONDS)) {
                     case null -> startDueAttempts();
-                    case Suggested<R> suggested -> handleSuggestion(suggested.node());
+                    case Suggested<R> suggested -> handleSuggestion(suggested);
                     case Failed<R> failed -> {
                         if (isInFlight(failed.node(), failed.thread())) {
                             handleFailure(failed.node(), failed.failure());
@@ -106,7 +111,7 @@ public final class HedgedSearch<R> {
                         }
                     }
                 }
-                if (attemptsByUrl.isEmpty() && isExhausted()) {
+                if (isExhausted() && attemptsByUrl.values().stream().noneMatch(Attempt::required)) {
                     throw failures.toException();
                 }
             }
@@ -115,9 +120,9 @@ public final class HedgedSearch<R> {
         }
     }
 
-    /** Reports that {@code node} has just responded to another search, so this one asks it too. Thread-safe. */
-    public void suggestNode(NodeAddress node) {
-        events.add(new Suggested<>(node));
+    /** Reports that another search has asked {@code node}, so this one can share the connection. Thread-safe. */
+    public void suggestNode(NodeAddress node, boolean hasResponded) {
+        events.add(new Suggested<>(node, hasResponded));
     }
 
     private void startFirstAttempts() {
@@ -132,33 +137,44 @@ public final class HedgedSearch<R> {
 
     private void startDueAttempts() {
         long nowMillis = getElapsedMillis();
-        if (nowMillis >= nextHedgeMillis) {
+        if (nowMillis >= hedges.getDueMillis()) {
             startHedge(nowMillis);
         }
         if (nowMillis >= origins.getDueMillis()) {
-            boolean exhausted = isExhausted();
-            origins.takeOrigin(
-                            nowMillis,
-                            node -> !exhausted && selector.isHealthy(node) && !attemptsByUrl.containsKey(node.url()))
-                    .ifPresent(this::startAttempt);
+            boolean originIsPending = streamRecentAttempts(nowMillis)
+                    .anyMatch(node -> !selector.getDirectory().isMirror(node));
+            if (originIsPending) {
+                origins.postponeRequest(nowMillis);
+            } else {
+                origins.takeOrigin(
+                                nowMillis, node -> selector.isHealthy(node) && !attemptsByUrl.containsKey(node.url()))
+                        .ifPresent(this::startAttempt);
+            }
         }
     }
 
     private void startHedge(long nowMillis) {
-        int size = HEDGE_SIZES[Math.min(hedgeCount++, HEDGE_SIZES.length - 1)];
-        nextHedgeMillis = nowMillis + Math.max(plan.coldResponseMillis(), hedgeCount > 1 ? MIN_LATE_HEDGE_MILLIS : 0);
-        if (hedgeCount > 1) {
+        int size = hedges.takeHedge(
+                nowMillis,
+                streamRecentAttempts(nowMillis).filter(context::isConnected).count());
+        if (hedges.getHedgeCount() > 1) {
             candidates.includeOtherRegions();
         }
         if (candidates.isExhausted()) {
             completedPassCount++;
             candidates.restartPass();
         }
-        if (!areMirrorsExhausted()) {
-            candidates
-                    .takeMirrors(Math.min(size, MAX_IN_FLIGHT - attemptsByUrl.size()))
-                    .forEach(this::startAttempt);
-        }
+        candidates
+                .takeMirrors(Math.min(size, MAX_IN_FLIGHT - attemptsByUrl.size()))
+                .forEach(this::startAttempt);
+    }
+
+    /** Returns the nodes whose pending attempts may indicate congestion. A slow time relay says nothing of a mirror. */
+    private Stream<NodeAddress> streamRecentAttempts(long nowMillis) {
+        return attemptsByUrl.values().stream()
+                .filter(attempt ->
+                        purpose == Purpose.LOOKUP && nowMillis - attempt.startMillis() < CONGESTION_WINDOW_MILLIS)
+                .map(Attempt::node);
     }
 
     private void startAttempt(NodeAddress node) {
@@ -167,7 +183,15 @@ public final class HedgedSearch<R> {
         }
         Duration timeout = completedPassCount == 0 || extent.passCount() == 1 ? FIRST_PASS_TIMEOUT : LATER_PASS_TIMEOUT;
         Thread thread = Thread.ofVirtual().unstarted(() -> runAttempt(node, timeout));
-        attemptsByUrl.put(node.url(), new Attempt(node, hedgeCount, context.isConnected(node), thread));
+        attemptsByUrl.put(
+                node.url(),
+                new Attempt(
+                        node,
+                        hedges.getHedgeCount(),
+                        getElapsedMillis(),
+                        !isExhausted(),
+                        context.isConnected(node),
+                        thread));
         context.listener.onAttemptStarted(purpose, node);
         thread.start();
     }
@@ -224,7 +248,9 @@ public final class HedgedSearch<R> {
         if (purpose == Purpose.LOOKUP || failure.provesMisbehavior() || !isMirror) {
             selector.recordFailure(node, failure);
         }
-        if (isMirror && failures.getCount() <= MAX_IMMEDIATE_REPLACEMENTS && completedPassCount == 0) {
+        if (isMirror
+                && completedPassCount == 0
+                && context.getRetryBudget(purpose).withdrawAttempts(1) > 0) {
             candidates.takeReplacement(node).forEach(this::startAttempt);
         }
         if (attemptsByUrl.isEmpty() && candidates.isExhausted()) {
@@ -232,8 +258,11 @@ public final class HedgedSearch<R> {
         }
     }
 
-    private void handleSuggestion(NodeAddress node) {
-        endRegionRace(node);
+    private void handleSuggestion(Suggested<R> suggested) {
+        NodeAddress node = suggested.node();
+        if (suggested.hasResponded()) {
+            endRegionRace(node);
+        }
         if (!failures.contains(node)) {
             candidates.markTaken(node);
             startAttempt(node);
@@ -272,12 +301,10 @@ public final class HedgedSearch<R> {
         }
     }
 
-    private boolean areMirrorsExhausted() {
-        return completedPassCount >= extent.passCount() && getElapsedMillis() >= extent.minDurationMillis();
-    }
-
     private boolean isExhausted() {
-        return areMirrorsExhausted() && origins.hasCompletedPasses(extent.passCount());
+        return completedPassCount >= extent.passCount()
+                && origins.hasCompletedPasses(extent.passCount())
+                && getElapsedMillis() >= extent.minDurationMillis();
     }
 
     /** Excludes the time spent in {@link SearchTask#acceptResponse}, which must not bring the origin's turn closer. */

@@ -37,7 +37,7 @@ final class OriginSchedule {
 
     /** Returns the next eligible origin node in rotation, and schedules the request after it. */
     Optional<NodeAddress> takeOrigin(long nowMillis, Predicate<NodeAddress> isEligible) {
-        dueMillis = nowMillis + INTERVAL_MILLIS;
+        postponeRequest(nowMillis);
         for (int remaining = origins.size(); remaining > 0; remaining--) {
             NodeAddress origin = origins.get((firstIndex + turnCount++) % origins.size());
             if (isEligible.test(origin)) {
@@ -45,6 +45,10 @@ final class OriginSchedule {
             }
         }
         return Optional.empty();
+    }
+
+    void postponeRequest(long nowMillis) {
+        dueMillis = nowMillis + INTERVAL_MILLIS;
     }
 
     boolean hasCompletedPasses(int passCount) {

@@ -11,6 +11,8 @@ public final class SearchContext {
     final NodeSelector selector;
     final AttemptListener listener;
     private final Predicate<String> isConnected;
+    private final RetryBudget lookupBudget = new RetryBudget();
+    private final RetryBudget timeBudget = new RetryBudget();
     private volatile long originShortcutEndNanos = System.nanoTime();
 
     /** {@code isConnected} tests whether a base URL has an established connection. */
@@ -22,6 +24,10 @@ public final class SearchContext {
 
     public SearchPlan planSearch() {
         return selector.planSearch(isConnected);
+    }
+
+    RetryBudget getRetryBudget(AttemptListener.Purpose purpose) {
+        return purpose == AttemptListener.Purpose.LOOKUP ? lookupBudget : timeBudget;
     }
 
     boolean isConnected(NodeAddress node) {

@@ -62,6 +62,13 @@ public final class TimeSynchronizer {
         }
     }
 
+    /** Lets a running time search follow a lookup to {@code node}, so that a failover needs no second search. */
+    public synchronized void shareConnection(NodeAddress node) {
+        if (running != null) {
+            running.search.suggestNode(node, false);
+        }
+    }
+
     /** Records an authentic root, whose timestamp is a lower bound on the present. */
     public void observeRoot(SignedRoot root) {
         bound.recordSignedTimestamp(root.header().keyEpoch(), root.header().timestampMillis());
@@ -84,7 +91,7 @@ public final class TimeSynchronizer {
 
     private synchronized Synchronization joinOrStart(SearchPlan plan) {
         Synchronization current = running;
-        if (current == null || current.ended.getCount() == 0) {
+        if (current == null) {
             current = new Synchronization(plan.delayHedges(RELAY_MILLIS));
             executor.execute(current);
             running = current;
@@ -110,13 +117,16 @@ public final class TimeSynchronizer {
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             } finally {
+                synchronized (TimeSynchronizer.this) {
+                    running = null;
+                }
                 ended.countDown();
             }
         }
 
         void awaitEnd(NodeAddress responder) throws InterruptedException {
             answerIsWaiting = true;
-            search.suggestNode(responder);
+            search.suggestNode(responder, true);
             ended.await();
         }
 

@@ -20,6 +20,8 @@ public final class ReadLoad {
     private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final double RAMP_SHARE_OF_WARMUP = 0.7;
     private static final double INITIAL_RATE_SHARE = 0.01;
+    private static final int MIN_RAMP_CONCURRENCY = 16;
+    private static final double MAX_RAMP_WAIT_SECONDS = 0.25;
 
     private final Dataset dataset;
     private final ReadTraffic traffic;
@@ -67,18 +69,23 @@ public final class ReadLoad {
     private int scheduleLookups(ClientPopulation population) throws IOException, InterruptedException {
         long startNanos = schedule.computeStartNanos();
         int lookupCount = 0;
-        for (double offsetSeconds = 0; offsetSeconds < schedule.getTotalSeconds(); lookupCount++) {
+        for (double offsetSeconds = 0; offsetSeconds < schedule.getTotalSeconds(); ) {
             double rampSeconds = RAMP_SHARE_OF_WARMUP * schedule.warmupSeconds();
             double progress = offsetSeconds >= rampSeconds ? 1 : Math.pow(offsetSeconds / rampSeconds, 2);
             long scheduledNanos = startNanos + (long) (offsetSeconds * 1e9);
             LoadSchedule.waitUntil(scheduledNanos);
             int populationSize = Math.max(1, (int) (progress * traffic.clientCount()));
-            startLookup(
-                    population.selectClient(drawClientClass(), populationSize, random),
-                    scheduledNanos,
-                    schedule.startSecond() + (long) offsetSeconds);
-            offsetSeconds +=
-                    random.nextExponential() / (traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE));
+            double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
+            int pendingCount = lookupCount - finishedLookups.availablePermits();
+            // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
+            if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
+                startLookup(
+                        population.selectClient(drawClientClass(), populationSize, random),
+                        scheduledNanos,
+                        schedule.startSecond() + (long) offsetSeconds);
+                lookupCount++;
+            }
+            offsetSeconds += random.nextExponential() / rate;
         }
         return lookupCount;
     }

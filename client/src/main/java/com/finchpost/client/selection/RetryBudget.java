@@ -1,0 +1,33 @@
+package com.finchpost.client.selection;
+
+import java.util.concurrent.Semaphore;
+
+/**
+ * Limits the hedges and replacements of one client's concurrent searches, so that slow responses do not multiply the load
+ * that made them slow (journal/failover.md). Thread-safe.
+ */
+final class RetryBudget {
+    private static final double CAPACITY = 16;
+    private static final double ATTEMPTS_PER_SECOND = 0.5;
+    private static final double ATTEMPTS_PER_SEARCH = 0.1;
+
+    /** Held by the one search whose late hedges grow. */
+    final Semaphore lateHedgePermit = new Semaphore(1);
+
+    private double balance = CAPACITY;
+    private long refillNanos = System.nanoTime();
+
+    synchronized void recordSearch() {
+        balance += ATTEMPTS_PER_SEARCH;
+    }
+
+    /** Returns how many of {@code requestedCount} attempts may start, and charges for them. */
+    synchronized int withdrawAttempts(int requestedCount) {
+        long nowNanos = System.nanoTime();
+        balance = Math.min(CAPACITY, balance + ATTEMPTS_PER_SECOND * (nowNanos - refillNanos) / 1e9);
+        refillNanos = nowNanos;
+        int grantedCount = Math.min(requestedCount, (int) balance);
+        balance -= grantedCount;
+        return grantedCount;
+    }
+}
