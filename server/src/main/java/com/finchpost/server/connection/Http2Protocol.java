@@ -6,10 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;
 import io.netty.handler.codec.http2.Http2Connection;
 import io.netty.handler.codec.http2.Http2ConnectionDecoder;
@@ -35,6 +33,7 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
 
     private final Connection connection;
     private final Http2Connection.PropertyKey exchangeKey;
+    private final Http2HeaderCache headerCache = new Http2HeaderCache();
 
     /** While set, a flush follows anyway, so that the responses of one event loop iteration share a system call. */
     private boolean flushPending;
@@ -63,6 +62,8 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
                                 new DefaultHttp2RemoteFlowController(state, new UniformStreamByteDistributor(state)));
                 connection(state);
                 gracefulShutdownTimeoutMillis(-1);
+                // Lengths rarely repeat, so indexing them would only evict useful HPACK entries.
+                headerSensitivityDetector((name, value) -> HttpHeaderNames.CONTENT_LENGTH.contentEquals(name));
                 decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_10_SECONDS, 10);
                 encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_10_SECONDS, 10);
                 initialSettings(new Http2Settings()
@@ -215,12 +216,7 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
         }
 
         private ChannelFuture writeHeaders(Response response, boolean endOfStream) {
-            Http2Headers headers = new DefaultHttp2Headers(false)
-                    .status(HttpResponseStatus.valueOf(response.status()).codeAsText());
-            response.headers().forEach(headers::add);
-            if (response.bodyStream() == null && response.status() != 204) {
-                headers.setInt(HttpHeaderNames.CONTENT_LENGTH, response.contentLength());
-            }
+            Http2Headers headers = headerCache.convertHeaders(response);
             requestFlush(context);
             return encoder().writeHeaders(context, stream.id(), headers, 0, endOfStream, context.newPromise());
         }

@@ -14,6 +14,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import java.net.BindException;
@@ -108,7 +109,8 @@ public final class Listener {
         }
         customizer.customize(channel, peer);
         if (tls != null) {
-            channel.pipeline().addLast(tls.createHandler(channel.alloc()));
+            // Sends the session ticket, the HTTP/2 settings and the first response in one system call.
+            channel.pipeline().addLast(new FlushConsolidationHandler(), tls.createHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new ProtocolDetector(connection), CloseOnException.INSTANCE);
     }

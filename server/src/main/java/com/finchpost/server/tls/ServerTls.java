@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.server.Metrics;
 import com.finchpost.transport.TlsSettings;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -53,8 +55,12 @@ public final class ServerTls {
         if (!isKeyOfCertificate(key, chain.getFirst())) {
             throw new IOException("the key in " + keyFile + " does not match the certificate in " + certificateFile);
         }
-        SslContext context =
-                TlsSettings.buildContext(SslContextBuilder.forServer(key, chain).sessionCacheSize(SESSION_CACHE_SIZE));
+        SslContext context = TlsSettings.buildContext(SslContextBuilder.forServer(key, chain)
+                .sessionCacheSize(SESSION_CACHE_SIZE)
+                // Netty would compress the chain again in every handshake.
+                .option(
+                        OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                        OpenSslCertificateCompressionConfig.newBuilder().build()));
         Instant expiry = chain.getFirst().getNotAfter().toInstant();
         if (expiry.isBefore(Instant.now())) {
             LOG.warn("The certificate in {} expired at {}; clients will refuse it", certificateFile, expiry);
