@@ -170,6 +170,16 @@ it('a search fails only after 5 s and two attempts on every node', async () => {
   }
 });
 
+it('a mirror that recovers is found while another one stalls', async () => {
+  const client = new SimulatedClient(2, 1);
+  const recoveredAt = Date.now() + 7000;
+  const winner = await client.runSearch(({ id }) => {
+    if (id !== 'mirror-0') return TIMEOUT;
+    return Date.now() < recoveredAt ? REFUSED : SUCCESS;
+  });
+  assert.equal(winner.id, 'mirror-0');
+});
+
 it('a time search asks 32 mirrors and the origin once each', async () => {
   const client = new SimulatedClient(100, 4, 'region-0');
   await assert.rejects(

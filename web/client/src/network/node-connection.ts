@@ -77,11 +77,13 @@ export class NodeConnection {
 
   /** Extends `trust` as far as `keyEpoch`. Offline signatures bound the number of pages. */
   async fetchTrustChain(trust: CandidateTrust, keyEpoch: bigint): Promise<CandidateTrust> {
-    const after = String(trust.verifier.trustRoot.keyEpoch);
-    const page = decodeTrustChain(await this.fetchBody('/v1/trust', { after }, MAX_CHAIN_LENGTH));
+    const after = trust.verifier.trustRoot.keyEpoch;
+    const page = decodeTrustChain(
+      await this.fetchBody('/v1/trust', { after: String(after) }, MAX_CHAIN_LENGTH),
+    );
     const extended = {
       verifier: await trust.verifier.followTrustChain(page, keyEpoch),
-      chain: [...trust.chain, ...page.filter((root) => root.keyEpoch <= keyEpoch)],
+      chain: [...trust.chain, ...page.slice(0, Number(keyEpoch - after))],
     };
     const needsNextPage =
       page.length === MAX_CHAIN_ENTRY_COUNT && extended.verifier.trustRoot.keyEpoch < keyEpoch;

@@ -1,13 +1,7 @@
 /** Parses answers. Nothing returned here is authenticated yet: see proof-verifier.ts. */
 import { ByteReader, compareBytes } from './bytes.js';
 import { HASH_LENGTH } from './hash.js';
-import {
-  getBucketIndex,
-  MAX_VALUE_LENGTH,
-  type Query,
-  type Range,
-  type TreeName,
-} from './query.js';
+import { getBucketIndex, MAX_VALUE_LENGTH, type Query, type Range } from './query.js';
 import { parseSignedRoot, type SignedRoot } from './signed-root.js';
 import { VerificationError } from './verification-error.js';
 import { decompressFrame } from './zstd.js';
@@ -41,8 +35,7 @@ export interface BucketSection {
   readonly proof: ProofNode;
 }
 
-export interface DecodedAnswer {
-  readonly root: SignedRoot;
+export interface AnswerProof {
   /** The pruned top tree, with each section's proof in its bucket's position. */
   readonly tree: TopNode;
   readonly sections: readonly BucketSection[];
@@ -52,12 +45,8 @@ export interface DecodedAnswer {
  * The client's own query determines the top tree's shape, so a node cannot choose which buckets
  * it proves. The zstd decoder must be loaded.
  */
-export function decodeAnswer(bytes: Uint8Array, query: Query, treeName: TreeName): DecodedAnswer {
+export function readAnswerProof(reader: ByteReader, query: Query, bucketBits: number): AnswerProof {
   const { sizeCap } = query;
-  checkSize('answer', bytes.length, sizeCap);
-  const reader = new ByteReader(bytes);
-  const root = readAnswerRoot(reader);
-  const bucketBits = treeName === 'data' ? root.bucketBits : 0;
   const sections: BucketSection[] = [];
   let totalProofLength = 0;
 
@@ -89,7 +78,7 @@ export function decodeAnswer(bytes: Uint8Array, query: Query, treeName: TreeName
 
   const tree = readTopNode(0, query.ranges);
   reader.expectEnd();
-  return { root, tree, sections };
+  return { tree, sections };
 }
 
 export function readAnswerRoot(reader: ByteReader): SignedRoot {
@@ -156,7 +145,7 @@ function decodeProof(bytes: Uint8Array, subQuery: readonly Range[]): ProofNode {
   return proof;
 }
 
-function checkSize(name: string, size: number, maxSize: number): void {
+export function checkSize(name: string, size: number, maxSize: number): void {
   if (size > maxSize) {
     throw new VerificationError(
       'malformed',

@@ -1,6 +1,6 @@
 import type {
   BucketSection,
-  DecodedAnswer,
+  AnswerProof,
   ProofItem,
   ProofNode,
   RecordKey,
@@ -25,7 +25,7 @@ export interface RangeResult {
 
 /** Checks that `answer` proves the whole of `query` under `rootHash`; returns a result per range. */
 export function verifyProof(
-  answer: DecodedAnswer,
+  answer: AnswerProof,
   query: Query,
   rootHash: Uint8Array,
 ): RangeResult[] {

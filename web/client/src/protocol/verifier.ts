@@ -1,5 +1,5 @@
-import { decodeAnswer } from './answer-decoder.js';
-import { compareBytes } from './bytes.js';
+import { checkSize, readAnswerProof, readAnswerRoot } from './answer-decoder.js';
+import { ByteReader, compareBytes } from './bytes.js';
 import { type RangeResult, verifyProof } from './proof-verifier.js';
 import type { Query, TreeName } from './query.js';
 import type { EpochDocument } from './signed-note.js';
@@ -39,10 +39,12 @@ export class Verifier {
 
   /** Applies the rules whose outcome does not depend on the time or the floor. */
   async verifyAnswer(bytes: Uint8Array, query: Query, tree: TreeName): Promise<AuthenticAnswer> {
-    await loadZstdDecoder();
-    const answer = decodeAnswer(bytes, query, tree);
-    const { root } = answer;
+    checkSize('answer', bytes.length, query.sizeCap);
+    const reader = new ByteReader(bytes);
+    const root = readAnswerRoot(reader);
     await this.verifySignature(root);
+    await loadZstdDecoder();
+    const answer = readAnswerProof(reader, query, tree === 'data' ? root.bucketBits : 0);
     const results = verifyProof(
       answer,
       query,
@@ -84,14 +86,14 @@ export class Verifier {
   }
 
   /**
-   * Verifies all of `chain` and follows it as far as `keyEpoch`. The result is a candidate, to be
+   * Verifies and follows `chain` as far as `keyEpoch`. The result is a candidate, to be
    * kept only together with a root that this epoch signed.
    */
   async followTrustChain(chain: readonly TrustRoot[], keyEpoch: bigint): Promise<Verifier> {
-    for (const [index, successor] of chain.entries()) {
-      await verifySuccessor(chain[index - 1] ?? this.trustRoot, successor);
+    const followed = chain.slice(0, Math.max(0, Number(keyEpoch - this.trustRoot.keyEpoch)));
+    for (const [index, successor] of followed.entries()) {
+      await verifySuccessor(followed[index - 1] ?? this.trustRoot, successor);
     }
-    const followed = chain.filter((root) => root.keyEpoch <= keyEpoch);
     const hasRecovery = followed.some((root) => root.isRecovery);
     return new Verifier(followed.at(-1) ?? this.trustRoot, hasRecovery ? undefined : this.floor);
   }

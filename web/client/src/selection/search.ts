@@ -270,12 +270,9 @@ export class Search<T> {
     }
   }
 
+  /** Retries go on while the search waits for a stalled node, because another may have recovered. */
   #canAttempt(node: NodeEntry): boolean {
-    const { passCount, minDurationMs } = this.policy;
-    return (
-      !this.#inFlight.has(node) &&
-      (this.#getFailureCount(node) < passCount || this.#elapsedMs < minDurationMs)
-    );
+    return !this.#inFlight.has(node) && (this.policy.passCount > 1 || !this.#failures.has(node));
   }
 
   #getFailureCount(node: NodeEntry): number {

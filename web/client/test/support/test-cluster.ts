@@ -33,7 +33,7 @@ export async function runCommand(
   return (await promisify(execFile)(command, args, { cwd, maxBuffer: 1 << 26 })).stdout;
 }
 
-export function runFinchpost(...args: string[]): Promise<string> {
+function runFinchpost(...args: string[]): Promise<string> {
   return runCommand(FINCHPOST_COMMAND, args);
 }
 
@@ -100,6 +100,10 @@ export class TestCluster {
       const response = await fetch(`${this.getMirror('honest').url}/v1/root`);
       return parseSignedRoot(new Uint8Array(await response.arrayBuffer())).version >= version;
     });
+  }
+
+  async setBehavior(mirror: ClusterNode, behavior: string): Promise<void> {
+    await runFinchpost('cluster', 'behavior', '--directory', this.directory, behavior, mirror.id);
   }
 
   async killNodes(role: ClusterNode['role']): Promise<void> {

@@ -18,10 +18,10 @@ const YEAR_MS = 365 * 86_400_000;
 
 /** The harness behaviours that a client can observe, and the failure that each must cause. */
 const EXPECTED_REASONS = {
+  'mix-versions': /bad_proof/,
   tamper: /bad_proof/,
   omit: /bad_proof/,
   'forge-absence': /bad_proof/,
-  'mix-versions': /bad_proof/,
   intermittent: /bad_proof/,
   'lie-to-clients': /bad_proof/,
   freeze: /rollback|stale/,
@@ -33,13 +33,13 @@ const EXPECTED_REASONS = {
   vanish: /timeout|unreachable/,
 };
 
-const behaviors = Object.keys(EXPECTED_REASONS);
 const cluster = await TestCluster.start(
   SAMPLE_RECORDS,
   '--origins=1',
-  `--mirrors=${behaviors.length + 1}`,
-  `--faulty=${behaviors.map((behavior) => `${behavior}=1`).join(',')}`,
+  '--mirrors=2',
+  '--faulty=mix-versions=1',
 );
+const faultyMirror = cluster.getMirror('mix-versions');
 const honestUrl = cluster.getMirror('honest').url;
 
 async function setRating(rating: number, ...deletedKeys: string[]): Promise<void> {
@@ -66,10 +66,10 @@ describe('the extension', () => {
 
   describe('shows only the right answer, and reports a mirror whose behaviour is', () => {
     const honest = new MirrorProxy(honestUrl);
-    const faulty = new MirrorProxy(honestUrl);
+    const faulty = new MirrorProxy(faultyMirror.url);
     let session: ExtensionSession;
     before(async () => {
-      await setRating(4.4); // Makes older versions differ visibly.
+      await setRating(4.4); // Makes the version that mix-versions has pinned differ.
       session = await ExtensionSession.start('chromium', cluster.config, honest, faulty);
     });
     after(() => session.close());
@@ -79,7 +79,7 @@ describe('the extension', () => {
         const initialCount = await countFailures(session, 'proxy-1', reason);
         const isCaught = async () =>
           (await countFailures(session, 'proxy-1', reason)) > initialCount;
-        faulty.targetUrl = cluster.getMirror(behavior).url;
+        await cluster.setBehavior(faultyMirror, behavior);
 
         // Some mirrors misbehave only part of the time, so this repeats until one does.
         await waitUntil(async () => {

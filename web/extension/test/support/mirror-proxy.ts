@@ -12,7 +12,7 @@ export class MirrorProxy {
   lookupMode: 'forward' | 'refuse' | 'hold' | Uint8Array = 'forward';
   readonly #heldLookups: (() => void)[] = [];
 
-  constructor(public targetUrl: string) {}
+  constructor(readonly targetUrl: string) {}
 
   startServer(): Promise<TestServer> {
     return startServer((request, response) => {
