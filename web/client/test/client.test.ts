@@ -105,6 +105,20 @@ describe('the version floor', { concurrency: true }, () => {
     assert.equal((await second.lookupCompanies(SHOP)).version, 100n);
   });
 
+  it('holds in an open client whose store is restored from an older copy', async () => {
+    const fleet = new FakeFleet();
+    const store = new MemoryStateStore();
+    const client = await fleet.openClient({ store });
+    await client.lookupCompanies(SHOP);
+    const olderState = await store.readValue('trust');
+    fleet.current = createVersion({ version: 101 });
+    await client.lookupCompanies(SHOP);
+    await store.updateValue('trust', () => olderState);
+    fleet.freezeMirrors(createVersion());
+    assert.equal((await client.lookupCompanies(SHOP)).version, 101n);
+    assert.equal((await fleet.openClient({ store })).getStatus().floorVersion, 101n);
+  });
+
   it('repeats an overtaken request without a penalty', async () => {
     const fleet = new FakeFleet(1);
     const client = await fleet.openClient();

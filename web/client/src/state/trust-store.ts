@@ -12,8 +12,6 @@ const STATE_FORMAT = 1;
 /** Holds the current verifier, and makes each change of its trust root or floor durable. */
 export class TrustStore {
   #verifier: Verifier;
-  /** The stored text that `#verifier` reflects: the expected value of a compare-and-set. */
-  #storedText: string | undefined;
   /** Commits run one at a time, so answers are returned in version order. */
   #lastCommit: Promise<unknown> = Promise.resolve();
 
@@ -28,7 +26,7 @@ export class TrustStore {
     const trustStore = new TrustStore(store, configuredRoot);
     try {
       const text = await store.readValue(STATE_KEY);
-      if (text !== undefined) trustStore.#loadState(text);
+      if (text !== undefined) trustStore.#verifier = trustStore.#parseState(text);
     } catch (error) {
       throw new StorageError('read the version floor', error);
     }
@@ -77,7 +75,7 @@ export class TrustStore {
     }
   }
 
-  /** Returns false, having loaded the stored state, if another client changed it. */
+  /** Returns false, having loaded the stored state, if another client advanced it. */
   async #compareAndSet(verifier: Verifier): Promise<boolean> {
     const text = JSON.stringify({
       format: STATE_FORMAT,
@@ -88,10 +86,11 @@ export class TrustStore {
     try {
       await this.store.updateValue(STATE_KEY, (current) => {
         if (current === text) return undefined;
-        // If the store was cleared, the floor in memory still holds and is written back.
-        if (current === undefined || current === this.#storedText) return text;
+        const stored = current === undefined ? undefined : this.#parseState(current);
+        // If the store was cleared or restored, the floor in memory holds and is written back.
+        if (!stored || !isAhead(stored, this.#verifier)) return text;
         outcome.hasConflict = true;
-        this.#loadState(current);
+        this.#verifier = stored;
         return undefined;
       });
     } catch (error) {
@@ -99,11 +98,10 @@ export class TrustStore {
     }
     if (outcome.hasConflict) return false;
     this.#verifier = verifier;
-    this.#storedText = text;
     return true;
   }
 
-  #loadState(text: string): void {
+  #parseState(text: string): Verifier {
     const state = JSON.parse(text) as { format: number; trustRoot: string; floor: string };
     if (state.format !== STATE_FORMAT) {
       throw new Error(`state has format ${state.format}, expected ${STATE_FORMAT}`);
@@ -113,7 +111,12 @@ export class TrustStore {
     if (trustRoot.networkId !== networkId) {
       throw new Error(`state belongs to network ${trustRoot.networkId}, expected ${networkId}`);
     }
-    this.#verifier = new Verifier(trustRoot, parseSignedRoot(utf8ToBytes(state.floor)));
-    this.#storedText = text;
+    return new Verifier(trustRoot, parseSignedRoot(utf8ToBytes(state.floor)));
   }
+}
+
+/** Trust states are ordered by key epoch and then by floor, since a recovery may lower the floor. */
+function isAhead(left: Verifier, right: Verifier): boolean {
+  const epochDifference = left.trustRoot.keyEpoch - right.trustRoot.keyEpoch;
+  return (epochDifference || (left.floor?.version ?? 0n) - (right.floor?.version ?? 0n)) > 0;
 }

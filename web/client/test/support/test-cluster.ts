@@ -1,4 +1,4 @@
-import { execFile } from 'node:child_process';
+import { execFile, spawnSync } from 'node:child_process';
 import { readFile, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { promisify } from 'node:util';
@@ -8,6 +8,15 @@ import { createTemporaryDirectory } from './fixtures.js';
 import { waitUntil } from './wait.js';
 
 const FINCHPOST_COMMAND = join(import.meta.dirname, '../../../../finchpost');
+
+// Clusters are detached, so an interrupted run must stop them before their directories are deleted.
+const runningDirectories = new Set<string>();
+process.prependListener('exit', () => {
+  for (const directory of runningDirectories) {
+    spawnSync(FINCHPOST_COMMAND, ['cluster', 'down', '--directory', directory]);
+  }
+});
+for (const signal of ['SIGINT', 'SIGTERM']) process.on(signal, () => process.exit(1));
 
 export interface ClusterNode {
   readonly id: string;
@@ -66,6 +75,7 @@ export class TestCluster {
       await writeJsonLines(records),
       ...options,
     );
+    runningDirectories.add(directory);
     const config = JSON.parse(
       await readFile(join(directory, 'client.json'), 'utf8'),
     ) as ClientConfig;
@@ -113,5 +123,6 @@ export class TestCluster {
 
   async stop(): Promise<void> {
     await runFinchpost('cluster', 'down', '--directory', this.directory);
+    runningDirectories.delete(this.directory);
   }
 }
