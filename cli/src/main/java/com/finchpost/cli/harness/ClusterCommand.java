@@ -86,7 +86,8 @@ public final class ClusterCommand {
                             description = "Split into the regions in order.")
                     List<String> mirrorHosts)
             throws IOException {
-        options.createCluster(directory.path, originHosts, mirrorHosts);
+        checkArgument(!options.hasImport(), "omit --import, and run 'origin import' on the first origin host");
+options.createCluster(directory.path, originHosts, mirrorHosts);
     }
 
     @Command(name = "status", description = "Show each node's process, behaviour and version.")

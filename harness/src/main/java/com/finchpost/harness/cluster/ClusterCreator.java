@@ -64,7 +64,7 @@ final class ClusterCreator {
                 topology.nodes().subList(spec.originCount, topology.nodes().size());
         List<SigningKey> mirrorKeys =
                 mirrors.stream().map(mirror -> SigningKey.generate(mirror.id())).toList();
-        importRecords(origins, listDirectoryEntries(mirrors, mirrorKeys));
+        createNetwork(origins, listDirectoryEntries(mirrors, mirrorKeys));
 
         ClientConfig client = JsonFiles.readFile(new NetworkFiles(directory).getClientConfigFile(), ClientConfig.class);
         TrustRoot trustRoot = client.decodeTrustRoot();
@@ -81,7 +81,7 @@ final class ClusterCreator {
         JsonFiles.writeFile(directory.resolve(ClusterTopology.FILE_NAME), topology);
     }
 
-    private void importRecords(List<ClusterNode> origins, List<DirectoryEntry> mirrorEntries) throws IOException {
+    private void createNetwork(List<ClusterNode> origins, List<DirectoryEntry> mirrorEntries) throws IOException {
         List<NodeSpec> nodeSpecs = origins.stream()
                 .map(node -> new NodeSpec(
                         node.id(),
@@ -106,7 +106,12 @@ final class ClusterCreator {
                 true,
                 spec.tls,
                 spec.originSettings);
-        try (InputStream records = spec.records.openStream()) {
+        if (!spec.originHosts.isEmpty()) {
+// The records are imported on the first origin host, so that they are not copied to every host.
+NetworkCreator.createWithoutImport(network, directory);
+return;
+}
+try (InputStream records = spec.records.openStream()) {
             NetworkCreator.createNetwork(network, directory, records, spec.progressListener);
         }
     }

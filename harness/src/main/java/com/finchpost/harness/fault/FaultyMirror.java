@@ -52,8 +52,7 @@ public final class FaultyMirror implements Closeable {
             releaseFaultResources();
             if (next == Behavior.OFFLINE) {
                 stopNode();
-                faultResource = bindSilentSocket();
-            }
+                faultResource = bindSilentSocket(); } else if (next == Behavior.OCCUPY_SLOTS) { faultResource = SlotOccupier.start(config, runtime); }
             effectiveBehavior = next;
         }
         if (next != Behavior.OFFLINE) {
