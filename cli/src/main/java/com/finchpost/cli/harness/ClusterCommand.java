@@ -52,8 +52,9 @@ public final class ClusterCommand {
                 !exists || !options.hasImport(),
                 "%s already holds a cluster; omit --import to start it again",
                 directory.path);
-        LocalCluster cluster =
-                exists ? directory.openCluster() : options.createCluster(directory.path, List.of(), List.of());
+        LocalCluster cluster = exists
+                ? directory.openCluster()
+                : options.createCluster(directory.path, List.of(), List.of(), getOutput());
         Thread shutdownHook = ShutdownHooks.closeOnExit(cluster);
         cluster.startAll();
         getOutput()
@@ -87,7 +88,7 @@ public final class ClusterCommand {
                     List<String> mirrorHosts)
             throws IOException {
         checkArgument(!options.hasImport(), "omit --import, and run 'origin import' on the first origin host");
-options.createCluster(directory.path, originHosts, mirrorHosts);
+        options.createCluster(directory.path, originHosts, mirrorHosts, getOutput());
     }
 
     @Command(name = "status", description = "Show each node's process, behaviour and version.")

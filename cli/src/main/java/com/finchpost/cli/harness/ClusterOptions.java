@@ -1,11 +1,14 @@
 package com.finchpost.cli.harness;
 
+import com.finchpost.cli.operator.RecordImport;
+import com.finchpost.harness.cluster.ClusterCreator;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.network.RoundTrips;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InputStream;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -73,7 +76,8 @@ final class ClusterOptions {
         return recordsFile != null;
     }
 
-    LocalCluster createCluster(Path directory, List<String> originHosts, List<String> mirrorHosts) throws IOException {
+    LocalCluster createCluster(Path directory, List<String> originHosts, List<String> mirrorHosts, PrintWriter output)
+            throws IOException {
         ClusterSpec spec = new ClusterSpec()
                 .origins(originCount)
                 .mirrors(mirrorCount)
@@ -91,10 +95,14 @@ final class ClusterOptions {
         if (referenceFaults) {
             spec.referenceFaults();
         }
-        Path file = recordsFile;
-        if (file == null) {
-            return LocalCluster.create(directory, spec);
+        ClusterCreator creator = new ClusterCreator(directory, spec);
+        if (!originHosts.isEmpty()) {
+            creator.createWithoutImport();
+        } else if (recordsFile == null) {
+            creator.createCluster(InputStream.nullInputStream(), _ -> {});
+        } else {
+            RecordImport.runImport(recordsFile, output, creator::createCluster);
         }
-        return LocalCluster.create(directory, spec.records(() -> Files.newInputStream(file)));
+        return LocalCluster.open(directory);
     }
 }

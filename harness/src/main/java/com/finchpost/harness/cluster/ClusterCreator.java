@@ -21,6 +21,8 @@ import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.tls.CertificateAuthority;
+import com.finchpost.store.bulk.ImportProgress;
+import com.finchpost.store.bulk.ImportResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -33,11 +35,12 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a cluster's directory: the network with its mirrors already enrolled, and each node's configuration. */
-final class ClusterCreator {
+public final class ClusterCreator {
     private static final int SHARD_COUNT = TreeLayout.DEFAULT_SHARD_COUNT;
     private static final int SEED_PEER_COUNT = 24;
     private static final double DEFAULT_WEIGHT = 40;
@@ -46,26 +49,39 @@ final class ClusterCreator {
     private final Path directory;
     private final ClusterSpec spec;
     private final TopologyPlanner planner;
+    private final ClusterTopology topology;
+    private final List<ClusterNode> origins;
+    private final List<ClusterNode> mirrors;
+    private final List<SigningKey> mirrorKeys;
     private final @Nullable CertificateAuthority authority;
 
-    ClusterCreator(Path directory, ClusterSpec spec) throws IOException {
-        this.directory = directory;
+    public ClusterCreator(Path directory, ClusterSpec spec) throws IOException {
+        checkArgument(!LocalCluster.existsIn(directory), "%s already holds a cluster", directory);
+        this.directory = directory.toAbsolutePath();
         this.spec = spec;
         planner = new TopologyPlanner(spec);
+        topology = planner.planTopology();
+        origins = topology.nodes().subList(0, spec.originCount);
+        mirrors = topology.nodes().subList(spec.originCount, topology.nodes().size());
+        mirrorKeys =
+                mirrors.stream().map(mirror -> SigningKey.generate(mirror.id())).toList();
         authority = spec.tls ? CertificateAuthority.create("finchpost test cluster") : null;
     }
 
-    void createCluster() throws IOException {
-        checkArgument(
-                !Files.exists(directory.resolve(ClusterTopology.FILE_NAME)), "%s already holds a cluster", directory);
-        ClusterTopology topology = planner.planTopology();
-        List<ClusterNode> origins = topology.nodes().subList(0, spec.originCount);
-        List<ClusterNode> mirrors =
-                topology.nodes().subList(spec.originCount, topology.nodes().size());
-        List<SigningKey> mirrorKeys =
-                mirrors.stream().map(mirror -> SigningKey.generate(mirror.id())).toList();
-        createNetwork(origins, listDirectoryEntries(mirrors, mirrorKeys));
+    public ImportResult createCluster(InputStream records, Consumer<ImportProgress> progressListener)
+            throws IOException {
+        ImportResult result = NetworkCreator.createNetwork(createNetworkSpec(), directory, records, progressListener);
+        writeNodeFiles();
+        return result;
+    }
 
+    /** Leaves the import to the first origin host, so that the records are not copied to every host. */
+    public void createWithoutImport() throws IOException {
+        NetworkCreator.createWithoutImport(createNetworkSpec(), directory);
+        writeNodeFiles();
+    }
+
+    private void writeNodeFiles() throws IOException {
         ClientConfig client = JsonFiles.readFile(new NetworkFiles(directory).getClientConfigFile(), ClientConfig.class);
         TrustRoot trustRoot = client.decodeTrustRoot();
         for (ClusterNode origin : origins) {
@@ -81,7 +97,7 @@ final class ClusterCreator {
         JsonFiles.writeFile(directory.resolve(ClusterTopology.FILE_NAME), topology);
     }
 
-    private void createNetwork(List<ClusterNode> origins, List<DirectoryEntry> mirrorEntries) throws IOException {
+    private NetworkSpec createNetworkSpec() {
         List<NodeSpec> nodeSpecs = origins.stream()
                 .map(node -> new NodeSpec(
                         node.id(),
@@ -93,11 +109,11 @@ final class ClusterCreator {
                         null))
                 .toList();
         String networkId = "test-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
-        var network = new NetworkSpec(
+        return new NetworkSpec(
                 NetworkSpec.FORMAT,
                 networkId,
                 nodeSpecs,
-                mirrorEntries,
+                listDirectoryEntries(),
                 spec.bucketBits,
                 SHARD_COUNT,
                 null,
@@ -106,17 +122,9 @@ final class ClusterCreator {
                 true,
                 spec.tls,
                 spec.originSettings);
-        if (!spec.originHosts.isEmpty()) {
-// The records are imported on the first origin host, so that they are not copied to every host.
-NetworkCreator.createWithoutImport(network, directory);
-return;
-}
-try (InputStream records = spec.records.openStream()) {
-            NetworkCreator.createNetwork(network, directory, records, spec.progressListener);
-        }
     }
 
-    private List<DirectoryEntry> listDirectoryEntries(List<ClusterNode> mirrors, List<SigningKey> keys) {
+    private List<DirectoryEntry> listDirectoryEntries() {
         int capacity = (int) Math.ceil(spec.mirrorCoverage * SHARD_COUNT);
         Map<String, List<Integer>> shardsById = ShardPlanner.planShards(
                 SHARD_COUNT,
@@ -127,7 +135,7 @@ try (InputStream records = spec.records.openStream()) {
         int weight = (int) Math.ceil(requireNonNullElse(spec.uplinkMbps, DEFAULT_WEIGHT));
         List<DirectoryEntry> entries = new ArrayList<>();
         for (ClusterNode mirror : mirrors) {
-            String key = keys.get(entries.size()).getVerifierKey().toString();
+            String key = mirrorKeys.get(entries.size()).getVerifierKey().toString();
             entries.add(new DirectoryEntry(
                     mirror.id(),
                     mirror.region(),

@@ -16,6 +16,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +59,9 @@ public final class LocalCluster implements Closeable {
 
     /** Creates the keys, data and configuration of a cluster, without starting it. */
     public static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
-        new ClusterCreator(directory.toAbsolutePath(), spec).createCluster();
+        try (InputStream records = spec.records.openStream()) {
+            new ClusterCreator(directory, spec).createCluster(records, spec.progressListener);
+        }
         return open(directory);
     }
 

@@ -52,7 +52,10 @@ public final class FaultyMirror implements Closeable {
             releaseFaultResources();
             if (next == Behavior.OFFLINE) {
                 stopNode();
-                faultResource = bindSilentSocket(); } else if (next == Behavior.OCCUPY_SLOTS) { faultResource = SlotOccupier.start(config, runtime); }
+                faultResource = bindSilentSocket();
+            } else if (next == Behavior.OCCUPY_SLOTS) {
+                faultResource = SlotOccupier.start(config, runtime);
+            }
             effectiveBehavior = next;
         }
         if (next != Behavior.OFFLINE) {
