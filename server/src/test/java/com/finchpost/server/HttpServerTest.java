@@ -3,6 +3,7 @@ package com.finchpost.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.HttpRequest;
@@ -10,6 +11,8 @@ import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import java.io.ByteArrayInputStream;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -100,6 +103,17 @@ class HttpServerTest extends ServerFixture {
             assertThat(client.send(upload.build(), BodyHandlers.ofByteArray()).body())
                     .hasSize(100_000);
         }
+    }
+
+    @Test
+    void ipv6LoopbackIsServedWithTls() throws Exception {
+        assumeTrue(NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null, "the host lacks IPv6");
+        ServerConfig.Tls files = authority.issueCertificate(
+                List.of("::1"), directory.resolve("certificate.pem"), directory.resolve("key.pem"));
+        HttpServer server = startServer(ServerConfig.of("[::1]:0").withTls(files));
+        assertThat(server.localUrl()).startsWith("https://[::1]:");
+        assertThat(sendGet(createTransport(), server, "/hello").join().bodyText())
+                .isEqualTo("hello");
     }
 
     @Test

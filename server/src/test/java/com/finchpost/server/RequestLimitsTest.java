@@ -17,6 +17,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RequestLimitsTest extends ServerFixture {
     private static final ServerConfig SHORT_TIMEOUT =
             ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, null, 1000));
+    private static final Response LARGE_RESPONSE = Response.binary(new byte[16 << 20]);
     private static final String HELLO = "GET /hello HTTP/1.0\r\n\r\n";
 
     @Test
@@ -136,6 +138,33 @@ class RequestLimitsTest extends ServerFixture {
     }
 
     @Test
+    void http2ClientThatResetsStreamsWithoutReadingIsDisconnected() throws Exception {
+        HttpServer server =
+                startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, null, 600_000)));
+        server.router().get("/", TrafficClass.CLIENT, request -> LARGE_RESPONSE.toFuture());
+        OutputStream output = openSocket(server, "127.0.0.1").getOutputStream();
+        output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
+        // SETTINGS and WINDOW_UPDATE for 1 GiB windows, then a GET whose response fills the socket buffers.
+
+        writeHex(
+                output,
+                "000006 04 00 00000000 0004 40000000" + "000004 08 00 00000000 40000000"
+                        + "000003 01 05 00000001 828684");
+        try {
+            for (int streamId = 3; streamId < 38_000; streamId += 2) {
+                // HEADERS with the method HEAD, then RST_STREAM.
+                writeHex(
+                        output,
+                        "000008 01 05 %1$08x 020448454144 8684 000004 03 00 %1$08x 00000008".formatted(streamId));
+            }
+        } catch (IOException _) {
+            // The server has already closed the connection.
+        }
+        awaitMetric(server, "finchpost_http_accepted_connections_total", 1);
+        awaitMetric(server, "finchpost_http_connections", 0);
+    }
+
+    @Test
     void connectionFloodLeavesRoomForAnotherClient() throws Exception {
         HttpServer server = startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(20, null, 60_000)));
         for (int index = 0; index < 50; index++) {
@@ -221,6 +250,10 @@ class RequestLimitsTest extends ServerFixture {
                         .join()
                         .status())
                 .isEqualTo(200);
+    }
+
+    private static void writeHex(OutputStream output, String hex) throws IOException {
+        output.write(HexFormat.of().parseHex(hex.replace(" ", "")));
     }
 
     /** Tries three addresses, because one in 512 shares the flooding client's slot. */

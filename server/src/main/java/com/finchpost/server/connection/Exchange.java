@@ -128,6 +128,7 @@ final class Exchange {
             refuseLargeBody(current.match());
         } else if (last) {
             upload = null;
+            transferStartNanos = System.nanoTime();
             callHandler(
                     current.match(), current.request().withBody(current.body().toByteArray()));
         }

@@ -28,6 +28,9 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
     private static final int MAX_CONCURRENT_STREAMS = 1024;
     private static final int WINDOW_BYTES = 1 << 20;
 
+    /** DATA frames wait until the socket is writable, but HEADERS would accumulate for a client that does not read. */
+    private static final int MAX_QUEUED_BYTES = 1 << 20;
+
     /** Far above Netty's default, because a mirror that hedges forwarded lookups cancels many streams. */
     private static final int MAX_RESETS_PER_10_SECONDS = 20_000;
 
@@ -94,6 +97,9 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
         flushPending = true;
         super.channelRead(context, message);
+        if (context.channel().bytesBeforeWritable() > MAX_QUEUED_BYTES) {
+            connection.abort();
+        }
     }
 
     @Override
