@@ -34,7 +34,7 @@ final class Mesh {
     static final int REMOTE_DEGREE = 2;
 
     /** Links chosen without regard to shards. Without them, the global mesh would split into one part per shard. */
-    static final int CROSS_SHARD_DEGREE = 3;
+    static final int CROSS_SHARD_DEGREE = 4;
 
     /** A mirror of many shards among mirrors of few stops at this many links, once each shard has the minimum. */
     private static final int UPSTREAM_LIMIT = 24;
@@ -97,6 +97,7 @@ final class Mesh {
                             (now - lastUnstarvedMillis) / 10, MIN_SEARCH_INTERVAL_MILLIS, MAX_SEARCH_INTERVAL_MILLIS);
             widenSearch(requireNonNull(selectRandom(List.copyOf(starvedTopics))));
         }
+        roles.forEach((upstream, role) -> upstream.setShardLink(role == Role.REGULAR && starvedTopics.isEmpty()));
     }
 
     /** Forgets past failures. A peer may have been rejected only because this mirror followed forged manifests. */

@@ -149,7 +149,9 @@ public final class Synchronizer implements AutoCloseable {
                 if (tickDue) {
                     runTick(now);
                 }
-                nextHedgeMillis = downloader.scheduleDownloads(listUpstreams());
+                List<Upstream> upstreams = listUpstreams();
+                nextHedgeMillis = downloader.scheduleDownloads(upstreams);
+                upstreams.forEach(upstream -> upstream.pollAnnouncement(chain.getNextVersions(), feed.getRoot()));
             } catch (InterruptedException e) {
                 listUpstreams().forEach(upstream -> upstream.close(DropReason.REDUNDANT, "the mirror is stopping"));
                 return;
@@ -177,11 +179,7 @@ public final class Synchronizer implements AutoCloseable {
             feed.setKeyEpoch(publishedKeyEpoch);
             mesh.clearBackoffs();
         }
-        if (chain.isComplete()) {
-            feed.announceState();
-        } else {
-            feed.scheduleAnnouncement();
-        }
+        feed.announceState();
         applier.signalChange();
     }
 

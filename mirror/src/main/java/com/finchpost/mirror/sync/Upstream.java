@@ -7,7 +7,9 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.AnnouncementQuery;
 import com.finchpost.replica.feed.FeedCredential;
+import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
@@ -15,8 +17,10 @@ import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -52,6 +56,7 @@ final class Upstream {
     private @Nullable DropReason dropReason;
     private String dropDetail = "";
     private IntPredicate topicFilter = _ -> true;
+    private boolean shardLink;
     private boolean polling;
     private int remainingPolls;
     private long lastUsefulMillis;
@@ -171,10 +176,30 @@ final class Upstream {
         }
     }
 
-    /** Starts or resumes polling. Called once per tick. */
+    /** Lets polls end only for shared shards. Manifests and roots are then heard together with a shard's delta. */
+    void setShardLink(boolean shardLink) {
+        this.shardLink = shardLink;
+    }
+
+    /** Called once per tick. */
     void renewPollBudget() {
         remainingPolls = MAX_POLLS_PER_TICK;
-        pollAnnouncement();
+    }
+
+    /** Asks for an announcement of anything that the mirror lacks, unless a poll is in progress. */
+    void pollAnnouncement(Map<Integer, Long> nextVersions, @Nullable SignedRoot knownRoot) {
+        if (polling || remainingPolls == 0 || isClosed()) {
+            return;
+        }
+        polling = true;
+        remainingPolls--;
+        var _ = sendRequest(
+                announcement == null
+                        ? Announcement.PATH
+                        : createQuery(announcement, nextVersions, knownRoot).formatTarget(),
+                announcement == null ? RESPONSE_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS,
+                Announcement.MAX_ENCODED_BYTES,
+                body -> acceptAnnouncement(Announcement.decode(body)));
     }
 
     /** Sends a GET request. {@code handler} runs on the sync thread for status 200, unless the request is cancelled. */
@@ -240,17 +265,26 @@ final class Upstream {
         }
     }
 
-    private void pollAnnouncement() {
-        if (polling || remainingPolls == 0 || isClosed()) {
-            return;
+    private AnnouncementQuery createQuery(
+            Announcement last, Map<Integer, Long> nextVersions, @Nullable SignedRoot knownRoot) {
+        // Version numbers of different key epochs are not comparable after a recovery.
+        boolean sameEpoch = last.keyEpoch() == trustStore.getKeyEpoch();
+        Map<Integer, Long> awaited = new HashMap<>(Map.of(Topics.GLOBAL, 0L));
+        last.ranges().forEach((topic, range) -> {
+            if (topic == Topics.GLOBAL || nextVersions.containsKey(topic)) {
+                awaited.put(topic, Math.max(range.last() + 1, sameEpoch ? nextVersions.getOrDefault(topic, 0L) : 0));
+            }
+        });
+        if (shardLink && awaited.size() > 1) {
+            awaited.remove(Topics.GLOBAL);
+            return new AnnouncementQuery(last.keyEpoch(), awaited, AnnouncementQuery.IGNORE_ROOTS);
         }
-        polling = true;
-        remainingPolls--;
-        var _ = sendRequest(
-                announcement == null ? Announcement.PATH : Announcement.PATH + "?after=" + announcement.sequence(),
-                announcement == null ? RESPONSE_TIMEOUT_MILLIS : POLL_TIMEOUT_MILLIS,
-                Announcement.MAX_ENCODED_BYTES,
-                body -> acceptAnnouncement(Announcement.decode(body)));
+        return new AnnouncementQuery(
+                last.keyEpoch(), awaited, Math.max(getVersion(last.root()), getVersion(knownRoot)));
+    }
+
+    private static long getVersion(@Nullable SignedRoot root) {
+        return root == null ? 0 : root.getVersion();
     }
 
     /** Adopts {@code received} once the peer has shown the trust roots up to its key epoch. */
@@ -276,6 +310,5 @@ final class Upstream {
         }
         announcement = received;
         polling = false;
-        pollAnnouncement();
     }
 }

@@ -54,11 +54,6 @@ final class VersionChain {
         return nextVersions;
     }
 
-    /** Returns whether every followed shard has reached the head. */
-    boolean isComplete() {
-        return nextVersions.values().stream().distinct().count() == 1;
-    }
-
     /** Returns the manifest of the next payload of {@code topic}, or null if the topic has reached the head. */
     @Nullable
     VersionManifest getPendingManifest(int topic) {

@@ -65,28 +65,18 @@ enum FeedFault {
                 });
             case FORGED_ROOT ->
                 rewriteAnnouncements(real -> new Announcement(
-                        real.sequence(),
-                        real.keyEpoch(),
-                        SignedRoot.sign(real.root().header(), wrongKey),
-                        real.ranges()));
+                        real.keyEpoch(), SignedRoot.sign(real.root().header(), wrongKey), real.ranges()));
             case EMPTY_BATCH -> rewriteBodies(PayloadQuery.PATH, _ -> Payload.encodeBatch(List.of()));
-            case INVENTED_EPOCH ->
-                rewriteAnnouncements(real -> new Announcement(real.sequence(), 9, real.root(), real.ranges()));
+            case INVENTED_EPOCH -> rewriteAnnouncements(real -> new Announcement(9, real.root(), real.ranges()));
             case INVENTED_VERSION ->
                 rewriteAnnouncements(real -> new Announcement(
-                        real.sequence(),
-                        real.keyEpoch(),
-                        real.root(),
-                        Map.of(Topics.GLOBAL, new VersionRange(1_000_000, 1_000_009))));
+                        real.keyEpoch(), real.root(), Map.of(Topics.GLOBAL, new VersionRange(1_000_000, 1_000_009))));
         };
     }
 
     static HandlerDecorator hideShard(int shard) {
         return rewriteAnnouncements(real -> new Announcement(
-                real.sequence(),
-                real.keyEpoch(),
-                real.root(),
-                Maps.filterKeys(real.ranges(), topic -> topic != Topics.ofShard(shard))));
+                real.keyEpoch(), real.root(), Maps.filterKeys(real.ranges(), topic -> topic != Topics.ofShard(shard))));
     }
 
     private static HandlerDecorator rewriteAnnouncements(Rewrite<Announcement, Announcement> rewrite) {

@@ -13,13 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node claims to have. Only the root is signed: any other false claim costs one failed download.
  *
- * @param sequence changes with every announcement of the node; a long poll waits for a different one
  * @param keyEpoch of the node's newest manifest, or 0 if it has none
  * @param root the newest released root that the node knows
  * @param ranges the retained versions of each topic that the node follows
  */
-public record Announcement(
-        long sequence, long keyEpoch, @Nullable SignedRoot root, Map<Integer, VersionRange> ranges) {
+public record Announcement(long keyEpoch, @Nullable SignedRoot root, Map<Integer, VersionRange> ranges) {
     public static final String PATH = "/v1/feed/announcement";
     public static final int MAX_ENCODED_BYTES = 16 * 1024;
 
@@ -38,7 +36,7 @@ public record Announcement(
     public static Announcement decode(byte[] encoded) throws VerificationException {
         ByteReader reader = new ByteReader(encoded);
         reader.expectFormat("announcement", FORMAT);
-        long sequence = readCounter(reader);
+
         long keyEpoch = readCounter(reader);
         Bytes root = reader.readU16Prefixed();
         Map<Integer, VersionRange> ranges = new HashMap<>();
@@ -48,14 +46,12 @@ public record Announcement(
             ranges.put(topic, new VersionRange(last - reader.readVarint(Integer.MAX_VALUE) + 1, last));
         }
         reader.expectEnd();
-        return new Announcement(
-                sequence, keyEpoch, root.length() == 0 ? null : SignedRoot.decode(root.array()), ranges);
+        return new Announcement(keyEpoch, root.length() == 0 ? null : SignedRoot.decode(root.array()), ranges);
     }
 
     public byte[] encode() {
         ByteWriter writer = new ByteWriter()
                 .writeU8(FORMAT)
-                .writeLong(sequence)
                 .writeLong(keyEpoch)
                 .writeU16Prefixed(root == null ? Bytes.EMPTY : root.getEncoded())
                 .writeU8(ranges.size());

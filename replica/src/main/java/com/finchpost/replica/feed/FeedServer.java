@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +31,8 @@ public final class FeedServer {
     public static final Comparator<VersionHeader> VERSION_ORDER =
             Comparator.comparingLong(VersionHeader::keyEpoch).thenComparingLong(VersionHeader::version);
 
-    /** How long a partial change waits for the rest of its version, so that both share one announcement. */
-    private static final long COALESCING_DELAY_MILLIS = 150;
+    /** How long a root waits for the version that travels with it, so that both share one announcement. */
+    private static final long ROOT_DELAY_MILLIS = 200;
 
     /** A subscriber has one long poll per path, so it cannot occupy the server's request slots. */
     private record PollKey(FeedCredential credential, String path) {}
@@ -49,11 +48,7 @@ public final class FeedServer {
     private long keyEpoch;
     private @Nullable SignedRoot root;
     private @Nullable Future<?> delayedAnnouncement;
-
-    /** The first sequence is random, so that a poll from before a restart is answered at once. */
-    private Announcement announcement =
-            new Announcement(ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE), 0, null, Map.of());
-
+    private Announcement announcement = new Announcement(0, null, Map.of());
     private volatile Response announcementResponse = Response.binary(announcement.encode());
 
     FeedServer(FeedLog log, FeedPolicy policy, NodeRuntime runtime, Metrics metrics) {
@@ -94,18 +89,13 @@ public final class FeedServer {
     public synchronized void offerRoot(SignedRoot verifiedRoot) {
         if (isNewerRoot(verifiedRoot)) {
             root = verifiedRoot;
-            scheduleAnnouncement();
+            if (delayedAnnouncement == null) {
+                delayedAnnouncement = scheduler.schedule(this::announceState, ROOT_DELAY_MILLIS, MILLISECONDS);
+            }
         }
     }
 
-    /** Announces the current state after the coalescing delay at the latest. */
-    public synchronized void scheduleAnnouncement() {
-        if (delayedAnnouncement == null) {
-            delayedAnnouncement = scheduler.schedule(this::announceState, COALESCING_DELAY_MILLIS, MILLISECONDS);
-        }
-    }
-
-    /** Announces the current state, if it differs from the last announcement. */
+    /** Announces the current state, and ends the long polls that it satisfies. */
     public void announceState() {
         List<Poll> satisfiedPolls = new ArrayList<>();
         synchronized (this) {
@@ -113,11 +103,7 @@ public final class FeedServer {
                 delayedAnnouncement.cancel(false);
                 delayedAnnouncement = null;
             }
-            Map<Integer, VersionRange> ranges = log.getRanges();
-            if (announcement.equals(new Announcement(announcement.sequence(), keyEpoch, root, ranges))) {
-                return;
-            }
-            announcement = new Announcement(announcement.sequence() + 1, keyEpoch, root, ranges);
+            announcement = new Announcement(keyEpoch, root, log.getRanges());
             announcementResponse = Response.binary(announcement.encode());
             polls.values().stream()
                     .filter(poll -> poll.condition().getAsBoolean())
@@ -128,10 +114,9 @@ public final class FeedServer {
 
     private CompletableFuture<Response> handleAnnouncementRequest(Request request) {
         FeedCredential credential = FeedCredential.parseRequest(request);
-        long knownSequence = request.longParameter("after", 0);
+        AnnouncementQuery query = AnnouncementQuery.parseRequest(request);
         policy.admitSubscriber(credential);
-        return awaitCondition(
-                        new PollKey(credential, Announcement.PATH), () -> announcement.sequence() != knownSequence)
+        return awaitCondition(new PollKey(credential, Announcement.PATH), () -> query.isSatisfiedBy(announcement))
                 .thenApply(_ -> countResponse(announcementResponse, announcementBytes));
     }
 

@@ -1,11 +1,21 @@
 package com.finchpost.replica.feed;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Request;
+import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Numbers the feed's topics. A topic has one payload per version and a mesh of its own. */
 public final class Topics {
     /** Manifests and summaries, which every mirror follows. Each other topic carries the deltas of one shard. */
     public static final int GLOBAL = 0;
+
+    private static final Splitter.MapSplitter VERSIONS_SPLITTER =
+            Splitter.on(',').limit(TreeLayout.MAX_SHARD_COUNT + 1).withKeyValueSeparator(':');
 
     private Topics() {}
 
@@ -19,5 +29,22 @@ public final class Topics {
 
     public static boolean isAssigned(int topic, DirectoryEntry mirror) {
         return topic == GLOBAL || mirror.shards().contains(toShard(topic));
+    }
+
+    /** Returns the query parameter that holds a version for each topic. */
+    static String formatVersions(Map<Integer, Long> versions) {
+        return "from=" + Joiner.on(',').withKeyValueSeparator(':').join(versions);
+    }
+
+    static Map<Integer, Long> parseVersions(Request request) {
+        Map<Integer, Long> versions = new HashMap<>();
+        try {
+            VERSIONS_SPLITTER
+                    .split(request.requireParameter("from"))
+                    .forEach((topic, version) -> versions.put(Integer.valueOf(topic), Long.valueOf(version)));
+        } catch (IllegalArgumentException e) {
+            throw new HttpException(400, "parameter from must have the form TOPIC:VERSION[,TOPIC:VERSION...]");
+        }
+        return versions;
     }
 }

@@ -48,7 +48,7 @@ class FeedLogTest {
 
     @Test
     void announcementDecodesOnlyAtItsExactLength() throws VerificationException {
-        var announcement = new Announcement(7, 2, null, Map.of(0, new VersionRange(3, 9), 4, new VersionRange(10, 9)));
+        var announcement = new Announcement(2, null, Map.of(0, new VersionRange(3, 9), 4, new VersionRange(10, 9)));
         byte[] encoded = announcement.encode();
 
         assertThat(Announcement.decode(encoded)).isEqualTo(announcement);
