@@ -1,5 +1,7 @@
 package com.finchpost.mirror.sync;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.HashMultiset;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.mirror.peer.PeerTable;
@@ -41,6 +43,7 @@ final class Mesh {
 
     private static final int MIN_SHARD_DEGREE = 3;
     private static final int MAX_SEARCH_LINKS = 4;
+private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private static final long SELECTION_INTERVAL_MILLIS = 1_000;
     private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
     private static final long MAX_SEARCH_INTERVAL_MILLIS = 5_000;
@@ -59,7 +62,8 @@ final class Mesh {
     private final Map<Upstream, Role> roles = new LinkedHashMap<>();
     private final Set<String> upstreamIds = new HashSet<>();
     private final Map<String, Long> backoffDeadlines = new HashMap<>();
-    private long peersRevision;
+    private final Multiset<String> unansweredCounts = HashMultiset.create();
+private long peersRevision;
     private long nextSelectionMillis;
     private long lastUnstarvedMillis;
     private long nextSearchMillis;
@@ -77,7 +81,7 @@ final class Mesh {
     /** Replaces closed upstreams, widens the search for starved topics, and drops links that no topic needs. */
     void updateUpstreams(Set<Integer> shards, Set<Integer> starvedTopics, long now) {
         boolean changed = refreshEntries();
-        changed |= removeClosedUpstreams(now);
+        changed |= removeClosedUpstreams(starvedTopics.contains(Topics.GLOBAL), now);
         if (changed || now >= nextSelectionMillis) {
             nextSelectionMillis = now + SELECTION_INTERVAL_MILLIS;
             backoffDeadlines.values().removeIf(deadline -> deadline <= now);
@@ -125,7 +129,8 @@ final class Mesh {
         return true;
     }
 
-    private boolean removeClosedUpstreams(long now) {
+    /** The backoff of a silent peer grows, unless this mirror is starved and may itself be the one cut off. */
+private boolean removeClosedUpstreams(boolean starved, long now) {
         return roles.keySet().removeIf(upstream -> {
             DropReason reason = upstream.getDropReason();
             if (reason == null) {
@@ -133,7 +138,9 @@ final class Mesh {
             }
             String id = upstream.getEntry().id();
             upstreamIds.remove(id);
-            backoffDeadlines.put(id, now + reason.backoffMillis);
+            if (upstream.hasAnswered()) { unansweredCounts.setCount(id, 0); }
+int doublings = upstream.hasAnswered() || starved ? 0 : Math.min(unansweredCounts.add(id, 1), MAX_BACKOFF_DOUBLINGS);
+backoffDeadlines.put(id, now + (reason.backoffMillis << doublings));
             metrics.counter(
                             Synchronizer.DROPPED_UPSTREAMS_METRIC,
                             "Ended subscriptions to mirrors.",

@@ -133,9 +133,12 @@ final class PayloadDownloader {
         Map<Integer, Long> firstVersions = new HashMap<>();
         long knownBytes = 0;
         for (Map.Entry<Integer, Long> next : chain.getNextVersions().entrySet()) {
-            if (upstream.isTopicAllowed(next.getKey()) && isNeeded.test(next.getKey(), next.getValue())) {
-                firstVersions.put(next.getKey(), next.getValue());
-                PayloadDigest digest = chain.getPendingDigest(next.getKey());
+            int topic = next.getKey();
+PayloadDigest digest = chain.getPendingDigest(topic);
+// A delta that overtook its manifest would be discarded. The global topic comes first in this loop.
+boolean verifiable = topic == Topics.GLOBAL || digest != null || firstVersions.containsKey(Topics.GLOBAL);
+if (verifiable && upstream.isTopicAllowed(topic) && isNeeded.test(topic, next.getValue())) {
+firstVersions.put(topic, next.getValue());
                 knownBytes += digest == null ? 0 : digest.length();
             }
         }

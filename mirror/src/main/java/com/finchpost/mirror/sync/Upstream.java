@@ -57,7 +57,8 @@ final class Upstream {
     private String dropDetail = "";
     private IntPredicate topicFilter = _ -> true;
     private boolean shardLink;
-    private boolean polling;
+    private boolean answered;
+private boolean polling;
     private int remainingPolls;
     private long lastUsefulMillis;
     private long receivedBytes;
@@ -232,7 +233,10 @@ final class Upstream {
         }
     }
 
-    boolean isClosed() {
+    /** Returns whether the peer ever sent an announcement on this subscription. */
+boolean hasAnswered() { return answered; }
+
+boolean isClosed() {
         return dropReason != null;
     }
 
@@ -308,7 +312,7 @@ final class Upstream {
         if (pendingRoot == null || pendingRoot.header().keyEpoch() < received.keyEpoch()) {
             pendingRoot = received.root();
         }
-        announcement = received;
+        announcement = received; answered = true;
         polling = false;
     }
 }
