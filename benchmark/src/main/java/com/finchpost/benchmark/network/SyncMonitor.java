@@ -82,9 +82,6 @@ final class SyncMonitor implements AutoCloseable {
                                 * origins.size()
                                 / origin.sumSamples(OriginFeed.EDIT_BYTES_METRIC))
                 .putRounded("origin_repair_copies", origin.countStreamCopies(REPAIR_SERVED_METRIC) * origins.size())
-                .putRounded(
-                        "origin_http_copies",
-                        origin.countStreamCopies("finchpost_network_sent_bytes_total") * origins.size())
                 .putRounded("data_delay_mean_s", fleet.sumSamples(Synchronizer.DELAY_METRIC + "_sum") / versionCount)
                 .putRounded(
                         "data_within_1_s",

@@ -64,9 +64,24 @@ class VolunteerTest {
     @BeforeAll
     static void startCluster() throws IOException {
         runtime = NodeRuntime.create();
-        cluster = LocalCluster.create(clusterDirectory, new ClusterSpec().origins(1).mirrors(1).dataset(new Dataset(1, 2_000)).originSettings(new OriginSettings(250, 500, 2_000, null)));
+        cluster = LocalCluster.create(
+                clusterDirectory,
+                new ClusterSpec()
+                        .origins(1)
+                        .mirrors(1)
+                        .dataset(new Dataset(1, 2_000))
+                        .originSettings(new OriginSettings(250, 500, 2_000, null)));
         cluster.startAll();
-        token = runSuccessfully("admin", "invite", "--config", cluster.getNetworkFiles().getAdminConfigFile(), "--operator", "volunteer", "--mirrors", 20).strip();
+        token = runSuccessfully(
+                        "admin",
+                        "invite",
+                        "--config",
+                        cluster.getNetworkFiles().getAdminConfigFile(),
+                        "--operator",
+                        "volunteer",
+                        "--mirrors",
+                        20)
+                .strip();
     }
 
     @AfterAll
@@ -78,7 +93,13 @@ class VolunteerTest {
     @BeforeEach
     void selectAddress() throws IOException {
         try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            volunteer = new ClusterNode("volunteer", ClusterNode.Role.MIRROR, "region-0", "http://127.0.0.1:" + socket.getLocalPort(), Behavior.HONEST, "");
+            volunteer = new ClusterNode(
+                    "volunteer",
+                    ClusterNode.Role.MIRROR,
+                    "region-0",
+                    "http://127.0.0.1:" + socket.getLocalPort(),
+                    Behavior.HONEST,
+                    "");
         }
         configFile = directory.resolve("mirror.json");
     }
@@ -92,22 +113,33 @@ class VolunteerTest {
     void joinedMirrorServesAndReturnsFromSigkillWithoutOldAnswers() throws Exception {
         writeScore("old");
         Process joined = startProcess(listJoinArguments());
-        await().until(() -> runCommand("mirror", "status", "--config", configFile).exitCode() == 0);
-        assertThat(runSuccessfully("mirror", "status", "--config", configFile)).contains("is serving", "online at " + volunteer.url(), "16 ready of 16 held");
-        assertThat(Files.getPosixFilePermissions(directory.resolve("data/mirror.key"))).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        await().until(() ->
+                runCommand("mirror", "status", "--config", configFile).exitCode() == 0);
+        assertThat(runSuccessfully("mirror", "status", "--config", configFile))
+                .contains("is serving", "online at " + volunteer.url(), "16 ready of 16 held");
+        assertThat(Files.getPosixFilePermissions(directory.resolve("data/mirror.key")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(lookUpScore()).isEqualTo("old");
         assertThat(runCommand("mirror", "run", "--config", configFile).errors()).contains("another mirror is running");
 
         joined.destroyForcibly().waitFor();
         long newVersion = writeScore("new");
-        await().until(() -> cluster.getProbe().fetchVersion(cluster.getMirrors().getFirst()).join().orElse(0L) >= newVersion);
+        await().until(() -> cluster.getProbe()
+                        .fetchVersion(cluster.getMirrors().getFirst())
+                        .join()
+                        .orElse(0L)
+                >= newVersion);
         Process restarted = startProcess(List.of("mirror", "run", "--config", configFile.toString()));
 
-        assertThat(await().until(() -> cluster.getProbe().fetchVersion(volunteer).join(), Optional::isPresent).orElseThrow()).isGreaterThanOrEqualTo(newVersion);
+        assertThat(await().until(
+                                () -> cluster.getProbe().fetchVersion(volunteer).join(), Optional::isPresent)
+                        .orElseThrow())
+                .isGreaterThanOrEqualTo(newVersion);
         assertThat(lookUpScore()).isEqualTo("new");
         restarted.destroy();
         await().until(() -> !restarted.isAlive());
-        assertThat(runCommand("mirror", "status", "--config", configFile).errors()).contains("is not running");
+        assertThat(runCommand("mirror", "status", "--config", configFile).errors())
+                .contains("is not running");
     }
 
     @Test
@@ -116,16 +148,22 @@ class VolunteerTest {
         // The mirror has no routes under this path.
         String wrongUrl = volunteer.url() + "/wrong";
 
-        try (MirrorNode node = MirrorNode.start(enrolled.toBuilder().url(wrongUrl).build(), runtime)) {
-            await().until(() -> node.getStatus().problems().stream().anyMatch(problem -> problem.code().equals("offline") && problem.cause().contains(wrongUrl)));
-            assertThat(new String(cluster.getProbe().fetchPath(volunteer, "/").join().orElseThrow(), UTF_8)).contains(wrongUrl, "firewall");
+        try (MirrorNode node =
+                MirrorNode.start(enrolled.toBuilder().url(wrongUrl).build(), runtime)) {
+            await().until(() -> node.getStatus().problems().stream()
+                    .anyMatch(problem ->
+                            problem.code().equals("offline") && problem.cause().contains(wrongUrl)));
+            assertThat(new String(
+                            cluster.getProbe().fetchPath(volunteer, "/").join().orElseThrow(), UTF_8))
+                    .contains(wrongUrl, "firewall");
         }
     }
 
     @Test
     void otherFilesCountAgainstTheDiskQuota() throws IOException {
         try (MirrorNode node = MirrorNode.start(enrolMirror("--disk-quota", "1GB"), runtime);
-                var sparseLog = new RandomAccessFile(directory.resolve("data/mirror.log").toFile(), "rw")) {
+                var sparseLog = new RandomAccessFile(
+                        directory.resolve("data/mirror.log").toFile(), "rw")) {
             await().until(node::isSynced);
             assertThat(node.getStatus().storage().heldShards()).hasSize(16);
 
@@ -138,7 +176,8 @@ class VolunteerTest {
 
     @Test
     void wrongClockIsExplained() throws IOException {
-        try (MirrorNode node = MirrorNode.start(enrolMirror(), runtime.withClock(Clock.offset(Clock.systemUTC(), Duration.ofMinutes(2))))) {
+        try (MirrorNode node = MirrorNode.start(
+                enrolMirror(), runtime.withClock(Clock.offset(Clock.systemUTC(), Duration.ofMinutes(2))))) {
             awaitProblem(node, "clock");
         }
     }
@@ -153,7 +192,8 @@ class VolunteerTest {
         "--uplink-mbps=0, uplink_mbps must be positive"
     })
     void badOptionIsNamedAndChangesNothing(String option, String expectedMessage) {
-        CommandResult result = runCommand(listJoinArguments("--enrol-only", option).toArray());
+        CommandResult result =
+                runCommand(listJoinArguments("--enrol-only", option).toArray());
 
         assertThat(result.exitCode()).isNotZero();
         assertThat(result.errors()).contains(expectedMessage).doesNotContain(token);
@@ -165,23 +205,46 @@ class VolunteerTest {
     }
 
     private static void awaitProblem(MirrorNode node, String code) {
-        await().untilAsserted(() -> assertThat(node.getStatus().problems()).extracting(MirrorStatus.Problem::code).contains(code));
+        await().untilAsserted(() -> assertThat(node.getStatus().problems())
+                .extracting(MirrorStatus.Problem::code)
+                .contains(code));
     }
 
     private MirrorConfig enrolMirror(String... options) throws IOException {
-        runSuccessfully(Stream.concat(listJoinArguments(options).stream(), Stream.of("--enrol-only")).toArray());
+        runSuccessfully(Stream.concat(listJoinArguments(options).stream(), Stream.of("--enrol-only"))
+                .toArray());
         return MirrorConfig.readFile(configFile);
     }
 
     private List<String> listJoinArguments(String... options) {
-        return Stream.concat(Stream.of("mirror", "join", token, "--url", volunteer.url(), "--region", volunteer.region(), "--directory", directory.toString()), Stream.of(options)).toList();
+        return Stream.concat(
+                        Stream.of(
+                                "mirror",
+                                "join",
+                                token,
+                                "--url",
+                                volunteer.url(),
+                                "--region",
+                                volunteer.region(),
+                                "--directory",
+                                directory.toString()),
+                        Stream.of(options))
+                .toList();
     }
 
     private Process startProcess(List<String> arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString(), "-Xmx256m", "-Djava.io.tmpdir=" + directory,
-                "-cp", System.getProperty("java.class.path"), FinchpostCommand.class.getName()));
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx256m",
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                FinchpostCommand.class.getName()));
         command.addAll(arguments);
-        processes.add(new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(directory.resolve("output.txt").toFile()).start());
+        processes.add(new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(directory.resolve("output.txt").toFile())
+                .start());
         return processes.getLast();
     }
 
@@ -189,13 +252,20 @@ class VolunteerTest {
         Path edits = Files.writeString(directory.resolve("edits.jsonl"), """
                 {"operations": [{"op": "put", "company": "shop.example", "key": "score", "value": "%s"}]}
                 """.formatted(score));
-        return Json.MAPPER.readTree(runSuccessfully("write", "--config", cluster.getNetworkFiles().getAdminConfigFile(), edits)).get("version").asLong();
+        return Json.MAPPER
+                .readTree(runSuccessfully(
+                        "write", "--config", cluster.getNetworkFiles().getAdminConfigFile(), edits))
+                .get("version")
+                .asLong();
     }
 
     /** Uses a client whose only configured node is the volunteer's mirror. */
     private String lookUpScore() throws IOException {
         Path clientFile = directory.resolve("client.json");
         JsonFiles.writeFile(clientFile, cluster.getClientConfig().withNodes(List.of(), List.of(volunteer.toAddress())));
-        return Json.MAPPER.readTree(runSuccessfully("lookup", "--config", clientFile, "--json", "shop.example")).get("score").asString();
+        return Json.MAPPER
+                .readTree(runSuccessfully("lookup", "--config", clientFile, "--json", "shop.example"))
+                .get("score")
+                .asString();
     }
 }

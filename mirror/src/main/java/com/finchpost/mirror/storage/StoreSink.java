@@ -30,6 +30,7 @@ public final class StoreSink implements VersionSink {
     private final RepairService repair;
     private final DirectoryTracker directory;
     private final ShardOwnership ownership;
+    private @Nullable TopTree appliedTopTree;
     private volatile @Nullable VersionManifest appliedManifest;
 
     public StoreSink(Replica replica, RepairService repair, DirectoryTracker directory, ShardOwnership ownership) {
@@ -41,7 +42,7 @@ public final class StoreSink implements VersionSink {
 
     @Override
     public void resynchronize(VersionManifest manifest) throws IOException, InterruptedException {
-        repair.resynchronize(manifest.header());
+        appliedTopTree = repair.resynchronize(manifest.header());
         try (StoreSnapshot snapshot = requireNonNull(replica.acquireLatestSnapshot())) {
             directory.replaceDirectory(snapshot.readRecords(TreeId.DIRECTORY, 0));
         }
@@ -51,16 +52,15 @@ public final class StoreSink implements VersionSink {
     @Override
     public void applyVersion(VersionManifest manifest, VersionSummary summary, List<Mutation> mutations)
             throws VerificationException {
-        PublishedVersion previous = replica.getLatest();
-        if (previous == null) {
-            throw new IllegalStateException("a key recovery voided the version before " + manifest.getVersion());
-        }
-        TopTree topTree = previous.topTree().withBucketHashes(summary.bucketHashes());
+        TopTree topTree = requireNonNull(appliedTopTree).withBucketHashes(summary.bucketHashes());
         if (!topTree.rootHash().equals(manifest.header().dataRoot())) {
             throw VerificationException.badProof(
                     "the summary of version " + manifest.getVersion() + " does not yield its data root");
         }
         repair.applyVersion(manifest.header(), topTree, mutations, summary.directoryMutations());
+        // The replica's instance may be shared with the store. A key recovery empties the replica at any moment.
+        PublishedVersion published = replica.getLatest();
+        appliedTopTree = published == null ? topTree : published.topTree();
         directory.applyMutations(summary.directoryMutations());
         finishVersion(manifest);
     }

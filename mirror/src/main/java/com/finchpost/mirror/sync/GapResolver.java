@@ -29,6 +29,9 @@ final class GapResolver {
     /** Longer, so that the search reaches more holders and the origin first. */
     private static final long SHARD_GAP_DELAY_MILLIS = 4_000;
 
+    /** How long an upstream that still offers the missing versions may take to close the gap. It may be stalling. */
+    private static final long MAX_CATCH_UP_MILLIS = 8_000;
+
     /** Lets several upstreams answer before the newest is chosen. */
     private static final long START_DELAY_MILLIS = 200;
 
@@ -39,10 +42,10 @@ final class GapResolver {
     private static final long HEDGE_DELAY_MILLIS = 600;
     private static final long TIMEOUT_MILLIS = 10_000;
 
-    private static final Comparator<Upstream> ANNOUNCED_VERSION_ORDER = Comparator.<Upstream>comparingLong(
+    /** Uses the version that the upstream must then prove, so that a false claim gains nothing. */
+    private static final Comparator<Upstream> CHECKPOINT_ORDER = Comparator.<Upstream>comparingLong(
                     upstream -> requireNonNull(upstream.getAnnouncement()).keyEpoch())
-            .thenComparingLong(
-                    upstream -> requireNonNull(upstream.getRange(Topics.GLOBAL)).last());
+            .thenComparingLong(GapResolver::selectCheckpointVersion);
 
     private final VersionChain chain;
     private final Clock wallClock;
@@ -73,6 +76,10 @@ final class GapResolver {
                 return;
             }
             long gapMillis = now - gapStartMillis.computeIfAbsent(topic, _ -> now);
+            if (gapMillis < MAX_CATCH_UP_MILLIS
+                    && upstreams.stream().anyMatch(upstream -> upstream.offersVersion(topic, nextVersion))) {
+                return;
+            }
             if (topic == Topics.GLOBAL && gapMillis >= GLOBAL_GAP_DELAY_MILLIS) {
                 requestCheckpoint(sources, now);
             } else if (topic != Topics.GLOBAL && gapMillis >= SHARD_GAP_DELAY_MILLIS) {
@@ -91,15 +98,15 @@ final class GapResolver {
                 || (root != null && wallClock.millis() - root.header().timestampMillis() <= CURRENT_ROOT_AGE_MILLIS);
     }
 
-    /** Returns the upstreams whose versions the announced ranges do not connect to {@code nextVersion}. */
+    /** Returns the upstreams that are ahead but no longer offer {@code nextVersion}. */
     private List<Upstream> findSourcesBeyondGap(List<Upstream> upstreams, int topic, long nextVersion) {
-        long firstMissing = findFirstMissingVersion(upstreams, topic, nextVersion);
+
         long headEpoch = requireNonNull(chain.getHead()).header().keyEpoch();
         return upstreams.stream()
                 .filter(upstream -> {
                     VersionRange range = upstream.getRange(topic);
                     return range != null
-                            && (range.first() > firstMissing
+                            && (range.first() > nextVersion
                                     || (topic == Topics.GLOBAL
                                             && range.last() < nextVersion
                                             && requireNonNull(upstream.getAnnouncement())
@@ -107,16 +114,6 @@ final class GapResolver {
                                                     > headEpoch));
                 })
                 .toList();
-    }
-
-    private static long findFirstMissingVersion(List<Upstream> upstreams, int topic, long nextVersion) {
-        long version = nextVersion;
-        for (VersionRange range : listRanges(upstreams, topic)) {
-            if (range.contains(version)) {
-                version = range.last() + 1;
-            }
-        }
-        return version;
     }
 
     private static List<VersionRange> listRanges(List<Upstream> upstreams, int topic) {
@@ -130,7 +127,7 @@ final class GapResolver {
     private void requestCheckpoint(List<Upstream> sources, long now) {
         Upstream source = sources.stream()
                 .filter(upstream -> !checkpointSources.contains(upstream))
-                .max(ANNOUNCED_VERSION_ORDER)
+                .max(CHECKPOINT_ORDER)
                 .orElse(null);
         if (source == null || now < nextCheckpointMillis) {
             return;

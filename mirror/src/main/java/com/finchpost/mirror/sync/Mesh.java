@@ -1,7 +1,5 @@
 package com.finchpost.mirror.sync;
 
-import com.google.common.collect.Multiset;
-import com.google.common.collect.HashMultiset;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.mirror.peer.PeerTable;
@@ -9,6 +7,8 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.feed.SubscriberTable;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.Metrics;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +43,7 @@ final class Mesh {
 
     private static final int MIN_SHARD_DEGREE = 3;
     private static final int MAX_SEARCH_LINKS = 4;
-private static final int MAX_BACKOFF_DOUBLINGS = 4;
+    private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private static final long SELECTION_INTERVAL_MILLIS = 1_000;
     private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
     private static final long MAX_SEARCH_INTERVAL_MILLIS = 5_000;
@@ -63,7 +63,7 @@ private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private final Set<String> upstreamIds = new HashSet<>();
     private final Map<String, Long> backoffDeadlines = new HashMap<>();
     private final Multiset<String> unansweredCounts = HashMultiset.create();
-private long peersRevision;
+    private long peersRevision;
     private long nextSelectionMillis;
     private long lastUnstarvedMillis;
     private long nextSearchMillis;
@@ -130,7 +130,7 @@ private long peersRevision;
     }
 
     /** The backoff of a silent peer grows, unless this mirror is starved and may itself be the one cut off. */
-private boolean removeClosedUpstreams(boolean starved, long now) {
+    private boolean removeClosedUpstreams(boolean starved, long now) {
         return roles.keySet().removeIf(upstream -> {
             DropReason reason = upstream.getDropReason();
             if (reason == null) {
@@ -138,9 +138,13 @@ private boolean removeClosedUpstreams(boolean starved, long now) {
             }
             String id = upstream.getEntry().id();
             upstreamIds.remove(id);
-            if (upstream.hasAnswered()) { unansweredCounts.setCount(id, 0); }
-int doublings = upstream.hasAnswered() || starved ? 0 : Math.min(unansweredCounts.add(id, 1), MAX_BACKOFF_DOUBLINGS);
-backoffDeadlines.put(id, now + (reason.backoffMillis << doublings));
+            if (upstream.hasAnswered()) {
+                unansweredCounts.setCount(id, 0);
+            }
+            int doublings = upstream.hasAnswered() || starved
+                    ? 0
+                    : Math.min(unansweredCounts.add(id, 1), MAX_BACKOFF_DOUBLINGS);
+            backoffDeadlines.put(id, now + (reason.backoffMillis << doublings));
             metrics.counter(
                             Synchronizer.DROPPED_UPSTREAMS_METRIC,
                             "Ended subscriptions to mirrors.",

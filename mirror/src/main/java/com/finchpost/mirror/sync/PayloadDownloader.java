@@ -134,11 +134,11 @@ final class PayloadDownloader {
         long knownBytes = 0;
         for (Map.Entry<Integer, Long> next : chain.getNextVersions().entrySet()) {
             int topic = next.getKey();
-PayloadDigest digest = chain.getPendingDigest(topic);
-// A delta that overtook its manifest would be discarded. The global topic comes first in this loop.
-boolean verifiable = topic == Topics.GLOBAL || digest != null || firstVersions.containsKey(Topics.GLOBAL);
-if (verifiable && upstream.isTopicAllowed(topic) && isNeeded.test(topic, next.getValue())) {
-firstVersions.put(topic, next.getValue());
+            PayloadDigest digest = chain.getPendingDigest(topic);
+            // A delta that overtook its manifest would be discarded. The global topic comes first in this loop.
+            boolean verifiable = topic == Topics.GLOBAL || digest != null || firstVersions.containsKey(Topics.GLOBAL);
+            if (verifiable && upstream.isTopicAllowed(topic) && isNeeded.test(topic, next.getValue())) {
+                firstVersions.put(topic, next.getValue());
                 knownBytes += digest == null ? 0 : digest.length();
             }
         }

@@ -58,7 +58,7 @@ final class Upstream {
     private IntPredicate topicFilter = _ -> true;
     private boolean shardLink;
     private boolean answered;
-private boolean polling;
+    private boolean polling;
     private int remainingPolls;
     private long lastUsefulMillis;
     private long receivedBytes;
@@ -234,9 +234,11 @@ private boolean polling;
     }
 
     /** Returns whether the peer ever sent an announcement on this subscription. */
-boolean hasAnswered() { return answered; }
+    boolean hasAnswered() {
+        return answered;
+    }
 
-boolean isClosed() {
+    boolean isClosed() {
         return dropReason != null;
     }
 
@@ -312,7 +314,8 @@ boolean isClosed() {
         if (pendingRoot == null || pendingRoot.header().keyEpoch() < received.keyEpoch()) {
             pendingRoot = received.root();
         }
-        announcement = received; answered = true;
+        announcement = received;
+        answered = true;
         polling = false;
     }
 }

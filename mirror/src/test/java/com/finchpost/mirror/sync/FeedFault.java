@@ -18,6 +18,7 @@ import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** Ways in which an upstream lies, with the reason for which its subscriber must drop it. */
 enum FeedFault {
@@ -72,6 +73,17 @@ enum FeedFault {
                 rewriteAnnouncements(real -> new Announcement(
                         real.keyEpoch(), real.root(), Map.of(Topics.GLOBAL, new VersionRange(1_000_000, 1_000_009))));
         };
+    }
+
+    /** Claims every version that could exist, and never answers a download. */
+    static HandlerDecorator claimEverythingAndStall() {
+        HandlerDecorator claim = rewriteAnnouncements(real -> new Announcement(
+                real.keyEpoch(),
+                real.root(),
+                Maps.transformValues(real.ranges(), _ -> new VersionRange(1, 1_000_000))));
+        return (route, handler) -> route.path().equals(PayloadQuery.PATH)
+                ? _ -> new CompletableFuture<>()
+                : claim.decorate(route, handler);
     }
 
     static HandlerDecorator hideShard(int shard) {

@@ -136,7 +136,8 @@ class SynchronizerTest {
     }
 
     @Test
-    void gapBeyondRetentionResynchronizes() throws IOException {
+    void gapBeyondRetentionResynchronizesAlthoughALiarOffersTheMissingVersions() throws IOException {
+        network.addRelay().fault = FeedFault.claimEverythingAndStall();
         assertThat(missVersions(200).resynchronizedVersions.getLast()).isGreaterThan(200);
     }
 
