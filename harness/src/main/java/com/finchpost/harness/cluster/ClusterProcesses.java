@@ -51,6 +51,8 @@ final class ClusterProcesses {
                 "-cp",
                 System.getProperty("java.class.path")));
         command.addAll(listSizeOptions(node));
+        command.addAll(
+                node.role() == ClusterNode.Role.ORIGIN ? topology.originJvmOptions() : topology.mirrorJvmOptions());
         command.addAll(listMainArguments(node));
         ProcessBuilder builder = new ProcessBuilder(command);
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
@@ -107,11 +109,9 @@ final class ClusterProcesses {
         long mirrorCount = topology.nodes().stream()
                 .filter(other -> other.process().equals(node.process()))
                 .count();
-        List<String> options = new ArrayList<>(List.of(
+        return List.of(
                 "-Xms64m",
                 "-Xmx" + (MIRROR_BASE_HEAP_MEBIBYTES + HEAP_MEBIBYTES_PER_MIRROR * mirrorCount) + "m",
-                "-XX:ActiveProcessorCount=" + Math.min(mirrorCount, Math.min(4, availableProcessors))));
-        options.addAll(topology.mirrorJvmOptions());
-        return options;
+                "-XX:ActiveProcessorCount=" + Math.min(mirrorCount, Math.min(4, availableProcessors)));
     }
 }

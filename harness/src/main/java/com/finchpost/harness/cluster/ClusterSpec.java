@@ -30,6 +30,7 @@ public final class ClusterSpec {
     Map<Behavior, Integer> faultyCounts = Map.of();
     RoundTrips roundTrips = RoundTrips.NONE;
     OriginSettings originSettings = OriginSettings.DEFAULT;
+    List<String> originJvmOptions = List.of();
     List<String> mirrorJvmOptions = List.of();
     List<String> originHosts = List.of();
     List<String> mirrorHosts = List.of();
@@ -131,6 +132,11 @@ public final class ClusterSpec {
     /** Adds options after the default ones, which they override. */
     public ClusterSpec mirrorJvmOptions(List<String> options) {
         mirrorJvmOptions = options;
+        return this;
+    }
+
+    public ClusterSpec originJvmOptions(List<String> options) {
+        originJvmOptions = options;
         return this;
     }
 

@@ -13,7 +13,11 @@ import java.util.stream.Collectors;
 
 /** The contents of {@code cluster.json}. */
 public record ClusterTopology(
-        int format, RoundTrips roundTrips, List<String> mirrorJvmOptions, List<ClusterNode> nodes) {
+        int format,
+        RoundTrips roundTrips,
+        List<String> originJvmOptions,
+        List<String> mirrorJvmOptions,
+        List<ClusterNode> nodes) {
     static final int FORMAT = 1;
     static final String FILE_NAME = "cluster.json";
 

@@ -60,7 +60,8 @@ final class TopologyPlanner {
             nodes.add(new ClusterNode(
                     id, ClusterNode.Role.MIRROR, getRegion(index), allocateUrl(host), behaviors.get(index), process));
         }
-        return new ClusterTopology(ClusterTopology.FORMAT, spec.roundTrips, spec.mirrorJvmOptions, nodes);
+        return new ClusterTopology(
+                ClusterTopology.FORMAT, spec.roundTrips, spec.originJvmOptions, spec.mirrorJvmOptions, nodes);
     }
 
     /** Returns an unused {@code host:port}. Only loopback ports can be probed; other hosts count up from 10000. */

@@ -1,6 +1,8 @@
 package com.finchpost.protocol.codec;
 
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
@@ -10,6 +12,7 @@ import java.util.HexFormat;
 public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
     public static final int BYTES = 32;
 
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final MessageDigest PROTOTYPE = loadSha256();
 
     /** Returns the SHA-256 digest of {@code data}. */
@@ -30,16 +33,18 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
 
     /** Reads the 32 bytes at {@code offset} as a hash. */
     public static Hash read(byte[] source, int offset) {
-        ByteBuffer buffer = ByteBuffer.wrap(source, offset, BYTES);
-        return new Hash(buffer.getLong(), buffer.getLong(), buffer.getLong(), buffer.getLong());
+        return new Hash(
+                (long) WORDS.get(source, offset),
+                (long) WORDS.get(source, offset + 8),
+                (long) WORDS.get(source, offset + 16),
+                (long) WORDS.get(source, offset + 24));
     }
 
     public void write(byte[] target, int offset) {
-        ByteBuffer.wrap(target, offset, BYTES)
-                .putLong(word0)
-                .putLong(word1)
-                .putLong(word2)
-                .putLong(word3);
+        WORDS.set(target, offset, word0);
+        WORDS.set(target, offset + 8, word1);
+        WORDS.set(target, offset + 16, word2);
+        WORDS.set(target, offset + 24, word3);
     }
 
     public byte[] toByteArray() {

@@ -38,8 +38,14 @@ public final class ProofCodec {
     }
 
     public byte[] encode(ProofNode proof) {
-        ByteWriter writer = new ByteWriter(4096);
-        proof.listNodes().forEach(node -> writeNode(writer, node));
+        List<ProofNode> nodes = proof.listNodes();
+        int estimatedBytes = 2 * Hash.BYTES * nodes.size();
+        for (ProofNode node : nodes) {
+            estimatedBytes +=
+                    node instanceof ProofNode.ValueLeaf leaf ? leaf.value().length() : 0;
+        }
+        ByteWriter writer = new ByteWriter(estimatedBytes);
+        nodes.forEach(node -> writeNode(writer, node));
         return writer.toByteArray();
     }
 
