@@ -13,7 +13,7 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
 /** Serves every {@link PeerMethod} on the node's one peer port. */
 final class PeerServer implements AutoCloseable {
-    /** Runs on a virtual thread and may block. */
+    /** Runs on a thread of its own and may block. */
     interface Handler {
         byte[] handleCall(PeerMethod method, byte[] request) throws IOException, AppendException;
     }

@@ -55,13 +55,19 @@ final class Proposer {
         if (!server.isLeader()) {
             throw new AppendException.Refused("node " + nodeId + " is not an established leader");
         }
+        // Ratis blocks the caller, and forever if the server closes before its executor has taken the request.
+        return CompletableFuture.completedFuture(proposal)
+                .thenComposeAsync(bytes -> submitToRatis(server, method, bytes), executor)
+                .orTimeout(getTimeout(method).toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static CompletableFuture<byte[]> submitToRatis(RatisServer server, PeerMethod method, byte[] proposal) {
         try {
-            CompletableFuture<byte[]> reply = method == PeerMethod.PROPOSE_ENTRY
+            return method == PeerMethod.PROPOSE_ENTRY
                     ? server.submitEntry(UnsafeByteOperations.unsafeWrap(proposal))
                     : server.submitMembers(
                             Json.decode(proposal, Membership.class).members());
-            return reply.orTimeout(getTimeout(method).toMillis(), TimeUnit.MILLISECONDS);
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
     }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -38,7 +39,10 @@ final class RaftNode implements ReplicatedLog {
     private final LogConfig config;
     private final StateMachine stateMachine;
     private final LogDirectory directory;
-    private final Executor executor = Thread::startVirtualThread;
+    /** Platform threads: virtual ones share their carriers with lookups, which block them in storage reads. */
+    private final Executor executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
+
     private final PeerClient peers;
     private final CheckpointExports exports;
     private final NodeLifecycle lifecycle;
