@@ -1,0 +1,278 @@
+package com.finchpost.cli.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.cli.FinchpostCommand;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.harness.cluster.LoopbackPorts;
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.mirror.MirrorNode;
+import com.finchpost.origin.OriginNode;
+import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.NodeSpec;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.ServerConfig;
+import com.finchpost.transport.EventLoops;
+import com.google.common.base.Splitter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operator.md and docs/moderator.md on three origin nodes and a mirror. */
+class OperatorCommandsTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final String ADMIN = " --config @network/admin.json";
+    private static final String OFFLINE_KEYS =
+            " --offline-key @network/offline/offline-1.key --offline-key @network/offline/offline-2.key";
+
+    private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
+    private final Map<String, OriginNode> origins = new ConcurrentHashMap<>();
+
+    private MirrorNode mirror;
+
+    @TempDir
+    private Path directory;
+
+    private record Execution(int exitCode, String output) {}
+
+    @BeforeEach
+    void createNetwork() throws Exception {
+        SigningKey mirrorKey = SigningKey.generate("mirror");
+        int mirrorPort = LoopbackPorts.findFreePort();
+        DirectoryEntry entry = new DirectoryEntry(
+                "mirror",
+                "europe",
+                "http://127.0.0.1:" + mirrorPort,
+                40,
+                DirectoryEntry.Status.ONLINE,
+                mirrorKey.getVerifierKey().toString(),
+                "volunteer",
+                16,
+                IntStream.range(0, 16).boxed().toList());
+        List<NodeSpec> nodes =
+                Stream.of("a", "b", "c").map(this::createNodeSpec).toList();
+        JsonFiles.writeFile(
+                directory.resolve("network.json"),
+                new NetworkSpec(
+                        1,
+                        "test.example",
+                        nodes,
+                        List.of(entry),
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        true,
+                        null,
+                        new OriginSettings(100, 1_000, 1_000, null)));
+        Files.writeString(directory.resolve("records.jsonl"), """
+                {"company": "shop.example", "key": "score", "value": "4.5"}
+                {"company": "shop.example", "key": "review/10", "value": "defamatory"}
+                """);
+        runCommand("network create --spec @network.json --directory @network --import @records.jsonl");
+        startOrigins("network", "a", "b", "c");
+
+        ClientConfig client = JsonFiles.readFile(directory.resolve("network/client.json"), ClientConfig.class);
+        JsonFiles.writeFile(directory.resolve("mirror-only.json"), client.withNodes(List.of(), client.mirrors()));
+        KeyFiles.writeKey(directory.resolve("mirror").resolve(MirrorConfig.KEY_FILE_NAME), mirrorKey);
+        mirror = MirrorNode.start(
+                MirrorConfig.builder("mirror", "europe", directory.resolve("mirror"), client.decodeTrustRoot())
+                        .origins(client.origins())
+                        .server(ServerConfig.loopback(mirrorPort))
+                        .allowPrivateAddresses(true)
+                        .build(),
+                runtime);
+        await().atMost(TIMEOUT)
+                .until(() -> mirror.isSynced()
+                        && executeCommand("origin status" + ADMIN).exitCode() == 0);
+    }
+
+    @AfterEach
+    void stopNetwork() throws IOException {
+        mirror.close(Duration.ZERO);
+        stopOrigins();
+        runtime.close();
+    }
+
+    @Test
+    void moderatorEditsReachTheMirrorAcrossKeyRotations() {
+        runCommand("admin add-credential --output @moderator.json moderator" + ADMIN);
+        String moderator = " --config @moderator.json";
+        assertThat(runCommand("review add https://WWW.shop.example/cart --value misspeled --score 4.6" + moderator))
+                .contains("review/09");
+        runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+        awaitSpread(runCommand("review correct shop.example 09 --value corrected" + moderator));
+        assertThat(lookupOnMirror()).containsSubsequence("4.6", "corrected", "defamatory");
+
+        runCommand("keys rotate --recovery" + ADMIN + OFFLINE_KEYS);
+        awaitSpread(runCommand("review takedown shop.example review/10" + moderator));
+        assertThat(lookupOnMirror()).contains("corrected").doesNotContain("defamatory");
+        assertThat(executeCommand("review takedown shop.example 10" + moderator).output())
+                .contains("has no review/10");
+
+        awaitSpread(runCommand("review takedown-company shop.example" + moderator));
+        assertThat(lookupOnMirror()).contains("\"score\":null", "\"reviews\":[]");
+        runCommand("admin revoke-credential moderator" + ADMIN);
+        await().atMost(TIMEOUT)
+                .until(() -> executeCommand("review takedown-company shop.example" + moderator)
+                        .output()
+                        .contains("revoked"));
+    }
+
+    @Test
+    void restoreRollsForwardSoThatARemovedReviewStaysRemoved() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+        awaitSpread(runCommand("review add shop.example --id 01 --value after-backup" + ADMIN));
+        Files.writeString(directory.resolve("current.json"), runCommand("admin client-config" + ADMIN));
+        assertThat(lookupOnMirror()).contains("defamatory");
+        long takedownVersion = parseVersion(runCommand("review takedown shop.example 10" + ADMIN));
+        await().atMost(TIMEOUT).until(() -> mirror.getReplica().getLatestVersion() >= takedownVersion);
+        stopOrigins();
+
+        String onlineVerifier =
+                runCommand("keys generate --name online-3 --output @online.key").strip();
+        runCommand(
+                "keys propose --client-config @current.json --offline-key @network/offline/offline-1.key --output @next.trust --online-verifier "
+                        + onlineVerifier);
+        String restore =
+                "restore --backup @backup --spec @network.json --directory @restored --trust-root @next.trust --online-key @online.key";
+        assertThat(executeCommand(restore).output()).contains("1 trusted signatures, expected 2");
+        runCommand("keys sign --offline-key @network/offline/offline-3.key @next.trust");
+        runCommand(restore);
+        long lastOldVersion = mirror.getReplica().getLatestVersion();
+        startOrigins("restored", "a", "b", "c");
+        await().atMost(TIMEOUT)
+                .until(() -> executeCommand("origin status --config @restored/admin.json")
+                                .exitCode()
+                        == 0);
+
+        long version = parseVersion(
+                runCommand("review add shop.example --id 02 --value after-restore --config @restored/admin.json"));
+        assertThat(version).isGreaterThan(lastOldVersion);
+        await().atMost(TIMEOUT).until(() -> mirror.getServedVersion() >= version);
+        assertThat(lookupOnMirror()).contains("after-backup", "after-restore").doesNotContain("defamatory");
+        assertThat(executeCommand("admin mirrors" + ADMIN).output()).contains("unknown or revoked");
+    }
+
+    @Test
+    void restoreWithoutAReachableMirrorNeedsConsentToDataLoss() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        stopOrigins();
+        mirror.close(Duration.ZERO);
+        String restore = "restore --backup @backup --spec @network.json --directory @restored" + OFFLINE_KEYS;
+
+        assertThat(executeCommand(restore).output()).contains("no mirror supplied");
+        assertThat(runCommand(restore + " --accept-data-loss")).contains("Recovered version");
+    }
+
+    @Test
+    void replacementForTheLeaderFormsAMajorityWithOneOldNode() throws Exception {
+        String leader = origins.keySet().stream()
+                .filter(id -> origins.get(id).getStatus().leader())
+                .findFirst()
+                .orElseThrow();
+        JsonFiles.writeFile(directory.resolve("d.json"), createNodeSpec("d"));
+        Future<String> replacement = runtime.executor()
+                .submit(() -> runCommand("origin replace --directory @network --node @d.json " + leader + ADMIN));
+        await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("network/d/origin.json")));
+        startOrigins("network", "d");
+        assertThat(replacement.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).contains("Replaced " + leader + " with d");
+        origins.remove(leader).close();
+        await().atMost(TIMEOUT)
+                .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
+
+        origins.remove(leader.equals("a") ? "b" : "a").close();
+        awaitSpread(runCommand("review takedown shop.example 10" + ADMIN));
+        assertThat(lookupOnMirror()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    private void awaitSpread(String editOutput) {
+        assertThat(runCommand("review spread --json --wait 90 " + parseVersion(editOutput) + ADMIN))
+                .containsPattern("\"current\":\\[[^]]*\"[a-d]\"");
+        await().atMost(TIMEOUT).until(() -> mirror.getServedVersion() >= parseVersion(editOutput));
+    }
+
+    private static long parseVersion(String editOutput) {
+        return Long.parseLong(editOutput.substring(editOutput.lastIndexOf(' ')).strip());
+    }
+
+    private String lookupOnMirror() {
+        return runCommand("lookup --config @mirror-only.json --state @client-state --json shop.example");
+    }
+
+    private String runCommand(String commandLine) {
+        Execution execution = executeCommand(commandLine);
+        assertThat(execution.exitCode()).as(execution.output()).isZero();
+        return execution.output();
+    }
+
+    /** An argument that starts with {@code @} is a path in the test's directory. */
+    private Execution executeCommand(String commandLine) {
+        StringWriter output = new StringWriter();
+        String[] arguments = Splitter.on(' ')
+                .splitToStream(commandLine)
+                .map(argument -> argument.startsWith("@")
+                        ? directory.resolve(argument.substring(1)).toString()
+                        : argument)
+                .toArray(String[]::new);
+        int exitCode = FinchpostCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
+                .execute(arguments);
+        return new Execution(exitCode, output.toString());
+    }
+
+    private void startOrigins(String networkDirectory, String... ids) throws IOException {
+        for (String id : ids) {
+            origins.put(
+                    id,
+                    OriginNode.start(
+                            OriginConfig.readFile(new NetworkFiles(directory.resolve(networkDirectory))
+                                    .getNodeFiles(id)
+                                    .getConfigFile()),
+                            runtime));
+        }
+    }
+
+    private void stopOrigins() throws IOException {
+        for (String id : List.copyOf(origins.keySet())) {
+            origins.remove(id).close();
+        }
+    }
+
+    private NodeSpec createNodeSpec(String id) {
+        int port = LoopbackPorts.findFreePort();
+        return new NodeSpec(
+                id,
+                "europe",
+                "http://127.0.0.1:" + port,
+                ServerConfig.loopback(port),
+                "127.0.0.1:" + LoopbackPorts.findFreePort(),
+                null,
+                directory.resolve("run-" + id).toString());
+    }
+}
