@@ -1,0 +1,82 @@
+package com.finchpost.benchmark.write;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.protocol.write.Operation;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+
+/** {@code writerCount} writers, each of which sends {@code batchSize} edits as soon as its last ones are acknowledged. */
+public record ClosedLoopWrites(int writerCount, int batchSize) {
+    private static final int CHECKED_EDIT_COUNT = 1_000;
+
+    public ClosedLoopWrites {
+        checkArgument(
+                writerCount > 0 && batchSize > 0,
+                "writer count %s and batch size %s must be positive",
+                writerCount,
+                batchSize);
+    }
+
+    /** Parses the form of {@link #toString}. */
+    public static ClosedLoopWrites parse(String text) {
+        checkArgument(
+                text.matches("[0-9]{1,6}x[0-9]{1,6}"),
+                "load '%s' must have the form WRITERSxEDITS, such as 64x1000",
+                text);
+        List<String> numbers = Splitter.on('x').splitToList(text);
+        return new ClosedLoopWrites(Integer.parseInt(numbers.getFirst()), Integer.parseInt(numbers.getLast()));
+    }
+
+    /** Returns edits per second after the first quarter, which is warm-up, and checks a sample by reading it back. */
+    double measureRate(WriteTarget target, List<Operation> edits) throws InterruptedException, ExecutionException {
+        List<Operation> measured = edits.subList(edits.size() / 4, edits.size());
+        writeAll(target, edits.subList(0, edits.size() / 4));
+        long startNanos = System.nanoTime();
+        writeAll(target, measured);
+        double rate = measured.size() * 1e9 / (System.nanoTime() - startNanos);
+        checkSample(target, edits);
+        return rate;
+    }
+
+    void writeAll(WriteTarget target, List<Operation> edits) throws InterruptedException, ExecutionException {
+        List<Callable<Integer>> requests = Lists.transform(Lists.partition(edits, batchSize), batch -> () -> {
+            target.writeEdits(batch);
+            return batch.size();
+        });
+        try (ExecutorService writers = Executors.newFixedThreadPool(writerCount)) {
+            for (Future<Integer> request : writers.invokeAll(requests)) {
+                request.get();
+            }
+        }
+    }
+
+    /** Concurrent requests are unordered, so only keys with a single edit have a known final value. */
+    private static void checkSample(WriteTarget target, List<Operation> edits) {
+        edits.stream().collect(Collectors.groupingBy(edit -> edit.company() + "/" + edit.key())).values().stream()
+                .filter(sameKey -> sameKey.size() == 1)
+                .map(List::getFirst)
+                .limit(CHECKED_EDIT_COUNT)
+                .forEach(edit -> checkState(
+                        target.readValue(edit.company(), requireNonNull(edit.key()))
+                                .equals(Optional.ofNullable(edit.value())),
+                        "%s %s has a wrong value",
+                        edit.company(),
+                        edit.key()));
+    }
+
+    @Override
+    public String toString() {
+        return writerCount + "x" + batchSize;
+    }
+}

@@ -1,0 +1,92 @@
+package com.finchpost.benchmark.write;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.client.FinchpostClient;
+import com.finchpost.client.QueryResult;
+import com.finchpost.client.write.WriteClient;
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.transport.EventLoops;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Three origin processes. Each edit is its own transaction with an id, and reads are verified. */
+final class OriginTarget implements WriteTarget {
+    private final LocalCluster cluster;
+    private final EventLoops eventLoops = EventLoops.create();
+    private final WriteClient writer;
+    private final FinchpostClient reader;
+    private final AtomicLong acknowledgedVersion = new AtomicLong();
+
+    OriginTarget(Path directory, Dataset dataset, OriginSettings settings) throws IOException {
+        cluster = LocalCluster.create(
+                directory,
+                new ClusterSpec().origins(3).mirrors(0).dataset(dataset).originSettings(settings));
+        cluster.startAll();
+        AdminConfig config = cluster.getAdminConfig();
+        List<String> leaderUrl =
+                cluster.findLeader().map(leader -> List.of(leader.url())).orElse(config.origins());
+        writer = WriteClient.create(
+                new AdminConfig(config.format(), leaderUrl, config.token(), config.caCertificate()),
+                eventLoops,
+                Duration.ofMinutes(1));
+        reader = FinchpostClient.builder(cluster.getClientConfig())
+                .inMemoryState()
+                .build();
+    }
+
+    AdminConfig getAdminConfig() throws IOException {
+        return cluster.getAdminConfig();
+    }
+
+    @Override
+    public void writeEdits(List<Operation> edits) throws InterruptedException {
+        for (WriteResult result :
+                writer.writeTransactions(edits.stream().map(Transaction::of).toList())) {
+            checkState(result.outcome() == WriteResult.Outcome.ACKNOWLEDGED, "write failed: %s", result);
+            acknowledgedVersion.accumulateAndGet(requireNonNull(result.version()), Math::max);
+        }
+    }
+
+    @Override
+    public Optional<String> readValue(String company, String key) {
+        Query query = Query.of(KeyRange.ofPoint(CompanyKeys.parseKey(company, key)));
+        while (true) {
+            QueryResult result = reader.executeQuery(TreeId.DATA, query)
+                    .orTimeout(1, TimeUnit.MINUTES)
+                    .join();
+            if (result.root().getVersion() >= acknowledgedVersion.get()) {
+                return result.results().getFirst().findFirstValue().map(Bytes::toUtf8);
+            }
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (cluster;
+                eventLoops;
+                writer) {
+            reader.close();
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package com.finchpost.benchmark.write;
+
+import com.finchpost.protocol.write.Operation;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** A running three-node cluster that holds a dataset. Thread-safe. */
+interface WriteTarget extends AutoCloseable {
+    /** Sends {@code edits} to the leader in one request, and returns once all are acknowledged. */
+    void writeEdits(List<Operation> edits) throws InterruptedException;
+
+    Optional<String> readValue(String company, String key);
+
+    @Override
+    void close() throws IOException;
+}

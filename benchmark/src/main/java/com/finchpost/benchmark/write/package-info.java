@@ -1,0 +1,2 @@
+/** The origin's write path, against etcd. */
+package com.finchpost.benchmark.write;

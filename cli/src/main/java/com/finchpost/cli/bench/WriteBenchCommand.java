@@ -1,0 +1,86 @@
+package com.finchpost.cli.bench;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.benchmark.write.ClosedLoopWrites;
+import com.finchpost.benchmark.write.WriteBenchmark;
+import com.finchpost.files.DurableFiles;
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.origin.config.OriginSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "write",
+        description = "Measure a 3-node origin's acknowledgement latency, and its edit rate against etcd's.")
+public final class WriteBenchCommand implements Callable<Integer> {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--records", paramLabel = "COUNT", description = "Records that each cluster starts with.")
+    private long recordCount = 200_000;
+
+    @Option(names = "--edits", paramLabel = "COUNT", description = "Edits per run, of which a quarter are warm-up.")
+    private int editCount = 800_000;
+
+    @Option(names = "--runs", paramLabel = "COUNT", description = "Alternating runs of each system.")
+    private int runCount = 3;
+
+    @Option(
+            names = "--latency-seconds",
+            paramLabel = "SECONDS",
+            description = "Time at 300 edits/s in each run; 0 skips it.")
+    private int latencySeconds = 10;
+
+    @Option(names = "--version-interval", paramLabel = "MILLIS", description = "Time between seals.")
+    private int versionIntervalMillis = OriginSettings.DEFAULT.versionIntervalMillis();
+
+    @Option(
+            names = "--load",
+            paramLabel = "WRITERSxEDITS",
+            description = "The origin's concurrent writers, and edits per request.")
+    private String originLoad = "64x1000";
+
+    @Option(
+            names = "--etcd-load",
+            split = ",",
+            arity = "0..*",
+            paramLabel = "WRITERSxEDITS",
+            description = "Loads for etcd, which must be on the PATH. The best one counts. No value skips etcd.")
+    private List<String> etcdLoads = List.of("64x128", "16x1000");
+
+    @Option(names = "--seed", description = "Selects the generated records and edits.")
+    private long seed = 1;
+
+    @Option(names = "--json", description = "Print one JSON object.")
+    private boolean json;
+
+    @Override
+    public Integer call() throws Exception {
+        checkArgument(editCount > 0 && runCount > 0, "--edits and --runs must be at least 1");
+        Path directory = Files.createTempDirectory("finchpost-bench-write");
+        try {
+            WriteBenchmark benchmark = new WriteBenchmark(
+                    directory,
+                    new Dataset(seed, recordCount),
+                    editCount,
+                    runCount,
+                    latencySeconds,
+                    new OriginSettings(versionIntervalMillis, null, null, null),
+                    ClosedLoopWrites.parse(originLoad),
+                    etcdLoads.stream().map(ClosedLoopWrites::parse).toList());
+            spec.commandLine()
+                    .getOut()
+                    .println(benchmark.run(spec.commandLine().getErr()::println).format(json));
+        } finally {
+            DurableFiles.deleteRecursively(directory);
+        }
+        return 0;
+    }
+}
