@@ -14,5 +14,6 @@ import picocli.CommandLine.Command;
             PolicyBenchCommand.class,
             RepairBenchCommand.class,
             StoreBenchCommand.class,
+            WriteBenchCommand.class,
         })
 public final class BenchCommand {}
