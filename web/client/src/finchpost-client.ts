@@ -20,6 +20,7 @@ import { parseTrustRoot } from './protocol/trust-root.js';
 import { loadZstdDecoder } from './protocol/zstd.js';
 import { Directory, type NodeEntry } from './selection/directory.js';
 import { NodeSelector } from './selection/node-selector.js';
+import { RetryLimiter } from './selection/retry-limiter.js';
 import {
   LOOKUP_SEARCH,
   Search,
@@ -98,17 +99,19 @@ export class FinchpostClient {
     this.#context = {
       directory: this.#directory,
       selector: this.#selector,
+      limiter: new RetryLimiter(clock),
       clock,
       fetch: (url, init) => (options.fetch ?? fetch)(url, init),
       closeSignal: this.#closeController.signal,
       activeSearches: new Set(),
       onAttemptFailure: options.onAttemptFailure,
     };
+    const timeContext = { ...this.#context, limiter: new RetryLimiter(clock) };
     const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
     this.#time = new TrustedTime(
       clock,
       sessionHints,
-      (verifier) => new TimeSearch(this.#context, verifier),
+      (verifier) => new TimeSearch(timeContext, verifier),
     );
   }
 

@@ -5,6 +5,7 @@ import { setImmediate } from 'node:timers/promises';
 import { TransportError } from '../src/errors.js';
 import { LookupError, MemoryStateStore, type NodeEntry, VerificationError } from '../src/index.js';
 import { NodeSelector } from '../src/selection/node-selector.js';
+import { RetryLimiter } from '../src/selection/retry-limiter.js';
 import { LOOKUP_SEARCH, Search, TIME_SEARCH } from '../src/selection/search.js';
 import { HintStore } from '../src/state/hint-store.js';
 import { createAddress } from './support/fake-fleet.js';
@@ -27,6 +28,7 @@ const readMockClock = () => ({ wallMs: Date.now(), monotonicMs: Date.now() });
 
 class SimulatedClient {
   readonly hints = new HintStore(new MemoryStateStore());
+  readonly limiter = new RetryLimiter(readMockClock);
   readonly selector: NodeSelector;
   readonly nodes: NodeEntry[] = [{ ...createAddress('origin'), role: 'origin', status: 'online' }];
   /** The attempts of the last search. */
@@ -56,6 +58,7 @@ class SimulatedClient {
     const context = {
       directory: { listNodes: (role: string) => this.nodes.filter((node) => node.role === role) },
       selector: this.selector,
+      limiter: this.limiter,
       clock: readMockClock,
       fetch: () => assert.fail('a simulated attempt sends no request'),
       closeSignal: new AbortController().signal,
@@ -178,6 +181,18 @@ it('a mirror that recovers is found while another one stalls', async () => {
     return Date.now() < recoveredAt ? REFUSED : SUCCESS;
   });
   assert.equal(winner.id, 'mirror-0');
+});
+
+it('concurrent slow searches share one retry budget, and only one of them grows', () => {
+  const limiter = new RetryLimiter(readMockClock);
+  const searches = [{}, {}, {}] as const;
+  const takeSizes = (hedgeIndex: number) =>
+    searches.map((search) => limiter.takeHedgeSize(search, hedgeIndex));
+  assert.deepEqual([0, 1, 2].flatMap(takeSizes), [2, 2, 2, 6, 4, 0, 2, 1, 1]);
+  limiter.finishSearch(searches[0]);
+  assert.equal(limiter.takeHedgeSize(searches[1], 3), 2);
+  mock.timers.tick(4000);
+  assert.equal(limiter.takeTokens(6), 2);
 });
 
 it('a time search asks 32 mirrors and the origin once each', async () => {

@@ -48,6 +48,7 @@ export async function runQueryAttempt(
 ): Promise<AcceptedAnswer> {
   const { query, tree, trustStore, time, selector } = context;
   const { node, connection } = attempt;
+  time.followLookup(node);
   let trust: CandidateTrust = { verifier: trustStore.verifier, chain: [] };
   let sendsRoot = selector.mayLackFloor(node);
   // Every fresh root is above an expired floor, which would only reveal the last lookup's time.

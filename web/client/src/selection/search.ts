@@ -5,13 +5,12 @@ import type { DeviceClock } from '../time/clock.js';
 import { CandidateQueue } from './candidate-queue.js';
 import type { Directory, NodeEntry } from './directory.js';
 import { isForgery, type NodeSelector } from './node-selector.js';
+import type { RetryLimiter } from './retry-limiter.js';
 
-const HEDGE_SIZES = [2, 6, 16, 32];
-const MAX_HEDGE_SIZE = 64;
 const MAX_IN_FLIGHT = 128;
-const MAX_REPLACEMENT_COUNT = 16;
 const LATER_HEDGE_MIN_MS = 500;
 const ORIGIN_INTERVAL_MS = 500;
+const ORIGIN_HEDGE_MS = 2000;
 const FIRST_TIMEOUT_MS = 5000;
 const RETRY_TIMEOUT_MS = 20_000;
 
@@ -46,6 +45,7 @@ export const TIME_SEARCH: SearchPolicy = {
 export interface SearchContext {
   readonly directory: Pick<Directory, 'listNodes'>;
   readonly selector: NodeSelector;
+  readonly limiter: RetryLimiter;
   readonly clock: DeviceClock;
   readonly fetch: FetchFunction;
   /** Aborted when the client closes. */
@@ -82,7 +82,6 @@ export class Search<T> {
   readonly #startedMs: number;
   #candidates: CandidateQueue;
   #hedgeCount = 0;
-  #replacementCount = 0;
   #mirrorAttemptCount = 0;
   #failedMirrorCount = 0;
   #suspendedCount = 0;
@@ -126,6 +125,7 @@ export class Search<T> {
       clearTimeout(this.#hedgeTimer);
       clearTimeout(this.#originTimer);
       this.context.activeSearches.delete(this.#controller);
+      this.context.limiter.finishSearch(this);
       this.context.selector.saveState();
     }
   }
@@ -165,7 +165,7 @@ export class Search<T> {
       const mirrors = this.#mirrors.filter((node) => this.#canAttempt(node));
       this.#candidates = new CandidateQueue(mirrors, this.context.selector);
     }
-    this.#startMirrorAttempts(HEDGE_SIZES[this.#hedgeCount++] ?? MAX_HEDGE_SIZE);
+    this.#startMirrorAttempts(this.context.limiter.takeHedgeSize(this, this.#hedgeCount++));
     if (this.#hedgeCount === 2 && this.context.selector.hasNeededOrigin) this.#scheduleOrigin(0);
   }
 
@@ -177,7 +177,11 @@ export class Search<T> {
           (node) => this.#canAttempt(node) && !this.context.selector.getRemainingPenaltyMs(node),
         )
         .sort((left, right) => this.#getFailureCount(left) - this.#getFailureCount(right));
-      if (origin && this.#suspendedCount === 0) this.#startAttempt(origin);
+      const isOriginPending = [...this.#inFlight].some(
+        ([{ role }, { startedMs }]) =>
+          role === 'origin' && this.#elapsedMs - startedMs < ORIGIN_HEDGE_MS,
+      );
+      if (origin && !isOriginPending && this.#suspendedCount === 0) this.#startAttempt(origin);
       this.#scheduleOrigin(ORIGIN_INTERVAL_MS);
     }, delayMs);
   }
@@ -251,7 +255,9 @@ export class Search<T> {
     ) {
       this.#scheduleOrigin(Math.random() * 250);
     }
-    if (this.#replacementCount++ < MAX_REPLACEMENT_COUNT) this.#startMirrorAttempts(1, node.region);
+    if (count === 1 && !this.#candidates.isEmpty) {
+      this.#startMirrorAttempts(this.context.limiter.takeTokens(1), node.region);
+    }
     this.#failIfExhausted();
   }
 

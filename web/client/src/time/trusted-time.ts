@@ -63,6 +63,11 @@ export class TrustedTime {
     if (isDue) this.#renewSample(verifier).catch(() => undefined);
   }
 
+  /** Extends a running time search to a node that a lookup asks, to share its connection. */
+  followLookup(node: NodeEntry): void {
+    this.#renewal?.search.addAttempt(node);
+  }
+
   /** Returns the clock by which to judge `node`'s `root`, waiting for a time search if necessary. */
   async getClock(
     verifier: Verifier,
@@ -75,7 +80,7 @@ export class TrustedTime {
         return { clock: () => this.#getUpperBound(sample), source: sample.source };
       }
       const completion = this.#renewSample(verifier, root);
-      this.#renewal?.search.addAttempt(node);
+      this.followLookup(node);
       await completion;
     }
   }
