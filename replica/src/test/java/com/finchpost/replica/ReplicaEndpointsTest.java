@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.Query;
@@ -43,6 +44,21 @@ class ReplicaEndpointsTest extends OriginTestBase {
 
         origin.sealVersion(List.of(new Mutation.Delete(SCORE_KEY)));
         assertThat(origin.getServer().lookUpValue(SCORE_KEY)).isEqualTo("absent@3");
+    }
+
+    @Test
+    void repeatedLookupsStayValidWhileEveryTopTreeLevelChanges() throws Exception {
+        origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")));
+        int bucketIndex = SCORE_KEY.partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
+        for (int level = 0; level < TestOrigin.BUCKET_BITS; level++) {
+            Hash siblingPartition =
+                    new Hash((long) (bucketIndex ^ (1 << level)) << (Long.SIZE - TestOrigin.BUCKET_BITS), 0, 0, 0);
+            SignedRoot root = origin.sealVersion(
+                    List.of(TestOrigin.createPut(new RecordKey(siblingPartition, Bytes.EMPTY), "other")));
+            for (int repetition = 0; repetition < 4; repetition++) {
+                assertThat(origin.getServer().lookUpValue(SCORE_KEY)).isEqualTo("4@" + root.getVersion());
+            }
+        }
     }
 
     @Test

@@ -104,10 +104,9 @@ public final class LookupHandler implements Handler {
                             409, requireNonNull(version.root()).getEncoded().toUtf8())
                     .toFuture();
         }
-        SectionCache.Entry entry = tree == TreeId.DATA ? sections.findEntry(encodedQuery, version) : null;
-        if (entry != null) {
-            return encodeAnswer(version, List.of(entry.bucket()), List.of(entry.section()))
-                    .toFuture();
+        Response cachedAnswer = tree == TreeId.DATA ? sections.findAnswer(encodedQuery, version) : null;
+        if (cachedAnswer != null) {
+            return cachedAnswer.toFuture();
         }
         List<BucketQuery> buckets =
                 decodeQuery(encodedQuery).splitByBucket(version.header().getBucketBits(tree));

@@ -13,6 +13,7 @@ import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Metrics;
+import com.finchpost.server.Response;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreSnapshot;
 import com.github.benmanes.caffeine.cache.Cache;
@@ -43,14 +44,16 @@ public final class SectionCache {
     private static final int MAX_PENDING_LOADS = 4096;
 
     private static final String DIRECTORY_KEY_PREFIX = "/";
-    private static final int ENTRY_OVERHEAD_BYTES = 320;
+    /** The objects of an entry, its cached path, and an answer's signed root and path. */
+    private static final int ENTRY_OVERHEAD_BYTES = 1600;
+
     /** A decoded sub-query is about three times as large as its key. */
     private static final int BYTES_PER_KEY_CHARACTER = 4;
 
     private final Replica replica;
     private final SectionSource forwarder;
     private final Executor diskExecutor;
-    private final Cache<String, Entry> entries;
+    private final Cache<String, CachedSection> entries;
 
     // Separate, because a peer's request that joined a forwarded load could wait for itself.
     private final Map<LoadKey, CompletableFuture<byte[]>> storeLoads = new ConcurrentHashMap<>();
@@ -60,9 +63,6 @@ public final class SectionCache {
     private final LongAdder coalescedCount;
     private final LongAdder storeCount;
     private final LongAdder forwardedCount;
-
-    @SuppressWarnings("ArrayRecordComponent")
-    record Entry(BucketQuery bucket, Hash bucketHash, byte[] section) {}
 
     private record LoadKey(String cacheKey, Hash bucketHash) {}
 
@@ -74,8 +74,8 @@ public final class SectionCache {
         entries = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(maxBytes)
-                .weigher((String key, Entry entry) ->
-                        ENTRY_OVERHEAD_BYTES + BYTES_PER_KEY_CHARACTER * key.length() + entry.section().length)
+                .weigher((String key, CachedSection entry) ->
+                        ENTRY_OVERHEAD_BYTES + BYTES_PER_KEY_CHARACTER * key.length() + entry.getSection().length)
                 .build();
         hitCount = createCounter(metrics, "cache");
         coalescedCount = createCounter(metrics, "coalesced");
@@ -86,27 +86,25 @@ public final class SectionCache {
                 (double) eviction.weightedSize().orElse(0));
     }
 
-    /** Returns the entry of a single-bucket data query if it is valid at {@code version}. */
+    /** Returns the answer to a single-bucket data query, if its section is cached for {@code version}. */
     @Nullable
-    Entry findEntry(String encodedQuery, PublishedVersion version) {
-        Entry entry = encodedQuery.startsWith(DIRECTORY_KEY_PREFIX) ? null : entries.getIfPresent(encodedQuery);
-        if (entry == null
-                || !entry.bucketHash()
-                        .equals(version.topTree().getBucketHash(entry.bucket().bucketIndex()))) {
-            return null;
+    Response findAnswer(String encodedQuery, PublishedVersion version) {
+        CachedSection entry = encodedQuery.startsWith(DIRECTORY_KEY_PREFIX) ? null : entries.getIfPresent(encodedQuery);
+        Response answer = entry == null ? null : entry.findAnswer(version);
+        if (answer != null) {
+            hitCount.increment();
         }
-        hitCount.increment();
-        return entry;
+        return answer;
     }
 
     /** Returns the section for {@code bucketHash}. The future fails if no permitted source has it. */
     CompletableFuture<byte[]> getSection(TreeId tree, BucketQuery bucket, Hash bucketHash, boolean mayForward) {
         String encodedQuery = BinaryParameters.encode(bucket.query().encode());
         LoadKey key = new LoadKey(tree == TreeId.DATA ? encodedQuery : DIRECTORY_KEY_PREFIX + encodedQuery, bucketHash);
-        Entry entry = entries.getIfPresent(key.cacheKey());
-        if (entry != null && entry.bucketHash().equals(bucketHash)) {
+        CachedSection entry = entries.getIfPresent(key.cacheKey());
+        if (entry != null && entry.getBucketHash().equals(bucketHash)) {
             hitCount.increment();
-            return CompletableFuture.completedFuture(entry.section());
+            return CompletableFuture.completedFuture(entry.getSection());
         }
         CompletableFuture<byte[]> stored =
                 loadOnce(storeLoads, key, bucket, () -> readSection(tree, bucket, bucketHash));
@@ -133,7 +131,7 @@ public final class SectionCache {
         }
         BiConsumer<byte @Nullable [], @Nullable Throwable> completion = (section, error) -> {
             if (section != null) {
-                entries.put(key.cacheKey(), new Entry(bucket, key.bucketHash(), section));
+                entries.put(key.cacheKey(), new CachedSection(bucket, key.bucketHash(), section));
             }
             pendingLoads.remove(key);
             var _ = section != null ? result.complete(section) : result.completeExceptionally(requireNonNull(error));
