@@ -19,6 +19,8 @@
     <module>mirror</module>
     <module>origin</module>
     <module>harness</module>
+    <module>checker</module>
+    <module>chaos</module>
     <module>benchmark</module>
     <module>cli</module>
     <module>experiments/storage</module>
@@ -148,6 +150,16 @@
       <dependency>
         <groupId>com.finchpost</groupId>
         <artifactId>finchpost-harness</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.finchpost</groupId>
+        <artifactId>finchpost-checker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.finchpost</groupId>
+        <artifactId>finchpost-chaos</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

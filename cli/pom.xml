@@ -15,6 +15,10 @@
       <artifactId>finchpost-benchmark</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-chaos</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
       <version>4.7.7</version>

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.bench.BenchCommand;
+import com.finchpost.cli.chaos.ChaosCommand;
 import com.finchpost.cli.client.LookupCommand;
 import com.finchpost.cli.client.WriteCommand;
 import com.finchpost.cli.demo.DemoCommand;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Command;
             GenerateCommand.class,
             LoadCommand.class,
             BenchCommand.class,
+            ChaosCommand.class,
             OriginCommand.class,
             NetworkCommand.class,
             AdminCommand.class,

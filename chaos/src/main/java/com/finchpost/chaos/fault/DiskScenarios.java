@@ -1,0 +1,131 @@
+package com.finchpost.chaos.fault;
+
+import com.finchpost.origin.OriginStatus;
+import java.io.IOException;
+import java.util.List;
+
+/** Faults of the origin's disks. */
+final class DiskScenarios {
+    private DiskScenarios() {}
+
+    enum DiskLoss {
+        EMPTY,
+        OLD_COPY,
+        TORN_TAIL
+    }
+
+    /**
+     * The hardest case of a lost disk: only a bare majority has the last writes, one of its nodes forgets them, and that
+     * node returns first. With the nodes that never had the writes, it could now elect a leader that lacks them.
+     */
+    static void loseDisk(ScenarioRun run, DiskLoss loss, boolean reboots) throws IOException, InterruptedException {
+        List<String> lagging = run.declareFaulty(run.selectOrigins(run.getMinoritySize(), false));
+        List<String> majority = run.listOtherOrigins(lagging);
+        String damaged = run.selectOne(majority);
+        OriginDisk disk = run.injector.getDisk(damaged);
+        if (loss == DiskLoss.OLD_COPY) {
+            run.killNodes(List.of(damaged));
+            disk.saveCopy();
+            run.injector.startNodes(List.of(damaged));
+            run.awaitReadyOrigins();
+        }
+        run.injector.getLinks().partitionNodes(lagging, majority);
+        run.awaitWrite();
+        run.sleepSeconds(3, 5);
+        run.killNodes(majority);
+        if (loss == DiskLoss.TORN_TAIL) {
+            disk.tearLogTail(run.random);
+        } else {
+            run.cluster.wipeNode(damaged);
+        }
+        if (loss == DiskLoss.OLD_COPY) {
+            disk.restoreCopy();
+        }
+        if (reboots) {
+            disk.deleteRuntimeDirectory();
+        }
+        run.injector.getLinks().healLinks(true);
+        run.injector.startNodes(List.of(damaged));
+        run.awaitCondition(
+                "a node with a damaged disk starts",
+                () -> run.cluster
+                                .getProbe()
+                                .fetchPath(run.cluster.getNode(damaged), OriginStatus.PATH)
+                                .join()
+                                .isPresent()
+                        ? null
+                        : damaged + " reports no status");
+        // Longer than a survey's wait for an absent peer, plus an election.
+        run.sleepSeconds(11, 13);
+        run.injector.startNodes(majority);
+    }
+
+    /** Kills the receiver of a checkpoint, or all possible senders, in the middle of the transfer. */
+    static void interruptCheckpoint(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> receiver = run.selectOrigins(1, false);
+        List<String> senders = run.listOtherOrigins(receiver);
+        OriginDisk disk = run.injector.getDisk(receiver.getFirst());
+        run.killNodes(receiver);
+        run.cluster.wipeNode(receiver.getFirst());
+        run.injector.getLinks().setMode(receiver, senders, LinkProxy.Mode.THROTTLED);
+        run.injector.startNodes(receiver);
+        run.awaitCondition(
+                "a checkpoint transfer starts", () -> disk.isTransferringCheckpoint() ? null : "no file has arrived");
+        run.sleepSeconds(1, 3);
+        List<String> killed = run.random.nextBoolean() ? receiver : senders;
+        run.killNodes(killed);
+        run.injector.getLinks().healLinks(false);
+        run.injector.startNodes(killed);
+    }
+
+    /** Makes writes fail with EFBIG, on a minority or on every node. The smallest limit also covers the term file. */
+    static void limitFileSize(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> nodes = selectMinorityOrAll(run);
+        for (String node : nodes) {
+            run.injector.limitFileSize(node, run.selectOne(List.of("40", "4096", "262144")));
+        }
+        holdDiskFault(run, nodes);
+        for (String node : nodes) {
+            run.injector.limitFileSize(node, "unlimited");
+        }
+        run.superviseNodes(nodes);
+    }
+
+    /** Makes writes fail with ENOSPC. Nodes that exit are restarted once while the disk is still full. */
+    static void fillDisk(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> nodes = selectMinorityOrAll(run);
+        for (String node : nodes) {
+            run.injector.getLoopDisk(node).fillDisk();
+        }
+        holdDiskFault(run, nodes);
+        run.injector.startNodes(nodes);
+        holdDiskFault(run, nodes);
+        for (String node : nodes) {
+            run.injector.getLoopDisk(node).releaseSpace();
+        }
+        run.superviseNodes(nodes);
+    }
+
+    static void cutPower(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> origins = run.injector.listOrigins();
+        run.sleepSeconds(0, 3);
+        run.awaitWrite();
+        run.killNodes(origins);
+        for (String origin : origins) {
+            run.injector.getLoopDisk(origin).cutPower();
+            run.injector.getDisk(origin).deleteRuntimeDirectory();
+        }
+        run.injector.startNodes(origins);
+    }
+
+    private static List<String> selectMinorityOrAll(ScenarioRun run) throws IOException, InterruptedException {
+        return run.random.nextInt(3) == 0 ? run.declareFaulty(run.injector.listOrigins()) : run.selectFaultyMinority();
+    }
+
+    private static void holdDiskFault(ScenarioRun run, List<String> nodes) throws IOException, InterruptedException {
+        run.sleepSeconds(6, 12);
+        if (nodes.size() <= run.getMinoritySize()) {
+            run.awaitWrite();
+        }
+    }
+}

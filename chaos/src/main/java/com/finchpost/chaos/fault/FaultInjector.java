@@ -1,0 +1,116 @@
+package com.finchpost.chaos.fault;
+
+import static com.finchpost.chaos.fault.Commands.runCommand;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.harness.cluster.ClusterNode;
+import com.finchpost.harness.cluster.LocalCluster;
+import com.google.common.io.Closer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Owns a local cluster, and injects single faults into it. One thread uses it; another may close it. */
+public final class FaultInjector implements Closeable {
+    private final LocalCluster cluster;
+    private final Closer resources = Closer.create();
+    private final PeerLinks links;
+    private final Map<String, LoopDisk> loopDiskById = new HashMap<>();
+    private Duration timeJump = Duration.ZERO;
+    private boolean closed;
+
+    /** Takes ownership of {@code cluster}, which has not been started. */
+    public FaultInjector(LocalCluster cluster) throws IOException {
+        this.cluster = cluster;
+        links = resources.register(new PeerLinks(cluster));
+        listOrigins().forEach(id -> resources.register((Closeable) getDisk(id)::deleteRuntimeDirectory));
+    }
+
+    public synchronized void startCluster(boolean usesLoopDisks) throws IOException {
+        if (usesLoopDisks) {
+            for (String id : listOrigins()) {
+                Files.createDirectories(cluster.getNodeDirectory(id).getDataDirectory());
+                loopDiskById.put(id, resources.register(new LoopDisk(cluster.getNodeDirectory(id))));
+            }
+        }
+        cluster.startAll();
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        if (!closed) {
+            closed = true;
+            try (resources) {
+                cluster.close();
+            }
+        }
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    PeerLinks getLinks() {
+        return links;
+    }
+
+    OriginDisk getDisk(String id) {
+        return new OriginDisk(cluster.getNodeDirectory(id));
+    }
+
+    LoopDisk getLoopDisk(String id) {
+        return requireNonNull(loopDiskById.get(id));
+    }
+
+    List<String> listOrigins() {
+        return ClusterNode.listIds(cluster.getOrigins());
+    }
+
+    List<String> listMirrors() {
+        return ClusterNode.listIds(cluster.getMirrors());
+    }
+
+    synchronized void startNodes(List<String> ids) throws IOException {
+        checkState(!closed, "the cluster is closed");
+        cluster.startNodes(ids);
+    }
+
+    void sendSignal(String signal, List<String> ids) throws IOException {
+        for (String id : ids) {
+            runCommand("kill", "-s", signal, getPid(id));
+        }
+    }
+
+    /** Makes the node's writes beyond {@code limit}, a byte count or {@code unlimited}, fail in every file. */
+    void limitFileSize(String id, String limit) throws IOException {
+        try {
+            runCommand("prlimit", "--pid", getPid(id), "--fsize=" + limit + ":");
+        } catch (IOException e) {
+            if (cluster.isRunning(id)) {
+                throw e;
+            }
+        }
+    }
+
+    void setClockError(String id, Duration error) throws IOException {
+        cluster.setClockOffset(id, timeJump.plus(error));
+    }
+
+    void advanceAllClocks(Duration duration) throws IOException {
+        timeJump = timeJump.plus(duration);
+        for (ClusterNode node : cluster.getNodes()) {
+            setClockError(node.id(), Duration.ZERO);
+        }
+    }
+
+    private long getPid(String id) throws IOException {
+        return cluster.findProcess(id)
+                .orElseThrow(() -> new IOException(id + " has exited"))
+                .pid();
+    }
+}

@@ -1,0 +1,115 @@
+package com.finchpost.chaos.fault;
+
+import com.finchpost.checker.Event;
+import com.finchpost.checker.HistoryWriter;
+import com.finchpost.harness.cluster.ClusterNode;
+import com.finchpost.harness.fault.Behavior;
+import com.finchpost.origin.OriginStatus;
+import com.finchpost.protocol.codec.Json;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+
+/** Faults of mirrors and clients. {@link ScenarioRun} makes the mirrors honest again afterwards. */
+final class MirrorScenarios {
+    private static final List<Behavior> LIES = List.of(
+            Behavior.TAMPER,
+            Behavior.OMIT,
+            Behavior.FORGE_ABSENCE,
+            Behavior.MIX_VERSIONS,
+            Behavior.FREEZE,
+            Behavior.ROLLBACK);
+    private static final Duration SLEEP_DURATION = Duration.ofMinutes(7);
+
+    private MirrorScenarios() {}
+
+    static void applyEveryBehavior(ScenarioRun run) throws IOException, InterruptedException {
+        run.assignBehaviors(run.injector.listMirrors(), List.copyOf(EnumSet.complementOf(EnumSet.of(Behavior.HONEST))));
+        run.sleepSeconds(25, 30);
+        run.awaitLookup();
+    }
+
+    static void makeAllMirrorsLie(ScenarioRun run) throws IOException, InterruptedException {
+        run.assignBehaviors(run.injector.listMirrors(), LIES);
+        run.sleepSeconds(10, 12);
+        run.awaitLookup();
+    }
+
+    /** Sends SIGKILL to one process of mirrors twice, the second time during its repair, and wipes some of them. */
+    static void killMirrors(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> mirrors = selectProcess(run);
+        for (int count = 0; count < 2; count++) {
+            run.killNodes(mirrors);
+            for (String mirror : mirrors) {
+                if (run.random.nextInt(3) == 0) {
+                    run.cluster.wipeNode(mirror);
+                }
+            }
+            run.injector.startNodes(mirrors);
+            run.sleepSeconds(2, 7);
+        }
+    }
+
+    static void pauseMirrors(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> process = run.declareFaulty(selectProcess(run)).subList(0, 1);
+        run.injector.sendSignal("STOP", process);
+        run.sleepSeconds(5, 40);
+        run.injector.sendSignal("CONT", process);
+    }
+
+    /** The origin dies, and all mirrors but one show clients the newest versions, withhold them from it, and then lie. */
+    static void withholdNewestVersion(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> liars = run.selectSome(
+                run.injector.listMirrors(), run.injector.listMirrors().size() - 1);
+        run.cluster.setBehavior(run.declareFaulty(liars), Behavior.WITHHOLD_SYNC);
+        run.sleepSeconds(3, 12);
+        run.killNodes(run.injector.listOrigins());
+        run.sleepSeconds(1, 2);
+        run.cluster.setBehavior(liars, Behavior.TAMPER);
+        // A lock-out is a documented limit, because the honest mirror may never have received the client's version.
+        String outcome = run.workload.isBrowserServed() ? "served" : "locked out";
+        run.history.appendEvent(new Event.Measurement(
+                "times a client with the newest version was " + outcome, HistoryWriter.readTime(), 1));
+        run.sleepSeconds(3, 6);
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    /**
+     * Advances the true time while the clients sleep. Frozen mirrors then serve expired roots, which otherwise takes five
+     * minutes to arrange.
+     */
+    static void suspendClients(ScenarioRun run) throws IOException, InterruptedException {
+        run.assignBehaviors(run.injector.listMirrors(), List.of(Behavior.FREEZE));
+        run.sleepSeconds(3, 4);
+        try (var _ = run.workload.suspendClients(SLEEP_DURATION)) {
+            run.history.appendEvent(new Event.TimeJump(HistoryWriter.readTime(), SLEEP_DURATION.toMillis() * 1000));
+            run.injector.advanceAllClocks(SLEEP_DURATION);
+            for (ClusterNode origin : run.cluster.getOrigins()) {
+                run.awaitCondition(
+                        "cluster time follows the clocks",
+                        () -> hasTrueClusterTime(run, origin) ? null : origin.id() + " is behind");
+            }
+        }
+        run.awaitLookup();
+        run.sleepSeconds(8, 10);
+    }
+
+    private static boolean hasTrueClusterTime(ScenarioRun run, ClusterNode origin) {
+        return run.cluster
+                .getProbe()
+                .fetchPath(origin, OriginStatus.PATH)
+                .join()
+                .map(body -> Json.decode(body, OriginStatus.class).clockOffsetMillis())
+                .filter(offsetMillis -> Math.abs(offsetMillis) < 10_000)
+                .isPresent();
+    }
+
+    private static List<String> selectProcess(ScenarioRun run) {
+        String process = run.selectOne(run.cluster.getMirrors()).process();
+        return run.cluster.getMirrors().stream()
+                .filter(mirror -> mirror.process().equals(process))
+                .map(ClusterNode::id)
+                .toList();
+    }
+}

@@ -1,0 +1,141 @@
+package com.finchpost.chaos.fault;
+
+import com.finchpost.harness.cluster.ClusterNode;
+import com.finchpost.harness.fault.Behavior;
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.control.NextEpoch;
+import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Faults of the origin's processes, links, clocks and keys. Each method undoes its fault before it returns. */
+final class OriginScenarios {
+    private OriginScenarios() {}
+
+    static void killMinority(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> minority = run.selectFaultyMinority();
+        run.killNodes(minority);
+        holdMinorityFault(run);
+        run.injector.startNodes(minority);
+    }
+
+    /** Kills a node at random points of its start-up and catch-up. */
+    static void crashRepeatedly(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> node = run.selectOrigins(1, run.random.nextBoolean());
+        for (int count = 0; count < 4; count++) {
+            run.killNodes(node);
+            run.injector.startNodes(node);
+            run.sleepSeconds(1, 5);
+        }
+    }
+
+    static void pauseMinority(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> minority = run.selectFaultyMinority();
+        run.injector.sendSignal("STOP", minority);
+        holdMinorityFault(run);
+        run.injector.sendSignal("CONT", minority);
+    }
+
+    static void partitionLeader(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> minority = run.declareFaulty(run.selectOrigins(run.getMinoritySize(), true));
+        run.injector.getLinks().partitionNodes(minority, run.listOtherOrigins(minority));
+        holdMinorityFault(run);
+        run.injector.getLinks().healLinks(run.random.nextBoolean());
+    }
+
+    /** Blocks every byte in one direction: the requests of one side, and its responses to the other side. */
+    static void partitionOneWay(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> minority = run.selectFaultyMinority();
+        List<String> senders = run.random.nextBoolean() ? minority : run.listOtherOrigins(minority);
+        List<String> receivers = run.listOtherOrigins(senders);
+        run.injector.getLinks().setMode(senders, receivers, LinkProxy.Mode.BLOCKED);
+        run.injector.getLinks().setMode(receivers, senders, LinkProxy.Mode.RESPONSES_BLOCKED);
+        holdMinorityFault(run);
+        run.injector.getLinks().healLinks(run.random.nextBoolean());
+    }
+
+    /** Gives every link a random mode several times, which interrupts elections and delivers old messages late. */
+    static void flapLinks(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> origins = run.declareFaulty(run.injector.listOrigins());
+        var modes = List.of(
+                LinkProxy.Mode.OPEN, LinkProxy.Mode.OPEN, LinkProxy.Mode.BLOCKED, LinkProxy.Mode.RESPONSES_BLOCKED);
+        for (int round = 0; round < 8; round++) {
+            for (List<String> pair : Lists.cartesianProduct(origins, origins)) {
+                run.injector.getLinks().setMode(pair.subList(0, 1), pair.subList(1, 2), run.selectOne(modes));
+            }
+            run.sleepSeconds(1, 4);
+        }
+        run.injector.getLinks().healLinks(false);
+    }
+
+    static void loseMajorityBriefly(ScenarioRun run) throws IOException, InterruptedException {
+        loseMajority(run, run.random.nextInt(5, 20), 0);
+    }
+
+    /** Reads must still work after 4 minutes, and the last root expires a minute later. */
+    static void loseMajorityPastExpiry(ScenarioRun run) throws IOException, InterruptedException {
+        // Honest nodes refuse to serve an expired root, so only a frozen mirror reaches the client's own check.
+        run.assignBehaviors(run.selectSome(run.injector.listMirrors(), 2), List.of(Behavior.FREEZE));
+        loseMajority(run, 240, 80);
+    }
+
+    static void crashAllNodes(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> nodes = ClusterNode.listIds(run.cluster.getNodes());
+        run.killNodes(nodes);
+        for (String origin : run.injector.listOrigins()) {
+            run.injector.getDisk(origin).deleteRuntimeDirectory();
+        }
+        run.sleepSeconds(0, 3);
+        run.injector.startNodes(nodes);
+    }
+
+    static void skewLeaderClock(ScenarioRun run) throws IOException, InterruptedException {
+        String leader = run.declareFaulty(run.selectOrigins(1, true)).getFirst();
+        for (int minutes : run.selectSome(List.of(-10, 10), 2)) {
+            run.injector.setClockError(leader, Duration.ofMinutes(minutes));
+            holdMinorityFault(run);
+        }
+        run.injector.setClockError(leader, Duration.ZERO);
+    }
+
+    /** Half of the time, the leader dies before the first root of the new epoch is released. */
+    static void rotateKey(ScenarioRun run) throws IOException, InterruptedException {
+        try (var admin = new AdminClient(run.cluster.getAdminConfig())) {
+            TrustRoot current = admin.fetchOverview().decodeTrustRoots().getLast();
+            List<SigningKey> offlineKeys = new ArrayList<>();
+            while (offlineKeys.size() < current.policy().threshold()) {
+                offlineKeys.add(
+                        KeyFiles.readKey(run.cluster.getNetworkFiles().getOfflineKeyFile(offlineKeys.size() + 1)));
+            }
+            admin.rotateKey(NextEpoch.generate(current, offlineKeys, false));
+        }
+        if (run.random.nextBoolean()) {
+            List<String> leader = run.selectOrigins(1, true);
+            run.killNodes(leader);
+            run.injector.startNodes(leader);
+        }
+        holdMinorityFault(run);
+    }
+
+    /** Requires writes and lookups to work while the fault lasts. */
+    static void holdMinorityFault(ScenarioRun run) throws IOException, InterruptedException {
+        run.awaitWrite();
+        run.awaitLookup();
+        run.sleepSeconds(1, 6);
+    }
+
+    private static void loseMajority(ScenarioRun run, int secondsBeforeLookup, int secondsAfterLookup)
+            throws IOException, InterruptedException {
+        List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, run.random.nextBoolean());
+        run.killNodes(majority);
+        Thread.sleep(Duration.ofSeconds(secondsBeforeLookup));
+        run.awaitLookup();
+        Thread.sleep(Duration.ofSeconds(secondsAfterLookup));
+        run.injector.startNodes(majority);
+    }
+}

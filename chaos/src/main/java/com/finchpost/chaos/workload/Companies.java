@@ -1,0 +1,94 @@
+package com.finchpost.chaos.workload;
+
+import com.finchpost.checker.Event;
+import com.finchpost.protocol.Limits;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/**
+ * The companies of one workload, and queries on them. Each ordered writer edits its own <i>shops</i>. Every transaction
+ * also puts one record, which nothing overwrites, in a <i>ledger</i> company. Thread-safe.
+ */
+final class Companies {
+    static final int ORDERED_WRITER_COUNT = 4;
+    static final int SHOPS_PER_WRITER = 3;
+    static final int REVIEWS_PER_SHOP = 40;
+
+    private static final int TRANSACTIONS_PER_LEDGER = 40;
+    private static final String LAST_KEY_BYTE = "\u00ff";
+
+    /** Random, so that several workloads can share a network. */
+    private final String workloadId = "r" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+
+    private final CopyOnWriteArrayList<String> ledgers = new CopyOnWriteArrayList<>();
+
+    static Event.Range createAuditRange(String company, String low) {
+        return createRange(company, low, LAST_KEY_BYTE, Limits.MAX_QUERY_RECORDS);
+    }
+
+    static String formatReviewKey(int index) {
+        return "review/" + index;
+    }
+
+    String formatTransactionId(int writerIndex, long sequence) {
+        return workloadId + "-" + writerIndex + "-" + sequence;
+    }
+
+    String formatShop(int writerIndex, int shopIndex) {
+        return "shop-" + writerIndex + "-" + shopIndex + "." + workloadId + ".example";
+    }
+
+    String registerLedger(int writerIndex, long sequence) {
+        String ledger =
+                "ledger-" + writerIndex + "-" + sequence / TRANSACTIONS_PER_LEDGER + "." + workloadId + ".example";
+        ledgers.addIfAbsent(ledger);
+        return ledger;
+    }
+
+    List<String> listCompanies() {
+        List<String> companies = new ArrayList<>(ledgers);
+        for (int index = 0; index < ORDERED_WRITER_COUNT * SHOPS_PER_WRITER; index++) {
+            companies.add(formatShop(index / SHOPS_PER_WRITER, index % SHOPS_PER_WRITER));
+        }
+        return companies;
+    }
+
+    /** Returns a page, a later page, an absent company, a ledger, or a batch that shows one writer's transactions whole. */
+    List<Event.Range> generateQuery(RandomGenerator random) {
+        int writerIndex = random.nextInt(ORDERED_WRITER_COUNT);
+        String shop = formatShop(writerIndex, random.nextInt(SHOPS_PER_WRITER));
+        return switch (random.nextInt(8)) {
+            case 0 -> createPageRanges(formatShop(writerIndex, random.nextInt(SHOPS_PER_WRITER, 1_000_000)), 20);
+            case 1 -> List.of(createReviewRange(shop, formatReviewKey(random.nextInt(REVIEWS_PER_SHOP)), 5));
+            case 2 -> List.of(createAuditRange(selectRecentLedger(random), ""));
+            case 3, 4 ->
+                IntStream.range(0, SHOPS_PER_WRITER)
+                        .mapToObj(index -> createPageRanges(formatShop(writerIndex, index), 3))
+                        .flatMap(List::stream)
+                        .toList();
+            default -> createPageRanges(shop, 20);
+        };
+    }
+
+    private String selectRecentLedger(RandomGenerator random) {
+        int count = ledgers.size();
+        return count == 0 ? registerLedger(0, 0) : ledgers.get(random.nextInt(Math.max(0, count - 16), count));
+    }
+
+    private static List<Event.Range> createPageRanges(String company, int reviewCount) {
+        return List.of(createRange(company, "score", "score", 1), createReviewRange(company, "review/", reviewCount));
+    }
+
+    private static Event.Range createReviewRange(String company, String low, int limit) {
+        return createRange(company, low, "review/" + LAST_KEY_BYTE, limit);
+    }
+
+    private static Event.Range createRange(String company, String low, String high, int limit) {
+        return new Event.Range(company, low, high, limit, List.of(), null);
+    }
+}

@@ -1,0 +1,81 @@
+package com.finchpost.chaos.workload;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.finchpost.checker.Event;
+import com.finchpost.checker.HistoryWriter;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Records the roots that nodes serve, the trust chain and the origin's request counters. Thread-safe. */
+final class NodeProber implements AutoCloseable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+    private final HistoryWriter history;
+    private final HttpTransport transport;
+    private final AtomicLong recordedEpoch;
+    private final Map<String, Long> lookupCountByOrigin = new ConcurrentHashMap<>();
+
+    NodeProber(WorkloadContext context) {
+        history = context.history();
+        transport = context.createTransport();
+        recordedEpoch = new AtomicLong(context.network().trustRoot().getKeyEpoch());
+    }
+
+    void recordRoot(NodeAddress node) throws InterruptedException {
+        long start = HistoryWriter.readTime();
+        String root = fetchPath(node, "/v1/root").map(HttpResponse::bodyText).orElse(null);
+        history.appendEvent(new Event.Probe(node.id(), start, HistoryWriter.readTime(), root));
+    }
+
+    void recordTrustChain(NodeAddress origin) throws InterruptedException, VerificationException {
+        Optional<HttpResponse> response = fetchPath(origin, "/v1/trust?after=" + recordedEpoch.get());
+        if (response.isPresent()) {
+            for (TrustRoot root : TrustChain.decode(response.get().body()).roots()) {
+                history.appendEvent(new Event.Trust(root.getEncoded().toUtf8()));
+                recordedEpoch.accumulateAndGet(root.getKeyEpoch(), Math::max);
+            }
+        }
+    }
+
+    void recordLoad(NodeAddress origin) throws InterruptedException {
+        fetchPath(origin, "/metrics").ifPresent(response -> {
+            long count = response.bodyText()
+                    .lines()
+                    .filter(line -> line.matches("finchpost_http_requests_total.*/v1/(lookup|section).*"))
+                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                    .sum();
+            long previous = requireNonNullElse(lookupCountByOrigin.put(origin.id(), count), count);
+            // A restart resets the counter.
+            long increase = count >= previous ? count - previous : count;
+            history.appendEvent(new Event.Measurement(Workload.ORIGIN_LOAD_NAME, HistoryWriter.readTime(), increase));
+        });
+    }
+
+    @Override
+    public void close() {
+        transport.close();
+    }
+
+    private Optional<HttpResponse> fetchPath(NodeAddress node, String path) throws InterruptedException {
+        try {
+            return Optional.of(transport
+                            .send(HttpRequest.get(node.url() + path).withTimeout(TIMEOUT))
+                            .get())
+                    .filter(response -> response.status() == 200);
+        } catch (ExecutionException _) {
+            return Optional.empty();
+        }
+    }
+}

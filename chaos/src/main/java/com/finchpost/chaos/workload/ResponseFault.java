@@ -1,0 +1,26 @@
+package com.finchpost.chaos.workload;
+
+import com.finchpost.protocol.VerificationException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** A change to the responses that one client receives. Methods are called on an event loop. */
+interface ResponseFault {
+    ResponseFault NONE = new ResponseFault() {};
+
+    /** Delays some responses for longer than a version lasts, so that concurrent answers arrive out of order. */
+    ResponseFault REORDER = new ResponseFault() {
+        @Override
+        public long drawDelayMillis() {
+            return ThreadLocalRandom.current().nextInt(4) == 0 ? 1_500 : 0;
+        }
+    };
+
+    default long drawDelayMillis() {
+        return 0;
+    }
+
+    /** Returns the body that replaces that of a 200 response to {@code path}. */
+    default byte[] rewriteBody(String path, byte[] body) throws VerificationException {
+        return body;
+    }
+}

@@ -1,0 +1,132 @@
+package com.finchpost.checker;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a history. Times are microseconds since 1970 on the recorder's clock, which no fault changes. A sort key
+ * has one character per byte (ISO 8859-1), and a company is a normalised host name.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Event.Start.class, name = "start"),
+    @JsonSubTypes.Type(value = Event.Trust.class, name = "trust"),
+    @JsonSubTypes.Type(value = Event.Import.class, name = "import"),
+    @JsonSubTypes.Type(value = Event.Write.class, name = "write"),
+    @JsonSubTypes.Type(value = Event.Reply.class, name = "reply"),
+    @JsonSubTypes.Type(value = Event.Lookup.class, name = "lookup"),
+    @JsonSubTypes.Type(value = Event.FailedLookup.class, name = "failed_lookup"),
+    @JsonSubTypes.Type(value = Event.Probe.class, name = "probe"),
+    @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
+    @JsonSubTypes.Type(value = Event.Expectation.class, name = "expectation"),
+    @JsonSubTypes.Type(value = Event.TimeJump.class, name = "time_jump"),
+    @JsonSubTypes.Type(value = Event.WrongClock.class, name = "wrong_clock"),
+    @JsonSubTypes.Type(value = Event.Measurement.class, name = "measurement"),
+    @JsonSubTypes.Type(value = Event.End.class, name = "end")
+})
+public sealed interface Event {
+    int FORMAT = 1;
+
+    /**
+     * The first line of a file.
+     *
+     * @param exclusive whether the history holds every record of the network, so that data roots can be recomputed
+     * @param clockErrorMicros how far this recorder's clock may be from the true time
+     */
+    record Start(int format, long time, String trustRoot, boolean exclusive, long clockErrorMicros) implements Event {}
+
+    /** A later trust root, as a node served it. */
+    record Trust(String note) implements Event {}
+
+    /** A record that exists before the first version. */
+    record Import(String company, String key, Value value) implements Event {}
+
+    /**
+     * A transaction, recorded before it is first sent. Transactions that share a key must be sent so that they apply in
+     * the order of their lines.
+     */
+    record Write(String id, long time, List<Condition> preconditions, List<Operation> operations) implements Event {}
+
+    /** The outcome of one submission of a {@link Write}. {@code version} is 0 unless it is acknowledged. */
+    record Reply(
+            String id,
+            long start,
+            long end,
+            Outcome outcome,
+            long version,
+            @Nullable String reason) implements Event {}
+
+    /**
+     * An accepted answer. The client accepted it between {@code received} and {@code end}.
+     *
+     * @param client names a version floor, which several client instances may share
+     * @param received when the first response to this query reached the client
+     * @param audit whether the lookup is part of the final read of all written companies
+     */
+    record Lookup(
+            String client,
+            long start,
+            long received,
+            long end,
+            String node,
+            String root,
+            List<Range> ranges,
+            boolean audit)
+            implements Event {}
+
+    /** A lookup without an answer. {@code sources} are the nodes known to the client that hold all data. */
+    record FailedLookup(String client, long start, long end, List<String> sources, String error) implements Event {}
+
+    /** A request for a node's signed root. {@code root} is null if the node served none. */
+    record Probe(
+            String node, long start, long end, @Nullable String root) implements Event {}
+
+    /** An injected fault on {@code nodes}. {@code quorumLost} means that the origin may be unable to sign. */
+    record Fault(String name, long start, long end, List<String> nodes, boolean quorumLost) implements Event {
+        boolean overlaps(long from, long to) {
+            return start <= to && from <= end;
+        }
+    }
+
+    /** A condition that the schedule waited for, such as recovery from a fault. */
+    record Expectation(
+            String name, long start, long end, @Nullable String failure) implements Event {}
+
+    /** From {@code time}, the true time is {@code micros} further ahead of the recorder's clock. */
+    record TimeJump(long time, long micros) implements Event {}
+
+    /** Declares that the device clock of {@code client} differs from the true time. */
+    record WrongClock(String client) implements Event {}
+
+    /** An increase of a named counter. No verdict depends on it. */
+    record Measurement(String name, long time, long amount) implements Event {}
+
+    /** The last line of a file. */
+    record End(long time) implements Event {}
+
+    /** A put; without {@code value}, a delete; without {@code key} as well, the deletion of the company. */
+    record Operation(
+            String company, @Nullable String key, @Nullable Value value) {}
+
+    /** Requires a record to have {@code value}, or to be absent if that is null. */
+    record Condition(String company, String key, @Nullable Value value) {}
+
+    /** One range of a query, and the result that the client returned for it. */
+    record Range(
+            String company,
+            String low,
+            String high,
+            int limit,
+            List<Row> rows,
+            @Nullable String cursor) {}
+
+    record Row(String key, Value value) {}
+
+    enum Outcome {
+        ACKNOWLEDGED,
+        REFUSED,
+        UNKNOWN
+    }
+}

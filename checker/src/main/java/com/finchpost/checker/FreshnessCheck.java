@@ -1,0 +1,88 @@
+package com.finchpost.checker;
+
+import com.finchpost.checker.RootRegistry.Answer;
+import com.finchpost.checker.RootRegistry.Observation;
+import com.finchpost.checker.RootRegistry.Root;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Checks the age of accepted roots on the true clock, and that no timestamp makes a root look younger than it is. */
+final class FreshnessCheck {
+    private static final long MAX_AGE_MICROS = 300_000_000;
+    private static final long FALLBACK_LIFETIME_MICROS = 30_000_000;
+    /** Signed timestamps and client clocks are rounded to milliseconds. */
+    private static final long ROUNDING_MICROS = 2_000;
+
+    private final History history;
+    private final RootRegistry roots;
+    private final List<Event.TimeJump> jumps;
+    private final List<Event.Fault> quorumLosses;
+    private final List<Event.WrongClock> wrongClocks;
+    private final long toleranceMicros;
+
+    FreshnessCheck(History history, RootRegistry roots) {
+        this.history = history;
+        this.roots = roots;
+        jumps = history.listEvents(Event.TimeJump.class);
+        wrongClocks = history.listEvents(Event.WrongClock.class);
+        quorumLosses = history.listEvents(Event.Fault.class).stream()
+                .filter(Event.Fault::quorumLost)
+                .toList();
+        toleranceMicros = ROUNDING_MICROS
+                + history.listEvents(Event.Start.class).stream()
+                        .mapToLong(Event.Start::clockErrorMicros)
+                        .max()
+                        .orElseThrow();
+    }
+
+    Findings checkFreshness() {
+        Findings findings = new Findings(Promise.FRESH);
+        for (Answer answer : roots.getAnswers()) {
+            long ageMicros = computeAgeMicros(answer.root(), answer.lookup().received());
+            boolean stale = ageMicros > MAX_AGE_MICROS + toleranceMicros;
+            if (stale
+                    && reliesOnWrongClock(
+                            answer.lookup().client(),
+                            answer.lookup().start(),
+                            answer.lookup().end())) {
+                findings.addCount(
+                        "stale answers on a wrong device clock without an origin majority (documented limit)", 1);
+                continue;
+            }
+            findings.addChecks(1);
+            findings.recordMaximum("ms, the age of the oldest accepted root", ageMicros / 1000);
+            if (stale) {
+                findings.addViolation(history.describeLookup(answer.lookup()) + " is " + ageMicros / 1000 + " ms old");
+            }
+        }
+        Set<Root> futureRoots = new HashSet<>();
+        for (Observation observation : roots.getObservations()) {
+            long leadMicros = -computeAgeMicros(observation.root(), observation.time());
+            if (leadMicros > toleranceMicros && futureRoots.add(observation.root())) {
+                findings.addViolation("version %d is dated %d ms after %s served it"
+                        .formatted(observation.root().version(), leadMicros / 1000, observation.node()));
+            }
+        }
+        return findings;
+    }
+
+    /** Returns how long {@code root} stays fresh after {@code time}; negative if it is stale. */
+    long computeRemainingMicros(Root root, long time) {
+        return MAX_AGE_MICROS - toleranceMicros - computeAgeMicros(root, time);
+    }
+
+    /** Returns whether {@code client} has a wrong clock, and may have had no time proof to correct it. */
+    boolean reliesOnWrongClock(String client, long start, long end) {
+        return quorumLosses.stream().anyMatch(fault -> fault.overlaps(start - FALLBACK_LIFETIME_MICROS, end))
+                && wrongClocks.contains(new Event.WrongClock(client));
+    }
+
+    private long computeAgeMicros(Root root, long time) {
+        long jumpMicros = jumps.stream()
+                .filter(jump -> jump.time() <= time)
+                .mapToLong(Event.TimeJump::micros)
+                .sum();
+        return time + jumpMicros - root.timestampMicros();
+    }
+}

@@ -1,0 +1,45 @@
+package com.finchpost.checker;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The entry point: checks every promise against a history. */
+public final class HistoryChecker {
+    private HistoryChecker() {}
+
+    public static Report checkHistory(History history) {
+        var roots = new RootRegistry(history);
+        var replay = new Replay(history);
+        var content = new ContentChecks(history, roots, replay);
+        var writes = new WriteChecks(history, roots, replay);
+        var floors = new VersionFloors(roots);
+        var freshness = new FreshnessCheck(history, roots);
+        List<Report.PromiseResult> results = Stream.of(
+                        content.checkAuthenticity(),
+                        content.checkOneHistory(),
+                        writes.checkAtomicity(),
+                        writes.checkSavedWrites(),
+                        writes.checkRepeatedWrites(),
+                        writes.checkRefusedWrites(),
+                        freshness.checkFreshness(),
+                        floors.checkMonotonicity(history),
+                        new AvailabilityCheck(history, roots, floors, freshness).checkAvailability())
+                .map(Findings::toResult)
+                .toList();
+        return new Report(
+                Report.FORMAT,
+                results.stream().allMatch(result -> result.verdict() == Report.Verdict.HELD),
+                (history.getEndTime() - history.getStartTime()) / 1_000_000,
+                results,
+                history.listEvents(Event.Fault.class).stream()
+                        .collect(groupingBy(Event.Fault::name, TreeMap::new, counting())),
+                history.listEvents(Event.Measurement.class).stream()
+                        .collect(groupingBy(
+                                Event.Measurement::name, TreeMap::new, summingLong(Event.Measurement::amount))));
+    }
+}

@@ -1,0 +1,54 @@
+package com.finchpost.checker;
+
+import com.finchpost.checker.RootRegistry.Answer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The highest version that each client had returned at each time. */
+final class VersionFloors {
+    private final List<Answer> answers;
+    private final Map<String, NavigableMap<Long, Long>> floorsByClient = new HashMap<>();
+
+    VersionFloors(RootRegistry roots) {
+        answers = roots.getAnswers().stream()
+                .sorted(Comparator.comparingLong(answer -> answer.lookup().end()))
+                .toList();
+        for (Answer answer : answers) {
+            Event.Lookup lookup = answer.lookup();
+            if (answer.root().version() > getFloorBefore(lookup.client(), Long.MAX_VALUE)) {
+                floorsByClient
+                        .computeIfAbsent(lookup.client(), _ -> new TreeMap<>())
+                        .put(lookup.end(), answer.root().version());
+            }
+        }
+    }
+
+    long getFloorBefore(String client, long time) {
+        Map.Entry<Long, Long> entry = floorsByClient
+                .getOrDefault(client, Collections.emptyNavigableMap())
+                .lowerEntry(time);
+        return entry == null ? 0 : entry.getValue();
+    }
+
+    /** An answer is bound by every answer returned before its response arrived, even if that lookup started later. */
+    Findings checkMonotonicity(History history) {
+        Findings findings = new Findings(Promise.MONOTONIC);
+        for (Answer answer : answers) {
+            Event.Lookup lookup = answer.lookup();
+            long floor = getFloorBefore(lookup.client(), lookup.received());
+            findings.addChecks(floor > 0 ? 1 : 0);
+            boolean overtaken = floor > getFloorBefore(lookup.client(), lookup.start());
+            findings.addCount("lookups during which a concurrent lookup raised the floor", overtaken ? 1 : 0);
+            if (answer.root().version() < floor) {
+                findings.addViolation("%s has version %d, after version %d"
+                        .formatted(history.describeLookup(lookup), answer.root().version(), floor));
+            }
+        }
+        return findings;
+    }
+}
