@@ -46,7 +46,7 @@ final class Mesh {
     private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private static final long SELECTION_INTERVAL_MILLIS = 1_000;
     private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
-    private static final long MAX_SEARCH_INTERVAL_MILLIS = 5_000;
+    private static final long MAX_SEARCH_INTERVAL_MILLIS = 10_000;
 
     /** Why an upstream was selected. */
     private enum Role {
@@ -95,10 +95,10 @@ final class Mesh {
         if (starvedTopics.isEmpty()) {
             lastUnstarvedMillis = now;
         } else if (now >= nextSearchMillis) {
-            // The search slows down, because an origin outage starves the whole fleet.
+            // The search slows down, because an origin outage starves the whole fleet and each try opens a connection.
             nextSearchMillis = now
                     + Math.clamp(
-                            (now - lastUnstarvedMillis) / 10, MIN_SEARCH_INTERVAL_MILLIS, MAX_SEARCH_INTERVAL_MILLIS);
+                            (now - lastUnstarvedMillis) / 3, MIN_SEARCH_INTERVAL_MILLIS, MAX_SEARCH_INTERVAL_MILLIS);
             widenSearch(requireNonNull(selectRandom(List.copyOf(starvedTopics))));
         }
         roles.forEach((upstream, role) -> upstream.setShardLink(role == Role.REGULAR && starvedTopics.isEmpty()));
