@@ -76,7 +76,7 @@ public final class TimelinePlot {
         drawPanel(
                 "Acknowledged writes per second", "#2e8b57", computeRates(acknowledgements, Event.Reply::end, _ -> 1));
         drawPanel(
-                "Lookups and forwarded sections per second on the origin",
+                "Read requests per second to the origin, probes included",
                 "#8e5aa8",
                 computeRates(originLoad, Event.Measurement::time, Event.Measurement::amount));
         for (int tick = 0; tick <= 10; tick++) {

@@ -78,7 +78,9 @@ final class FreshnessCheck {
                 && wrongClocks.contains(new Event.WrongClock(client));
     }
 
-    private long computeAgeMicros(Root root, long time) {
+    long getToleranceMicros() { return toleranceMicros; }
+
+long computeAgeMicros(Root root, long time) {
         long jumpMicros = jumps.stream()
                 .filter(jump -> jump.time() <= time)
                 .mapToLong(Event.TimeJump::micros)

@@ -16,9 +16,10 @@ public final class HistoryChecker {
         var roots = new RootRegistry(history);
         var replay = new Replay(history);
         var content = new ContentChecks(history, roots, replay);
-        var writes = new WriteChecks(history, roots, replay);
-        var floors = new VersionFloors(roots);
         var freshness = new FreshnessCheck(history, roots);
+var writes = new WriteChecks(history, roots, replay, freshness);
+        var floors = new VersionFloors(roots);
+        
         List<Report.PromiseResult> results = Stream.of(
                         content.checkAuthenticity(),
                         content.checkOneHistory(),

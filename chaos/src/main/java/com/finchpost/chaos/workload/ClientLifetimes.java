@@ -18,8 +18,9 @@ import java.util.random.RandomGenerator;
  * A client that knows many mirrors soon settles on an honest one, so some are confined to a single, random mirror.
  */
 final class ClientLifetimes {
-    private static final List<Duration> CLOCK_ERRORS =
-            List.of(Duration.ofMinutes(-10), Duration.ofMinutes(10), Duration.ofDays(-400), Duration.ofDays(400));
+    /** The first makes a root that expired during {@code client-sleep} look fresh. */
+private static final List<Duration> CLOCK_ERRORS =
+            List.of(Duration.ofMinutes(-5), Duration.ofMinutes(10), Duration.ofDays(-400), Duration.ofDays(400));
 
     private final WorkloadContext context;
     private final Path stateDirectory;

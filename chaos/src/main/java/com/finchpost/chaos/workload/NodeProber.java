@@ -53,7 +53,7 @@ final class NodeProber implements AutoCloseable {
         fetchPath(origin, "/metrics").ifPresent(response -> {
             long count = response.bodyText()
                     .lines()
-                    .filter(line -> line.matches("finchpost_http_requests_total.*/v1/(lookup|section).*"))
+                    .filter(line -> line.matches("finchpost_http_requests_total.*\"(client|forwarded)\".*"))
                     .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
                     .sum();
             long previous = requireNonNullElse(lookupCountByOrigin.put(origin.id(), count), count);

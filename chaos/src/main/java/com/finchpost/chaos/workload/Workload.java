@@ -48,7 +48,7 @@ public final class Workload implements Closeable {
     /** The prefix of the name of the client that knows every node and keeps its state. */
     public static final String BROWSER_NAME = "browser";
 
-    public static final String ORIGIN_LOAD_NAME = "lookups and forwarded sections served by the origin";
+    public static final String ORIGIN_LOAD_NAME = "read requests to the origin, probes included";
 
     private static final int CONTINUOUSLY_PROBED_MIRROR_COUNT = 32;
 

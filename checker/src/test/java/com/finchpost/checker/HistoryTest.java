@@ -1,0 +1,45 @@
+package com.finchpost.checker;
+
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+class HistoryTest {
+    private static final String TRUST_ROOT = "finchpost trust 1\ntest\n1 rotation 1\nkey\n\n";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void plainAndGzippedFilesAreJoinedInOrder() throws IOException {
+        var first = new Event.Probe("a", 1, 2, null);
+        var second = new Event.Probe("b", 3, 4, "root\n");
+        History history = History.readFiles(List.of(writeFile("a.jsonl", first), writeFile("b.jsonl.gz", second)));
+        assertThat(history.listEvents(Event.Probe.class)).containsExactly(first, second);
+    }
+
+    @Test
+    void fileWithoutEndEventIsRefused() throws IOException {
+        Path file = writeFile("a.jsonl", new Event.WrongClock("a"));
+        Files.write(file, Files.readAllLines(file).subList(0, 2));
+        assertThatThrownBy(() -> History.readFiles(List.of(file))).hasMessageContaining("a.jsonl:3: expected an end event");
+    }
+
+    @Test
+    void historyWithoutOperationsDoesNotPass() throws IOException {
+        Report report = HistoryChecker.checkHistory(History.readFiles(List.of(writeFile("a.jsonl", new Event.WrongClock("a")))));
+        assertThat(report.passed()).isFalse();
+        assertThat(report.promises()).extracting(Report.PromiseResult::verdict).containsOnly(Report.Verdict.UNTESTED);
+    }
+
+    private Path writeFile(String name, Event event) throws IOException {
+        try (var writer = new HistoryWriter(directory.resolve(name), TRUST_ROOT, false, 0)) {
+            writer.appendEvent(event);
+        }
+        return directory.resolve(name);
+    }
+}

@@ -1,0 +1,114 @@
+package com.finchpost.checker;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.util.List;
+import java.security.Signature;
+import static java.nio.charset.StandardCharsets.UTF_8;
+/** Builds a small correct history, to which a test adds one anomaly. Its times are in seconds. */
+final class TestHistory {
+    static final String COMPANY = "shop.example";
+
+    private final KeyPair onlineKey = generateKey();
+    private final List<Event> events = new ArrayList<>();
+    private final ReplayTree tree = new ReplayTree(4);
+
+    /** Version 1, signed at 10 s, has a=1 and b=1. */
+    final String firstRoot;
+
+    /** Version 2, signed at 20 s, has a=2, b=2 and the ledger records of both writes. */
+    final String secondRoot;
+
+    TestHistory() {
+        byte[] encodedKey = onlineKey.getPublic().getEncoded();
+        String verifierKey = "test+0+" + Base64.getEncoder().encodeToString(Arrays.copyOfRange(encodedKey, encodedKey.length - 33, encodedKey.length));
+        addEvent(new Event.Start(Event.FORMAT, 0, "finchpost trust 1\ntest\n1 rotation 1\n" + verifierKey + "\n\n", true, 0));
+        addWrite("first", 10, Event.Outcome.ACKNOWLEDGED, 1, "a=1 b=1 first=1");
+        firstRoot = signRoot(1, 10);
+        addWrite("second", 20, Event.Outcome.ACKNOWLEDGED, 2, "a=2 b=2 second=2");
+        secondRoot = signRoot(2, 20);
+        addWrite("refused", 21, Event.Outcome.REFUSED, 0, "z=3");
+        addReply("first", 22, Event.Outcome.ACKNOWLEDGED, 1);
+        addLookup("reader", 15, firstRoot, "a=1 b=1 first=1");
+        addLookup("reader", 25, secondRoot, "a=2 b=2 first=1 second=2");
+        addLookup("audit", 26, secondRoot, "a=2 b=2 first=1 second=2");
+        addEvent(new Event.End(toMicros(400)));
+    }
+
+    static long toMicros(int seconds) {
+        return seconds * 1_000_000L;
+    }
+
+    static Event.Range createRange(int limit, String records, String cursor) {
+        return new Event.Range(COMPANY, "", "~", limit, parseRows(records), cursor);
+    }
+
+    void addEvent(Event event) {
+        events.add(event);
+    }
+
+    void addWrite(String id, int time, Event.Outcome outcome, long version, String records) {
+        List<Event.Operation> puts = parseRows(records).stream().map(row -> new Event.Operation(COMPANY, row.key(), row.value())).toList();
+        addEvent(new Event.Write(id, toMicros(time - 1), List.of(), puts));
+        addReply(id, time, outcome, version);
+        if (outcome == Event.Outcome.ACKNOWLEDGED) {
+            applyRecords(records);
+        }
+    }
+
+    /** Changes the data root of later calls to {@link #signRoot}. */
+    void applyRecords(String records) {
+        parseRows(records).forEach(row -> tree.setRecord(COMPANY, row.key(), row.value()));
+    }
+
+    void addReply(String id, int time, Event.Outcome outcome, long version) {
+        addEvent(new Event.Reply(id, toMicros(time - 1), toMicros(time), outcome, version, null));
+    }
+
+    void addLookup(String client, int time, String root, String records) {
+        addLookup(client, time, root, createRange(128, records, null));
+    }
+
+    /** The lookup starts at 0 s, so that only the time of its response orders it. */
+    void addLookup(String client, int time, String root, Event.Range range) {
+        addEvent(new Event.Lookup(client, 0, toMicros(time), toMicros(time), "mirror", root, List.of(range), client.equals("audit")));
+    }
+
+    void addProbe(int time, String root) {
+        addEvent(new Event.Probe("origin", toMicros(time), toMicros(time), root));
+    }
+
+    String signRoot(long version, int time) {
+        String text = "finchpost root 1\ntest\n1 %d %d 4\n%s\nAAAA\n".formatted(version, time * 1000L, tree.computeRoot());
+        try {
+            Signature signer = Signature.getInstance("Ed25519");
+            signer.initSign(onlineKey.getPrivate());
+            signer.update(text.getBytes(UTF_8));
+            byte[] field = new byte[68];
+            signer.sign(field, 4, 64);
+            return text + "\n— test " + Base64.getEncoder().encodeToString(field) + "\n";
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    Report checkHistory() {
+        return HistoryChecker.checkHistory(new History(events));
+    }
+
+    List<Promise> listViolatedPromises() {
+        return checkHistory().promises().stream().filter(result -> result.verdict() == Report.Verdict.VIOLATED).map(Report.PromiseResult::promise).toList();
+    }
+
+    private static KeyPair generateKey() {
+        try {
+            return KeyPairGenerator.getInstance("Ed25519").generateKeyPair();
+        } catch (GeneralSecurityException e) {
+            throw new AssertionError(e);
+        }
+    }
+}
