@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.files.DurableFiles;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /** Starts and finds the operating-system processes of a cluster. They outlive the process that started them. */
 final class ClusterProcesses {
+    private static final Pattern INHERITED_OPTION = Pattern.compile("(-XX:AOTCache|-Djava\\.library\\.path)=.*");
     private static final int MIRROR_BASE_HEAP_MEBIBYTES = 320;
     private static final int HEAP_MEBIBYTES_PER_MIRROR = 32;
 
@@ -50,6 +53,9 @@ final class ClusterProcesses {
                 "-Djava.io.tmpdir=" + recreateTemporaryDirectory(node),
                 "-cp",
                 System.getProperty("java.class.path")));
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(INHERITED_OPTION.asMatchPredicate())
+                .forEach(command::add);
         command.addAll(listSizeOptions(node));
         command.addAll(
                 node.role() == ClusterNode.Role.ORIGIN ? topology.originJvmOptions() : topology.mirrorJvmOptions());

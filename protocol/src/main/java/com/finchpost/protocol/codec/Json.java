@@ -3,11 +3,8 @@ package com.finchpost.protocol.codec;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.base.CharMatcher;
-import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.EnumNamingStrategies;
 import tools.jackson.databind.MapperFeature;
@@ -15,7 +12,6 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.EnumFeature;
-import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.type.LogicalType;
 
@@ -55,7 +51,7 @@ public final class Json {
             checkArgument(value != null, "expected a JSON object, found null");
             return value;
         } catch (JacksonException e) {
-            throw new IllegalArgumentException(describePath(e) + describeCause(e), e);
+            throw new IllegalArgumentException(JsonErrors.describeError(e), e);
         }
     }
 
@@ -69,23 +65,5 @@ public final class Json {
 
     public static String encodeIndented(Object value) {
         return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value);
-    }
-
-    private static String describePath(JacksonException exception) {
-        String path = exception.getPath().stream()
-                .map(step ->
-                        step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
-                .collect(Collectors.joining());
-        return path.isEmpty() ? "" : CharMatcher.is('.').trimLeadingFrom(path) + ": ";
-    }
-
-    private static String describeCause(JacksonException exception) {
-        if (exception instanceof UnrecognizedPropertyException unknown) {
-            return "unknown member; expected one of " + unknown.getKnownPropertyIds();
-        }
-        if (exception.getCause() instanceof IllegalArgumentException invalid) {
-            return String.valueOf(invalid.getMessage());
-        }
-        return (exception instanceof StreamReadException ? "invalid JSON: " : "") + exception.getOriginalMessage();
     }
 }

@@ -20,15 +20,17 @@ class TransactionTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {"operations": [                                                          | invalid JSON
             null                                                                      | expected a JSON object
-            {}                                                                        | operations
+            {}                                                                        | operations: required member is missing
+            {"operations": []} {}                                                     | text after the JSON value
+            []                                                                        | expected an object
             {"operations": []}                                                        | operations is empty
             {"operations": [null]}                                                    | operations
             {"operations": [], "operation": 1}                                        | operation: unknown member
             {"operations": [], "operations": []}                                      | Duplicate
-            {"operations": [{"op": "putt", "company": "a.example"}]}                  | operations[0].op
-            {"operations": [{"op": "put", "company": null}]}                          | operations[0].company
+            {"operations": [{"op": "putt", "company": "a.example"}]}                  | operations[0].op: expected one of [put, delete, delete_company]
+            {"operations": [{"op": "put", "company": null}]}                          | operations[0].company: must not be null
             {"operations": [{"op": "put", "company": "a.example", "key": "score"}]}   | operations[0]: put needs a value
-            {"operations": [{"op": "put", "company": "a.example", "value": 4.50}]}    | operations[0].value
+            {"operations": [{"op": "put", "company": "a.example", "value": 4.50}]}    | operations[0].value: expected a string
             {"operations": [{"op": "delete", "company": "a b", "key": "score"}]}      | company "a b" is not a host name
             {"operations": [{"op": "delete", "company": "a.example", "key": "Score"}]}      | must be spelled 'score'
             {"operations": [{"op": "delete", "company": "a.example", "key": "\\ud800"}]}    | key is not valid Unicode

@@ -1,0 +1,62 @@
+package com.finchpost.protocol.codec;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.primitives.Primitives;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamReadException;
+import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+
+/** Words Jackson's errors in terms of the JSON that the user wrote, without Java class names. */
+final class JsonErrors {
+    private JsonErrors() {}
+
+    static String describeError(JacksonException exception) {
+        String path = exception.getPath().stream()
+                .map(step ->
+                        step.getPropertyName() == null ? "[" + step.getIndex() + "]" : "." + step.getPropertyName())
+                .collect(Collectors.joining());
+        return (path.isEmpty() ? "" : CharMatcher.is('.').trimLeadingFrom(path) + ": ") + describeCause(exception);
+    }
+
+    private static String describeCause(JacksonException exception) {
+        if (exception.getCause() instanceof IllegalArgumentException invalid) {
+            return String.valueOf(invalid.getMessage());
+        }
+        String message = exception.getOriginalMessage();
+        return switch (exception) {
+            case UnrecognizedPropertyException unknown ->
+                "unknown member; expected one of " + unknown.getKnownPropertyIds();
+            case InvalidNullException _ -> "must not be null";
+            case MismatchedInputException _ when message.startsWith("Missing required") -> "required member is missing";
+            case MismatchedInputException _
+            when message.startsWith("Trailing token") -> "unexpected text after the JSON value";
+            case MismatchedInputException mismatch
+            when mismatch.getTargetType() != null ->
+                "expected " + describeType(Primitives.wrap(mismatch.getTargetType()));
+            case StreamReadException _ -> "invalid JSON: " + message;
+            default -> message;
+        };
+    }
+
+    private static String describeType(Class<?> type) {
+        if (type.isEnum()) {
+            return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+        }
+        if (Number.class.isAssignableFrom(type)) {
+            return type == Double.class ? "a number" : "an integer";
+        }
+        if (type.isArray() || Collection.class.isAssignableFrom(type)) {
+            return "an array";
+        }
+        if (type == Boolean.class) {
+            return "true or false";
+        }
+        return type == String.class ? "a string" : "an object";
+    }
+}
