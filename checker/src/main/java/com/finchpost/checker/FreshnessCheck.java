@@ -78,9 +78,11 @@ final class FreshnessCheck {
                 && wrongClocks.contains(new Event.WrongClock(client));
     }
 
-    long getToleranceMicros() { return toleranceMicros; }
+    long getToleranceMicros() {
+        return toleranceMicros;
+    }
 
-long computeAgeMicros(Root root, long time) {
+    long computeAgeMicros(Root root, long time) {
         long jumpMicros = jumps.stream()
                 .filter(jump -> jump.time() <= time)
                 .mapToLong(Event.TimeJump::micros)

@@ -17,9 +17,9 @@ public final class HistoryChecker {
         var replay = new Replay(history);
         var content = new ContentChecks(history, roots, replay);
         var freshness = new FreshnessCheck(history, roots);
-var writes = new WriteChecks(history, roots, replay, freshness);
+        var writes = new WriteChecks(history, roots, replay, freshness);
         var floors = new VersionFloors(roots);
-        
+
         List<Report.PromiseResult> results = Stream.of(
                         content.checkAuthenticity(),
                         content.checkOneHistory(),

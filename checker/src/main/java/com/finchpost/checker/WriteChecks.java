@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Traces each write through the accepted answers. The workload makes every written value unique. */
 record WriteChecks(History history, RootRegistry roots, Replay replay, FreshnessCheck freshness) {
-/** Cluster time comes from samples whose round trip takes at most this long. */
-private static final long CLUSTER_TIME_ERROR_MICROS = 2_000_000;
-
+    /** Cluster time comes from samples whose round trip takes at most this long. */
+    private static final long CLUSTER_TIME_ERROR_MICROS = 2_000_000;
 
     /** A record that an answer covers, and whether the answer shows the last write to it. */
     private record Effect(String writeId, String company, String key, boolean visible) {}
@@ -63,7 +62,7 @@ private static final long CLUSTER_TIME_ERROR_MICROS = 2_000_000;
             }
         }
         findings.addChecks(auditedIds.size());
-checkSigningTimes(findings);
+        checkSigningTimes(findings);
         for (Event.Write write : replay.listWrites(Event.Outcome.ACKNOWLEDGED)) {
             findings.addCount("acknowledged writes", 1);
             if (!auditedIds.contains(write.id()) && !missingIds.contains(write.id())) {
@@ -134,18 +133,23 @@ checkSigningTimes(findings);
     }
 
     private void checkSigningTimes(Findings findings) {
-Map<Long, RootRegistry.Root> rootByVersion = new HashMap<>();
-roots.getObservations().forEach(observation -> rootByVersion.put(observation.root().version(), observation.root()));
-for (Event.Reply reply : history.listEvents(Event.Reply.class)) {
-RootRegistry.Root root = rootByVersion.get(reply.version());
-if (reply.outcome() == Event.Outcome.ACKNOWLEDGED && root != null) {
-findings.addCount("acknowledgements compared with their version's timestamp", 1);
-long delayMicros = -freshness.computeAgeMicros(root, reply.end());
-if (delayMicros > CLUSTER_TIME_ERROR_MICROS + freshness.getToleranceMicros()) {
-findings.addViolation("version %d was signed %d ms after %s was acknowledged in it".formatted(root.version(), delayMicros / 1000, reply.id()));
-}}}}
+        Map<Long, RootRegistry.Root> rootByVersion = new HashMap<>();
+        roots.getObservations()
+                .forEach(observation -> rootByVersion.put(observation.root().version(), observation.root()));
+        for (Event.Reply reply : history.listEvents(Event.Reply.class)) {
+            RootRegistry.Root root = rootByVersion.get(reply.version());
+            if (reply.outcome() == Event.Outcome.ACKNOWLEDGED && root != null) {
+                findings.addCount("acknowledgements compared with their version's timestamp", 1);
+                long delayMicros = -freshness.computeAgeMicros(root, reply.end());
+                if (delayMicros > CLUSTER_TIME_ERROR_MICROS + freshness.getToleranceMicros()) {
+                    findings.addViolation("version %d was signed %d ms after %s was acknowledged in it"
+                            .formatted(root.version(), delayMicros / 1000, reply.id()));
+                }
+            }
+        }
+    }
 
-private Set<Effect> listEffects(Answer answer) {
+    private Set<Effect> listEffects(Answer answer) {
         Set<Effect> effects = new LinkedHashSet<>();
         long version = answer.root().version();
         for (Event.Range range : answer.lookup().ranges()) {

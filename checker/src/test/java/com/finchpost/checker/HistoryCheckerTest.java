@@ -1,71 +1,197 @@
 package com.finchpost.checker;
 
+import static com.finchpost.checker.TestHistory.toMicros;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static com.finchpost.checker.TestHistory.toMicros;
 
 class HistoryCheckerTest {
-private static final Event QUORUM_LOSS = new Event.Fault("kill", toMicros(30), toMicros(400), List.of("origin"), true);
+    private static final Event QUORUM_LOSS =
+            new Event.Fault("kill", toMicros(30), toMicros(400), List.of("origin"), true);
 
-private final TestHistory history = new TestHistory();
+    private final TestHistory history = new TestHistory();
 
-@Test void correctHistoryPasses() { assertThat(history.checkHistory().passed()).isTrue(); }
+    @Test
+    void correctHistoryPasses() {
+        assertThat(history.checkHistory().passed()).isTrue();
+    }
 
-@Test void addedRecordViolatesAuthenticity() { history.addLookup("new", 30, history.firstRoot, "a=1 b=1 c=forged first=1"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC); }
+    @Test
+    void addedRecordViolatesAuthenticity() {
+        history.addLookup("new", 30, history.firstRoot, "a=1 b=1 c=forged first=1");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
 
-@Test void reorderedRecordsViolateAuthenticity() { history.addLookup("new", 30, history.firstRoot, "b=1 a=1 first=1"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC); }
+    @Test
+    void reorderedRecordsViolateAuthenticity() {
+        history.addLookup("new", 30, history.firstRoot, "b=1 a=1 first=1");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
 
-@Test void fullPageWithCursorPasses() { history.addLookup("new", 30, history.firstRoot, TestHistory.createRange(2, "a=1 b=1", "b\0")); assertThat(history.listViolatedPromises()).isEmpty(); }
+    @Test
+    void fullPageWithCursorPasses() {
+        history.addLookup("new", 30, history.firstRoot, TestHistory.createRange(2, "a=1 b=1", "b\0"));
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
 
-@Test void shortPageViolatesAuthenticity() { history.addLookup("new", 30, history.firstRoot, TestHistory.createRange(2, "a=1", "a\0")); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC); }
+    @Test
+    void shortPageViolatesAuthenticity() {
+        history.addLookup("new", 30, history.firstRoot, TestHistory.createRange(2, "a=1", "a\0"));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
 
-@Test void rootSignedByAnotherKeyViolatesAuthenticity() { history.addLookup("new", 30, new TestHistory().firstRoot, "a=1 b=1 first=1"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC); }
+    @Test
+    void rootSignedByAnotherKeyViolatesAuthenticity() {
+        history.addLookup("new", 30, new TestHistory().firstRoot, "a=1 b=1 first=1");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
 
-@Test void forgedRootThatNoClientAcceptedPasses() { history.addProbe(30, new TestHistory().signRoot(2, 21)); history.addProbe(31, "not a note"); assertThat(history.listViolatedPromises()).isEmpty(); }
+    @Test
+    void forgedRootThatNoClientAcceptedPasses() {
+        history.addProbe(30, new TestHistory().signRoot(2, 21));
+        history.addProbe(31, "not a note");
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
 
-@Test void secondRootOfVersionViolatesOneHistory() { history.addProbe(30, history.signRoot(2, 21)); assertThat(history.listViolatedPromises()).containsExactly(Promise.ONE_HISTORY); }
+    @Test
+    void secondRootOfVersionViolatesOneHistory() {
+        history.addProbe(30, history.signRoot(2, 21));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.ONE_HISTORY);
+    }
 
-@Test void dataRootWithUnwrittenRecordViolatesOneHistory() { history.applyRecords("c=9"); history.addProbe(30, history.signRoot(3, 29)); assertThat(history.listViolatedPromises()).containsExactly(Promise.ONE_HISTORY); }
+    @Test
+    void dataRootWithUnwrittenRecordViolatesOneHistory() {
+        history.applyRecords("c=9");
+        history.addProbe(30, history.signRoot(3, 29));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.ONE_HISTORY);
+    }
 
-@Test void unknownWriteMayAppearInLaterVersions() { history.addWrite("unknown", 28, Event.Outcome.UNKNOWN, 0, "y=9"); history.applyRecords("y=9"); history.addLookup("new", 30, history.signRoot(3, 29), "a=2 b=2 first=1 second=2 y=9"); assertThat(history.listViolatedPromises()).isEmpty(); }
+    @Test
+    void unknownWriteMayAppearInLaterVersions() {
+        history.addWrite("unknown", 28, Event.Outcome.UNKNOWN, 0, "y=9");
+        history.applyRecords("y=9");
+        history.addLookup("new", 30, history.signRoot(3, 29), "a=2 b=2 first=1 second=2 y=9");
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
 
-@Test void unknownWriteInEarlierVersionViolatesAuthenticity() { history.addWrite("unknown", 28, Event.Outcome.UNKNOWN, 0, "y=9"); history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2 y=9"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC); }
+    @Test
+    void unknownWriteInEarlierVersionViolatesAuthenticity() {
+        history.addWrite("unknown", 28, Event.Outcome.UNKNOWN, 0, "y=9");
+        history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2 y=9");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
 
-@Test void partialTransactionViolatesAtomicity() { history.addLookup("new", 30, history.secondRoot, "a=2 b=1 first=1 second=2"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.ATOMIC, Promise.SAVED); }
+    @Test
+    void partialTransactionViolatesAtomicity() {
+        history.addLookup("new", 30, history.secondRoot, "a=2 b=1 first=1 second=2");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.ATOMIC, Promise.SAVED);
+    }
 
-@Test void missingWriteViolatesDurability() { history.addLookup("new", 30, history.secondRoot, "a=1 b=1 first=1"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.SAVED); }
+    @Test
+    void missingWriteViolatesDurability() {
+        history.addLookup("new", 30, history.secondRoot, "a=1 b=1 first=1");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.SAVED);
+    }
 
-@Test void writeThatTheAuditDoesNotReachViolatesDurability() { history.addWrite("late", 30, Event.Outcome.ACKNOWLEDGED, 3, "late=3"); assertThat(history.listViolatedPromises()).containsExactly(Promise.SAVED); }
+    @Test
+    void writeThatTheAuditDoesNotReachViolatesDurability() {
+        history.addWrite("late", 30, Event.Outcome.ACKNOWLEDGED, 3, "late=3");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.SAVED);
+    }
 
-@Test void acknowledgementBeforeSigningViolatesDurability() { history.addWrite("early", 30, Event.Outcome.ACKNOWLEDGED, 3, "y=3"); history.addLookup("audit", 50, history.signRoot(3, 40), "a=2 b=2 first=1 second=2 y=3"); assertThat(history.listViolatedPromises()).containsExactly(Promise.SAVED); }
+    @Test
+    void acknowledgementBeforeSigningViolatesDurability() {
+        history.addWrite("early", 30, Event.Outcome.ACKNOWLEDGED, 3, "y=3");
+        history.addLookup("audit", 50, history.signRoot(3, 40), "a=2 b=2 first=1 second=2 y=3");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.SAVED);
+    }
 
-@Test void secondVersionOfWriteViolatesAtMostOnce() { history.addReply("first", 30, Event.Outcome.ACKNOWLEDGED, 3); assertThat(history.listViolatedPromises()).containsExactly(Promise.AT_MOST_ONCE); }
+    @Test
+    void secondVersionOfWriteViolatesAtMostOnce() {
+        history.addReply("first", 30, Event.Outcome.ACKNOWLEDGED, 3);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AT_MOST_ONCE);
+    }
 
-@Test void visibleRefusedWriteViolatesRefusal() { history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2 z=3"); assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.REFUSED); }
+    @Test
+    void visibleRefusedWriteViolatesRefusal() {
+        history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2 z=3");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.REFUSED);
+    }
 
-@Test void rootOf300SecondsPasses() { history.addLookup("new", 320, history.secondRoot, "a=2 b=2 first=1 second=2"); assertThat(history.listViolatedPromises()).isEmpty(); }
+    @Test
+    void rootOf300SecondsPasses() {
+        history.addLookup("new", 320, history.secondRoot, "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
 
-@Test void rootOf301SecondsViolatesFreshness() { history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2"); assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH); }
+    @Test
+    void rootOf301SecondsViolatesFreshness() {
+        history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
 
-@Test void timeJumpAgesRoots() { history.addEvent(new Event.TimeJump(toMicros(29), toMicros(300))); history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2"); assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH); }
+    @Test
+    void timeJumpAgesRoots() {
+        history.addEvent(new Event.TimeJump(toMicros(29), toMicros(300)));
+        history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
 
-@Test void futureTimestampViolatesFreshness() { history.addProbe(30, history.signRoot(3, 31)); assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH); }
+    @Test
+    void futureTimestampViolatesFreshness() {
+        history.addProbe(30, history.signRoot(3, 31));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
 
-@Test void wrongClockAloneDoesNotExcuseStaleRoot() { history.addEvent(new Event.WrongClock("new")); history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2"); assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH); }
+    @Test
+    void wrongClockAloneDoesNotExcuseStaleRoot() {
+        history.addEvent(new Event.WrongClock("new"));
+        history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
 
-@Test void quorumLossAloneDoesNotExcuseStaleRoot() { history.addEvent(QUORUM_LOSS); history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2"); assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH); }
+    @Test
+    void quorumLossAloneDoesNotExcuseStaleRoot() {
+        history.addEvent(QUORUM_LOSS);
+        history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
 
-@Test void olderVersionAfterNewerViolatesMonotonicity() { history.addLookup("reader", 30, history.firstRoot, "a=1 b=1 first=1"); assertThat(history.listViolatedPromises()).containsExactly(Promise.MONOTONIC); }
+    @Test
+    void olderVersionAfterNewerViolatesMonotonicity() {
+        history.addLookup("reader", 30, history.firstRoot, "a=1 b=1 first=1");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.MONOTONIC);
+    }
 
-@Test void failureWhileNodeServesViolatesAvailability() { addFailureBetweenProbes(history.secondRoot); assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE); }
+    @Test
+    void failureWhileNodeServesViolatesAvailability() {
+        addFailureBetweenProbes(history.secondRoot);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE);
+    }
 
-@Test void failureWhileNodeIsBehindTheFloorPasses() { addFailureBetweenProbes(history.firstRoot); assertThat(history.listViolatedPromises()).isEmpty(); }
+    @Test
+    void failureWhileNodeIsBehindTheFloorPasses() {
+        addFailureBetweenProbes(history.firstRoot);
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
 
-@Test void failureWhileNodeIsFaultyPasses() { addFailureBetweenProbes(history.secondRoot); history.addEvent(QUORUM_LOSS); assertThat(history.listViolatedPromises()).isEmpty(); }
+    @Test
+    void failureWhileNodeIsFaultyPasses() {
+        addFailureBetweenProbes(history.secondRoot);
+        history.addEvent(QUORUM_LOSS);
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
 
-@Test void unmetExpectationViolatesAvailability() { history.addEvent(new Event.Expectation("the origin recovers", 0, 1, "timeout")); assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE); }
+    @Test
+    void unmetExpectationViolatesAvailability() {
+        history.addEvent(new Event.Expectation("the origin recovers", 0, 1, "timeout"));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE);
+    }
 
-private void addFailureBetweenProbes(String root) { history.addProbe(30, root);
-history.addEvent(new Event.FailedLookup("reader", toMicros(31), toMicros(39), List.of("origin"), "timeout")); history.addProbe(40, root); }
+    private void addFailureBetweenProbes(String root) {
+        history.addProbe(30, root);
+        history.addEvent(new Event.FailedLookup("reader", toMicros(31), toMicros(39), List.of("origin"), "timeout"));
+        history.addProbe(40, root);
+    }
 }

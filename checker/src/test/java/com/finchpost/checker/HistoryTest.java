@@ -1,13 +1,15 @@
 package com.finchpost.checker;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class HistoryTest {
     private static final String TRUST_ROOT = "finchpost trust 1\ntest\n1 rotation 1\nkey\n\n";
 
@@ -26,12 +28,14 @@ class HistoryTest {
     void fileWithoutEndEventIsRefused() throws IOException {
         Path file = writeFile("a.jsonl", new Event.WrongClock("a"));
         Files.write(file, Files.readAllLines(file).subList(0, 2));
-        assertThatThrownBy(() -> History.readFiles(List.of(file))).hasMessageContaining("a.jsonl:3: expected an end event");
+        assertThatThrownBy(() -> History.readFiles(List.of(file)))
+                .hasMessageContaining("a.jsonl:3: expected an end event");
     }
 
     @Test
     void historyWithoutOperationsDoesNotPass() throws IOException {
-        Report report = HistoryChecker.checkHistory(History.readFiles(List.of(writeFile("a.jsonl", new Event.WrongClock("a")))));
+        Report report = HistoryChecker.checkHistory(
+                History.readFiles(List.of(writeFile("a.jsonl", new Event.WrongClock("a")))));
         assertThat(report.passed()).isFalse();
         assertThat(report.promises()).extracting(Report.PromiseResult::verdict).containsOnly(Report.Verdict.UNTESTED);
     }

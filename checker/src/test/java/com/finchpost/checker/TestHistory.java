@@ -1,14 +1,17 @@
 package com.finchpost.checker;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.util.List;
 import java.security.Signature;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Builds a small correct history, to which a test adds one anomaly. Its times are in seconds. */
 final class TestHistory {
     static final String COMPANY = "shop.example";
@@ -25,8 +28,11 @@ final class TestHistory {
 
     TestHistory() {
         byte[] encodedKey = onlineKey.getPublic().getEncoded();
-        String verifierKey = "test+0+" + Base64.getEncoder().encodeToString(Arrays.copyOfRange(encodedKey, encodedKey.length - 33, encodedKey.length));
-        addEvent(new Event.Start(Event.FORMAT, 0, "finchpost trust 1\ntest\n1 rotation 1\n" + verifierKey + "\n\n", true, 0));
+        String verifierKey = "test+0+"
+                + Base64.getEncoder()
+                        .encodeToString(Arrays.copyOfRange(encodedKey, encodedKey.length - 33, encodedKey.length));
+        addEvent(new Event.Start(
+                Event.FORMAT, 0, "finchpost trust 1\ntest\n1 rotation 1\n" + verifierKey + "\n\n", true, 0));
         addWrite("first", 10, Event.Outcome.ACKNOWLEDGED, 1, "a=1 b=1 first=1");
         firstRoot = signRoot(1, 10);
         addWrite("second", 20, Event.Outcome.ACKNOWLEDGED, 2, "a=2 b=2 second=2");
@@ -52,7 +58,9 @@ final class TestHistory {
     }
 
     void addWrite(String id, int time, Event.Outcome outcome, long version, String records) {
-        List<Event.Operation> puts = parseRows(records).stream().map(row -> new Event.Operation(COMPANY, row.key(), row.value())).toList();
+        List<Event.Operation> puts = parseRows(records).stream()
+                .map(row -> new Event.Operation(COMPANY, row.key(), row.value()))
+                .toList();
         addEvent(new Event.Write(id, toMicros(time - 1), List.of(), puts));
         addReply(id, time, outcome, version);
         if (outcome == Event.Outcome.ACKNOWLEDGED) {
@@ -75,7 +83,8 @@ final class TestHistory {
 
     /** The lookup starts at 0 s, so that only the time of its response orders it. */
     void addLookup(String client, int time, String root, Event.Range range) {
-        addEvent(new Event.Lookup(client, 0, toMicros(time), toMicros(time), "mirror", root, List.of(range), client.equals("audit")));
+        addEvent(new Event.Lookup(
+                client, 0, toMicros(time), toMicros(time), "mirror", root, List.of(range), client.equals("audit")));
     }
 
     void addProbe(int time, String root) {
@@ -83,7 +92,8 @@ final class TestHistory {
     }
 
     String signRoot(long version, int time) {
-        String text = "finchpost root 1\ntest\n1 %d %d 4\n%s\nAAAA\n".formatted(version, time * 1000L, tree.computeRoot());
+        String text =
+                "finchpost root 1\ntest\n1 %d %d 4\n%s\nAAAA\n".formatted(version, time * 1000L, tree.computeRoot());
         try {
             Signature signer = Signature.getInstance("Ed25519");
             signer.initSign(onlineKey.getPrivate());
@@ -101,7 +111,17 @@ final class TestHistory {
     }
 
     List<Promise> listViolatedPromises() {
-        return checkHistory().promises().stream().filter(result -> result.verdict() == Report.Verdict.VIOLATED).map(Report.PromiseResult::promise).toList();
+        return checkHistory().promises().stream()
+                .filter(result -> result.verdict() == Report.Verdict.VIOLATED)
+                .map(Report.PromiseResult::promise)
+                .toList();
+    }
+
+    private static List<Event.Row> parseRows(String records) {
+        return Stream.of(records.split(" ", -1))
+                .map(record ->
+                        new Event.Row(record.substring(0, record.indexOf('=')), Value.of(record.getBytes(UTF_8))))
+                .toList();
     }
 
     private static KeyPair generateKey() {

@@ -19,7 +19,7 @@ import java.util.random.RandomGenerator;
  */
 final class ClientLifetimes {
     /** The first makes a root that expired during {@code client-sleep} look fresh. */
-private static final List<Duration> CLOCK_ERRORS =
+    private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofMinutes(-5), Duration.ofMinutes(10), Duration.ofDays(-400), Duration.ofDays(400));
 
     private final WorkloadContext context;

@@ -1,14 +1,15 @@
 package com.finchpost.cli.chaos;
 
-import org.junit.jupiter.api.io.CleanupMode;
-import com.finchpost.cli.FinchpostCommand;
-import java.nio.file.Path;
-import java.io.PrintWriter;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.cli.FinchpostCommand;
+import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 @Tag("faults")
 class ChaosCommandTest {
@@ -17,16 +18,30 @@ class ChaosCommandTest {
 
     @Test
     void shortScheduleKeepsEveryPromise() {
-        String report = executeCommand("chaos", "--directory=" + directory, "--mirrors=6", "--scenarios=partition,old-disk,key-rotation,all-mirrors-lie,client-sleep");
+        String report = executeCommand(
+                "chaos",
+                "--directory=" + directory,
+                "--mirrors=6",
+                "--scenarios=partition,old-disk,key-rotation,all-mirrors-lie,client-sleep");
 
-        assertThat(report).contains("data roots recomputed", "rejected as bad_proof", "rejected as stale", "rejected as rollback", "PASSED");
+        assertThat(report)
+                .contains(
+                        "data roots recomputed",
+                        "rejected as bad_proof",
+                        "rejected as stale",
+                        "rejected as rollback",
+                        "PASSED");
         assertThat(directory.resolve("timeline.svg")).content().contains(">old-disk<");
-        assertThat(executeCommand("chaos", "check", directory.resolve("history.jsonl.gz").toString())).isEqualTo(report);
+        assertThat(executeCommand(
+                        "chaos", "check", directory.resolve("history.jsonl.gz").toString()))
+                .isEqualTo(report);
     }
 
     private static String executeCommand(String... arguments) {
         var output = new StringWriter();
-        int exitCode = FinchpostCommand.createCommandLine().setOut(new PrintWriter(output, true)).execute(arguments);
+        int exitCode = FinchpostCommand.createCommandLine()
+                .setOut(new PrintWriter(output, true))
+                .execute(arguments);
         assertThat(exitCode).withFailMessage(output::toString).isZero();
         return output.toString();
     }
