@@ -2,6 +2,7 @@ package com.finchpost.client;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.client.fetch.IdleLimitingTransport;
 import com.finchpost.client.selection.NodeDirectory;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -10,6 +11,7 @@ import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
 import java.util.Set;
 
@@ -30,7 +32,7 @@ public record NetworkProfile(
                         config.origins().stream().map(NodeAddress::url).toList()));
     }
 
-    public NettyTransport createTransport(EventLoops eventLoops, ChannelCustomizer customizer) {
-        return new NettyTransport(eventLoops, tls, addressPolicy, customizer);
+    public HttpTransport createTransport(EventLoops eventLoops, ChannelCustomizer customizer) {
+        return new IdleLimitingTransport(() -> new NettyTransport(eventLoops, tls, addressPolicy, customizer));
     }
 }

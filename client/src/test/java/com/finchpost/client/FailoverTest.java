@@ -127,8 +127,8 @@ class FailoverTest {
                     .toList();
             lookups.forEach(CompletableFuture::join);
         }
-        // Each lookup races 3 mirrors and has at most 6 late hedges before it asks the origin.
-        assertThat(network.listAskedNodes("/v1/lookup")).hasSizeLessThan(20 * 14);
+        // Each lookup races 3 mirrors; without a budget, its first two hedges alone would add 8.
+        assertThat(network.listAskedNodes("/v1/lookup")).hasSizeLessThan(20 * 6);
     }
 
     @Test

@@ -65,8 +65,7 @@ public final class BlackoutBenchmark {
 
     private void loseRegions(List<String> regions, LoadSchedule schedule, double elapsedShare)
             throws IOException, InterruptedException {
-        double dueSecond = schedule.getFirstMeasuredSecond() + elapsedShare * schedule.durationSeconds();
-        Thread.sleep(Math.max(0, (long) (dueSecond * 1000) - System.currentTimeMillis()));
+        schedule.waitForMeasuredShare(elapsedShare);
         List<String> mirrorIds = regions.stream()
                 .flatMap(region -> fleet.listMirrorsIn(region).stream())
                 .filter(mirror -> mirror.behavior() != Behavior.OFFLINE)

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             MirrorBenchCommand.class,
             BlackoutBenchCommand.class,
             HonestMirrorBenchCommand.class,
+            OverloadBenchCommand.class,
             PolicyBenchCommand.class,
             RepairBenchCommand.class,
             StoreBenchCommand.class,

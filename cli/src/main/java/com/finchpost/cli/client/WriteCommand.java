@@ -1,5 +1,6 @@
 package com.finchpost.cli.client;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -69,6 +70,7 @@ public final class WriteCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        checkArgument(!Files.isDirectory(editsFile), "%s is a directory; expected a JSON Lines file", editsFile);
         AdminConfig config = JsonFiles.readFile(configFile, AdminConfig.class);
         // The input may be a pipe or larger than memory, so validated lines wait in an unlinked file.
         try (FileChannel spool =
@@ -121,6 +123,9 @@ public final class WriteCommand implements Callable<Integer> {
                             outcomes.size(), TerminalText.escapeControls(result.reason()));
                 }
             });
+        }
+        if (outcomes.isEmpty()) {
+            errors.println("finchpost: " + editsFile + " holds no transactions");
         }
         if (outcomes.contains(Outcome.UNKNOWN)) {
             errors.printf(

@@ -1,5 +1,6 @@
 package com.finchpost.cli.load;
 
+import com.finchpost.cli.client.TerminalText;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadResult;
 import java.io.IOException;
@@ -42,6 +43,8 @@ final class LoadReportCommand implements Callable<Integer> {
         }
         LoadReport report = new LoadReport(results);
         spec.commandLine().getOut().println(report.summarize().format(json));
+        report.listFailureCauses()
+                .forEach(cause -> spec.commandLine().getErr().println(TerminalText.escapeControls(cause)));
         report.listMismatches().stream()
                 .limit(MAX_PRINTED_MISMATCHES)
                 .forEach(mismatch -> spec.commandLine().getErr().println("wrong answer: " + mismatch));

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** One node gave no acceptable response. The message may quote that node, so it is untrusted text. */
 public final class AttemptException extends Exception {
     private static final long serialVersionUID = 1L;
+    private static final Duration MAX_BUSY_DELAY = Duration.ofSeconds(5);
 
     private final @Nullable RejectionReason rejection;
     private final Duration retryAfter;
@@ -42,6 +43,11 @@ public final class AttemptException extends Exception {
 
     boolean provesMisbehavior() {
         return rejection != null && rejection.provesMisbehavior();
+    }
+
+    /** Returns whether the node is alive and expects to serve again in a moment, as when it sheds load. */
+    boolean isBusy() {
+        return retryAfter.isPositive() && retryAfter.compareTo(MAX_BUSY_DELAY) <= 0;
     }
 
     Duration getRetryAfter() {

@@ -63,6 +63,10 @@ final class CandidateSequence {
         widened = true;
     }
 
+    boolean isFirstPreferredRemaining() {
+        return selector.listPreferred().stream().limit(1).anyMatch(this::isRemaining);
+    }
+
     boolean isExhausted() {
         return takenUrls.size() >= maxMirrorCount
                 || selector.getDirectory().getMirrors().stream().noneMatch(this::isRemaining);

@@ -74,6 +74,7 @@ public final class HedgedSearch<R> {
     private final FailureSummary failures = new FailureSummary();
     private final long startNanos = System.nanoTime();
     private boolean racingRegions;
+    private boolean followedWinner;
     private long pausedNanos;
 
     private int completedPassCount;
@@ -88,7 +89,7 @@ public final class HedgedSearch<R> {
         candidates = new CandidateSequence(selector, extent.mirrorCount());
         origins = new OriginSchedule(selector.getDirectory().getOrigins());
         racingRegions = selector.getRegion() == null;
-        hedges = new HedgeSchedule(context.getRetryBudget(purpose), plan);
+        hedges = purpose == Purpose.LOOKUP ? new LookupSchedule(context, plan) : new TimeSchedule(plan);
     }
 
     /** Blocks until a response is accepted, or throws {@link SearchFailedException} when the nodes are exhausted. */
@@ -143,7 +144,7 @@ public final class HedgedSearch<R> {
         if (nowMillis >= origins.getDueMillis()) {
             boolean originIsPending = streamRecentAttempts(nowMillis)
                     .anyMatch(node -> !selector.getDirectory().isMirror(node));
-            if (originIsPending) {
+            if (!hedges.allowsOrigin(originIsPending)) {
                 origins.postponeRequest(nowMillis);
             } else {
                 origins.takeOrigin(
@@ -157,8 +158,13 @@ public final class HedgedSearch<R> {
         int size = hedges.takeHedge(
                 nowMillis,
                 streamRecentAttempts(nowMillis).filter(context::isConnected).count());
-        if (hedges.getHedgeCount() > 1) {
+        if (hedges.getHedgeCount() >= HedgeSchedule.EARLY_HEDGE_COUNT) {
             candidates.includeOtherRegions();
+        }
+        // A concurrent lookup may have found a working mirror.
+        if (size == 0 && purpose == Purpose.LOOKUP && !followedWinner && candidates.isFirstPreferredRemaining()) {
+            followedWinner = true;
+            size = 1;
         }
         if (candidates.isExhausted()) {
             completedPassCount++;
@@ -169,11 +175,10 @@ public final class HedgedSearch<R> {
                 .forEach(this::startAttempt);
     }
 
-    /** Returns the nodes whose pending attempts may indicate congestion. A slow time relay says nothing of a mirror. */
+    /** Returns the nodes whose pending attempts may indicate congestion.  */
     private Stream<NodeAddress> streamRecentAttempts(long nowMillis) {
         return attemptsByUrl.values().stream()
-                .filter(attempt ->
-                        purpose == Purpose.LOOKUP && nowMillis - attempt.startMillis() < CONGESTION_WINDOW_MILLIS)
+                .filter(attempt -> nowMillis - attempt.startMillis() < CONGESTION_WINDOW_MILLIS)
                 .map(Attempt::node);
     }
 
@@ -220,6 +225,11 @@ public final class HedgedSearch<R> {
     private boolean handleResponse(Responded<R> responded) throws IOException, InterruptedException {
         NodeAddress node = responded.node();
         Attempt attempt = requireNonNull(attemptsByUrl.remove(node.url()));
+        if (purpose == Purpose.LOOKUP
+                && racingRegions
+                && selector.getDirectory().isMirror(node)) {
+            selector.learnRegion(node.region(), responded.responseTime().toMillis() > plan.firstHedgeMillis());
+        }
         endRegionRace(node);
         long pauseStartNanos = System.nanoTime();
         boolean accepted;
@@ -248,9 +258,7 @@ public final class HedgedSearch<R> {
         if (purpose == Purpose.LOOKUP || failure.provesMisbehavior() || !isMirror) {
             selector.recordFailure(node, failure);
         }
-        if (isMirror
-                && completedPassCount == 0
-                && context.getRetryBudget(purpose).withdrawAttempts(1) > 0) {
+        if (isMirror && completedPassCount == 0 && hedges.takeReplacement(getElapsedMillis(), failure)) {
             candidates.takeReplacement(node).forEach(this::startAttempt);
         }
         if (attemptsByUrl.isEmpty() && candidates.isExhausted()) {
@@ -261,6 +269,7 @@ public final class HedgedSearch<R> {
     private void handleSuggestion(Suggested<R> suggested) {
         NodeAddress node = suggested.node();
         if (suggested.hasResponded()) {
+            hedges.recordWaitingAnswer();
             endRegionRace(node);
         }
         if (!failures.contains(node)) {
@@ -275,7 +284,7 @@ public final class HedgedSearch<R> {
             return;
         }
         racingRegions = false;
-        selector.learnRegion(responder.region());
+
         for (Attempt attempt : List.copyOf(attemptsByUrl.values())) {
             if (!attempt.node().region().equals(responder.region())) {
                 attemptsByUrl.remove(attempt.node().url());

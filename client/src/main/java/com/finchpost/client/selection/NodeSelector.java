@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What one client has learned about the nodes: its region, preferred mirrors, latency and penalties. Thread-safe. */
 public final class NodeSelector {
     private static final int PREFERRED_COUNT = 3;
+    private static final int FIRST_HEDGE_SIZE = 2;
     private static final double INITIAL_LATENCY_MILLIS = 45;
     private static final double LATENCY_SAMPLE_WEIGHT = 0.25;
 
@@ -71,15 +72,20 @@ public final class NodeSelector {
         if (regionKnown
                 && !preferred.isEmpty()
                 && isConnected.test(preferred.getFirst().url())) {
-            return new SearchPlan(List.of(preferred.getFirst()), computeHedgeDelay(2), coldResponseMillis);
+            boolean hasConnectedBackup =
+                    preferred.size() > 1 && isConnected.test(preferred.get(1).url());
+            return new SearchPlan(
+                    List.of(preferred.getFirst()),
+                    hasConnectedBackup ? 1 : FIRST_HEDGE_SIZE,
+                    computeHedgeDelay(2),
+                    coldResponseMillis);
         }
-        int width = policy.coldWidth() + (preferred.isEmpty() ? 1 : 0);
-        if (!regionKnown) {
-            width = Math.max(
-                    width, policy.regionWidth() * directory.getRegions().size());
-        }
+        int racedRegionCount = regionKnown ? 0 : directory.getRegions().size();
+        int width =
+                Math.max(policy.coldWidth() + (preferred.isEmpty() ? 1 : 0), policy.regionWidth() * racedRegionCount);
         return new SearchPlan(
                 new CandidateSequence(this, Integer.MAX_VALUE).takeMirrors(width),
+                Math.max(FIRST_HEDGE_SIZE, racedRegionCount),
                 coldResponseMillis,
                 coldResponseMillis);
     }
@@ -105,17 +111,20 @@ public final class NodeSelector {
         if (!directory.isMirror(node) || penalties.isPenalized(node.url(), nowMillis)) {
             return;
         }
-        String region = getRegion();
-        preferred.removeIf(other -> other.url().equals(node.url()));
+        preferred.removeIf(other -> other.url().equals(node.url()) || (!isRemote(node) && isRemote(other)));
         preferred.addFirst(node);
-        preferred.sort(Comparator.comparing(mirror -> !mirror.region().equals(region)));
+        preferred.sort(Comparator.comparing(this::isRemote));
         if (preferred.size() > PREFERRED_COUNT) {
             preferred.removeLast();
         }
     }
 
     public synchronized void recordFailure(NodeAddress node, AttemptException failure) {
-        if (directory.isMirror(node)) {
+        if (failure.isBusy() && preferred.remove(node)) {
+            // Leaving every busy mirror would add handshakes to an overload, and they cost more than requests.
+            preferred.addLast(node);
+            preferred.sort(Comparator.comparing(this::isRemote));
+        } else if (directory.isMirror(node)) {
             preferred.removeIf(other -> other.url().equals(node.url()));
             penalties.penalizeMirror(node.url(), failure, clock.readMonotonicMillis());
         } else {
@@ -149,11 +158,13 @@ public final class NodeSelector {
         latencyMillis += LATENCY_SAMPLE_WEIGHT * (sampleMillis - latencyMillis);
     }
 
-    /** Adopts {@code region}, that of the first mirror to respond, unless the region is already known. */
-    synchronized void learnRegion(String region) {
+    /** Adopts {@code region}, that of the first mirror to respond, unless the region is already known. A slow
+     * response may have won only because the nearby candidates were dead, so it counts only if the next race agrees. */
+    synchronized void learnRegion(String region, boolean responseWasSlow) {
         if (getRegion() == null) {
+            boolean provisional = responseWasSlow && !region.equals(learnedRegion);
             learnedRegion = region;
-            regionExpiryMillis = clock.readMonotonicMillis() + REGION_LIFETIME_MILLIS;
+            regionExpiryMillis = clock.readMonotonicMillis() + (provisional ? 0 : REGION_LIFETIME_MILLIS);
         }
     }
 
@@ -179,6 +190,10 @@ public final class NodeSelector {
             }
         }
         return selected;
+    }
+
+    private boolean isRemote(NodeAddress mirror) {
+        return !mirror.region().equals(getRegion());
     }
 
     private long computeHedgeDelay(int latencyMultiple) {

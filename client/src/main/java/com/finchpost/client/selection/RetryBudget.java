@@ -1,7 +1,5 @@
 package com.finchpost.client.selection;
 
-import java.util.concurrent.Semaphore;
-
 /**
  * Limits the hedges and replacements of one client's concurrent searches, so that slow responses do not multiply the load
  * that made them slow (journal/failover.md). Thread-safe.
@@ -10,9 +8,6 @@ final class RetryBudget {
     private static final double CAPACITY = 16;
     private static final double ATTEMPTS_PER_SECOND = 0.5;
     private static final double ATTEMPTS_PER_SEARCH = 0.1;
-
-    /** Held by the one search whose late hedges grow. */
-    final Semaphore lateHedgePermit = new Semaphore(1);
 
     private double balance = CAPACITY;
     private long refillNanos = System.nanoTime();

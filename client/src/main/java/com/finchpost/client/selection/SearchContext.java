@@ -2,6 +2,7 @@ package com.finchpost.client.selection;
 
 import com.finchpost.protocol.directory.NodeAddress;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 
 /** What all searches of one client share. Thread-safe. */
@@ -10,9 +11,13 @@ public final class SearchContext {
 
     final NodeSelector selector;
     final AttemptListener listener;
+    final RetryBudget retryBudget = new RetryBudget();
+
+    /** Held by the one lookup that may search beyond the retry budget. The others follow it to its winner. */
+    final Semaphore searchPermit = new Semaphore(1);
+
     private final Predicate<String> isConnected;
-    private final RetryBudget lookupBudget = new RetryBudget();
-    private final RetryBudget timeBudget = new RetryBudget();
+
     private volatile long originShortcutEndNanos = System.nanoTime();
 
     /** {@code isConnected} tests whether a base URL has an established connection. */
@@ -24,10 +29,6 @@ public final class SearchContext {
 
     public SearchPlan planSearch() {
         return selector.planSearch(isConnected);
-    }
-
-    RetryBudget getRetryBudget(AttemptListener.Purpose purpose) {
-        return purpose == AttemptListener.Purpose.LOOKUP ? lookupBudget : timeBudget;
     }
 
     boolean isConnected(NodeAddress node) {

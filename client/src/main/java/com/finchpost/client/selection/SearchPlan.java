@@ -9,12 +9,14 @@ import java.util.List;
  * @param firstHedgeMillis the delay before the first hedge
  * @param coldResponseMillis the time in which a healthy nearby mirror responds on a new connection
  */
-public record SearchPlan(List<NodeAddress> firstNodes, long firstHedgeMillis, long coldResponseMillis) {
+public record SearchPlan(
+        List<NodeAddress> firstNodes, int firstHedgeSize, long firstHedgeMillis, long coldResponseMillis) {
     public SearchPlan withFirstNode(NodeAddress node) {
-        return new SearchPlan(List.of(node), firstHedgeMillis, coldResponseMillis);
+        return new SearchPlan(List.of(node), firstHedgeSize, firstHedgeMillis, coldResponseMillis);
     }
 
     public SearchPlan delayHedges(long extraMillis) {
-        return new SearchPlan(firstNodes, firstHedgeMillis + extraMillis, coldResponseMillis + extraMillis);
+        return new SearchPlan(
+                firstNodes, firstHedgeSize, firstHedgeMillis + extraMillis, coldResponseMillis + extraMillis);
     }
 }

@@ -56,7 +56,7 @@ public final class TimeSynchronizer {
     }
 
     /** Starts a time search on the nodes of a lookup's {@code plan}, if one is due. Does not block. */
-    public void renewIfDue(SearchPlan plan) {
+    public synchronized void renewIfDue(SearchPlan plan) {
         if (bound.isRenewalDue()) {
             var _ = joinOrStart(plan);
         }
@@ -84,7 +84,15 @@ public final class TimeSynchronizer {
                                 + root.header().timestampMillis(),
                         Duration.ZERO);
             }
-            joinOrStart(context.planSearch().withFirstNode(node)).awaitEnd(node);
+            Synchronization awaited;
+            synchronized (this) {
+                // A search may have ended since the loop's test.
+                if (bound.isUsableFor(root.header())) {
+                    break;
+                }
+                awaited = joinOrStart(context.planSearch().withFirstNode(node));
+            }
+            awaited.awaitEnd(node);
         }
         return bound;
     }

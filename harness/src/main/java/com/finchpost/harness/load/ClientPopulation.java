@@ -54,7 +54,7 @@ final class ClientPopulation implements Closeable {
         }
     }
 
-    private Selection disconnectClient(RandomGenerator random) throws IOException {
+    private Selection disconnectClient(RandomGenerator random) {
         for (int draw = 0; draw < MAX_IDLE_DRAWS; draw++) {
             Member member = members.get(random.nextInt(members.size()));
             if (member.isIdle()) {
@@ -62,7 +62,8 @@ final class ClientPopulation implements Closeable {
                 return new Selection(member, ClientClass.COLD);
             }
         }
-        return replaceClient(random);
+        // Every client is busy, as in an overload. Disconnecting one would fail its pending lookups.
+        return new Selection(members.get(random.nextInt(members.size())), ClientClass.WARM);
     }
 
     private Selection replaceClient(RandomGenerator random) throws IOException {

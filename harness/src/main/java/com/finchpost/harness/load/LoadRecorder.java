@@ -1,12 +1,22 @@
 package com.finchpost.harness.load;
 
+import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.selection.AttemptListener.Purpose;
+import com.finchpost.protocol.RejectionReason;
 import com.finchpost.transport.ChannelCustomizer;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One generator's statistics for each measured second. Thread-safe. */
 public final class LoadRecorder {
+    /** The URLs and numbers in a failure's message, except an HTTP status. */
+    private static final Pattern VARIABLE_TEXT = Pattern.compile("https?://\\S+|(?<!HTTP )\\b\\d+");
+
+    private final Map<String, Long> failureCounts = new ConcurrentHashMap<>();
     private final long firstSecond;
     private final List<IntervalStatistics> seconds;
     private final IntervalStatistics unmeasured = new IntervalStatistics();
@@ -31,6 +41,21 @@ public final class LoadRecorder {
     /** Counts a wrong answer in the nearest measured second, so that one during the warm-up also fails the run. */
     void recordWrongAnswer(long second) {
         seconds.get(Math.clamp(second - firstSecond, 0, seconds.size() - 1)).addCount(LoadCounter.WRONG_ANSWERS, 1);
+    }
+
+    void recordFailedAttempt(Purpose purpose, AttemptException failure) {
+        addCount(
+                failure.getRejection().isPresent() ? LoadCounter.REJECTED_RESPONSES : LoadCounter.UNAVAILABLE_RESPONSES,
+                1);
+        String cause = failure.getRejection()
+                .map(RejectionReason::getWireName)
+                .orElseGet(() -> VARIABLE_TEXT.matcher(failure.getMessage()).replaceAll("#"));
+        failureCounts.merge(purpose + " " + cause, 1L, Long::sum);
+    }
+
+    /** Returns the failed attempts by cause, the warm-up's included. */
+    Map<String, Long> exportFailureCounts() {
+        return Map.copyOf(failureCounts);
     }
 
     IntervalStatistics getSecond(long second) {

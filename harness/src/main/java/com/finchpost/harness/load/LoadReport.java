@@ -7,8 +7,10 @@ import com.finchpost.harness.load.check.AnswerChecker;
 import com.finchpost.harness.load.check.WrittenEdit;
 import com.finchpost.protocol.write.WriteResult.Outcome;
 import com.google.common.math.Quantiles;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -28,6 +30,7 @@ public final class LoadReport {
     private final NavigableMap<Long, List<IntervalStatistics.Stored>> seconds;
     private final List<WrittenEdit> edits;
     private final IntervalStatistics total;
+    private final Map<String, Long> failureCounts = new HashMap<>();
     private final AnswerChecker.Verdict verdict;
 
     /** Checks the answers. {@code results} must include every writer that the network has had since its import. */
@@ -39,6 +42,8 @@ public final class LoadReport {
                 .flatMap(result -> result.seconds().stream())
                 .collect(Collectors.groupingBy(IntervalStatistics.Stored::second, TreeMap::new, Collectors.toList()));
         edits = results.stream().flatMap(result -> result.edits().stream()).toList();
+        results.forEach(result ->
+                result.failureCounts().forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum)));
         total = mergeSeconds(Long.MIN_VALUE, Long.MAX_VALUE);
         verdict = AnswerChecker.checkAnswers(
                 datasets.getFirst(),
@@ -55,6 +60,15 @@ public final class LoadReport {
     /** Returns the number of wrong answers. Identical wrong pages seen by one generator count once. */
     public long countWrongAnswers() {
         return total.getCount(LoadCounter.WRONG_ANSWERS) + verdict.mismatches().size();
+    }
+
+    /** Describes the ten most frequent causes of failed attempts. */
+    public List<String> listFailureCauses() {
+        return failureCounts.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .limit(10)
+                .map(cause -> cause.getValue() + " failed attempts: " + cause.getKey())
+                .toList();
     }
 
     public List<String> listMismatches() {

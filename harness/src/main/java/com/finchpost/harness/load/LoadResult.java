@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -22,6 +23,7 @@ public record LoadResult(
         int format,
         Dataset dataset,
         List<IntervalStatistics.Stored> seconds,
+        Map<String, Long> failureCounts,
         @Nullable StoredAnswers answers,
         List<WrittenEdit> edits) {
     private static final int FORMAT = 1;
@@ -30,12 +32,13 @@ public record LoadResult(
         ConfigFormat.checkFormat(format, FORMAT);
     }
 
-    static LoadResult ofReads(Dataset dataset, List<IntervalStatistics.Stored> seconds, StoredAnswers answers) {
-        return new LoadResult(FORMAT, dataset, seconds, answers, List.of());
+    static LoadResult ofReads(Dataset dataset, LoadRecorder recorder, StoredAnswers answers) {
+        return new LoadResult(
+                FORMAT, dataset, recorder.exportSeconds(), recorder.exportFailureCounts(), answers, List.of());
     }
 
     static LoadResult ofWrites(Dataset dataset, List<WrittenEdit> edits) {
-        return new LoadResult(FORMAT, dataset, List.of(), null, edits);
+        return new LoadResult(FORMAT, dataset, List.of(), Map.of(), null, edits);
     }
 
     public static LoadResult readFile(Path file) throws IOException {

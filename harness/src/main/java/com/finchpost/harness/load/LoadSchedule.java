@@ -20,6 +20,12 @@ public record LoadSchedule(long startSecond, int warmupSeconds, int durationSeco
         return startSecond + warmupSeconds;
     }
 
+    /** Blocks until the fraction {@code share} of the measured interval has passed. */
+    public void waitForMeasuredShare(double share) throws InterruptedException {
+        double dueSecond = getFirstMeasuredSecond() + share * durationSeconds;
+        Thread.sleep(Math.max(0, (long) (dueSecond * 1000) - System.currentTimeMillis()));
+    }
+
     int getTotalSeconds() {
         return warmupSeconds + durationSeconds;
     }

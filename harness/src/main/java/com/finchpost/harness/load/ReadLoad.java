@@ -63,7 +63,7 @@ public final class ReadLoad {
         try (ClientPopulation population = new ClientPopulation(clients, load.recorder)) {
             load.finishedLookups.acquire(load.scheduleLookups(population));
         }
-        return LoadResult.ofReads(dataset, load.recorder.exportSeconds(), load.answers.compact(dataset, editLimit));
+        return LoadResult.ofReads(dataset, load.recorder, load.answers.compact(dataset, editLimit));
     }
 
     private int scheduleLookups(ClientPopulation population) throws IOException, InterruptedException {

@@ -61,8 +61,7 @@ public record VerifyingClientFactory(
 
         @Override
         public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {
-            boolean rejected = failure.getRejection().isPresent();
-            recorder.addCount(rejected ? LoadCounter.REJECTED_RESPONSES : LoadCounter.UNAVAILABLE_RESPONSES, 1);
+            recorder.recordFailedAttempt(purpose, failure);
         }
 
         @Override

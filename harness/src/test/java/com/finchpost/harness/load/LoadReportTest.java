@@ -40,7 +40,7 @@ class LoadReportTest {
         LoadRecorder recorder = new LoadRecorder(SCHEDULE);
         events.accept(recorder);
         Path file = directory.resolve("result");
-        LoadResult.ofReads(DATASET, recorder.exportSeconds(), new AnswerLog().compact(DATASET, 0))
+        LoadResult.ofReads(DATASET, recorder, new AnswerLog().compact(DATASET, 0))
                 .writeTo(Files.newOutputStream(file));
         return LoadResult.readFile(file);
     }

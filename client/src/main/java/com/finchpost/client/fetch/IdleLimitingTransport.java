@@ -1,0 +1,105 @@
+package com.finchpost.client.fetch;
+
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Keeps connections to only a few nodes without a pending request, so that a wide search leaves no sockets or
+ * handshakes behind. Nodes that did not respond are closed first, then the least recently used. Thread-safe.
+ */
+public final class IdleLimitingTransport implements HttpTransport {
+    private static final int MAX_IDLE_NODES = 3;
+
+    private static final class Node {
+        final String baseUrl;
+        final HttpTransport transport;
+        int pendingCount;
+
+        Node(String baseUrl, HttpTransport transport) {
+            this.baseUrl = baseUrl;
+            this.transport = transport;
+        }
+    }
+
+    private final Supplier<HttpTransport> transportFactory;
+
+    // Guarded by this.
+    private final Map<String, Node> nodesByUrl = new HashMap<>();
+    private final Deque<Node> idleNodes = new ArrayDeque<>(MAX_IDLE_NODES + 1);
+    private boolean closed;
+
+    /** {@code transportFactory} creates the transport of one node. */
+    public IdleLimitingTransport(Supplier<HttpTransport> transportFactory) {
+        this.transportFactory = transportFactory;
+    }
+
+    @Override
+    public CompletableFuture<HttpResponse> send(HttpRequest request) {
+        Node node = acquireNode(extractBaseUrl(request.url()));
+        CompletableFuture<HttpResponse> response = node.transport.send(request);
+        var _ = response.handle((_, failure) -> {
+            releaseNode(node, failure == null);
+            return node;
+        });
+        return response;
+    }
+
+    @Override
+    public synchronized boolean isConnected(String url) {
+        Node node = nodesByUrl.get(extractBaseUrl(url));
+        return node != null && node.transport.isConnected(url);
+    }
+
+    @Override
+    public synchronized void closeConnections() {
+        nodesByUrl.values().forEach(node -> node.transport.closeConnections());
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        nodesByUrl.values().forEach(node -> node.transport.close());
+    }
+
+    private synchronized Node acquireNode(String baseUrl) {
+        Node node = nodesByUrl.computeIfAbsent(baseUrl, _ -> new Node(baseUrl, transportFactory.get()));
+        if (closed) {
+            node.transport.close();
+        }
+        node.pendingCount++;
+        idleNodes.remove(node);
+        return node;
+    }
+
+    private synchronized void releaseNode(Node node, boolean responded) {
+        if (--node.pendingCount > 0) {
+            return;
+        }
+        if (responded) {
+            idleNodes.addFirst(node);
+        } else {
+            idleNodes.addLast(node);
+        }
+        if (idleNodes.size() > MAX_IDLE_NODES) {
+            Node evicted = idleNodes.reversed().stream()
+                    .filter(idle -> !idle.transport.isConnected(idle.baseUrl))
+                    .findFirst()
+                    .orElse(idleNodes.getLast());
+            idleNodes.remove(evicted);
+            nodesByUrl.remove(evicted.baseUrl);
+            evicted.transport.close();
+        }
+    }
+
+    private static String extractBaseUrl(String url) {
+        int pathIndex = url.indexOf('/', "https://".length());
+        return pathIndex < 0 ? url : url.substring(0, pathIndex);
+    }
+}

@@ -1,0 +1,83 @@
+package com.finchpost.client.selection;
+
+/**
+ * The schedule of a lookup. A dead mirror and an overloaded one can look alike, so every extra attempt needs either
+ * the client's retry budget or its one permit (journal/failover.md).
+ */
+final class LookupSchedule extends HedgeSchedule {
+    private static final int SECOND_HEDGE_SIZE = 6;
+
+    /** From this time, hedges double until they cover every mirror. */
+    private static final long SWEEP_START_MILLIS = 10_000;
+
+    private static final int MAX_SWEEP_SIZE = 64;
+
+    /** A failure before this time is a refusal or a rejected answer, never a timeout. */
+    private static final long FAST_FAILURE_MILLIS = 2_000;
+
+    private static final int MAX_UNBUDGETED_REPLACEMENTS = 32;
+
+    /** More than the preferred mirrors, whose connections may have died together. */
+    private static final int CONGESTED_UNANSWERED_COUNT = 4;
+
+    private static final int CONGESTED_BUSY_COUNT = 2;
+
+    private final SearchContext context;
+    private boolean holdsPermit;
+    private int busyCount;
+    private int unbudgetedCount;
+    private int sweepSize = 1;
+
+    LookupSchedule(SearchContext context, SearchPlan plan) {
+        super(plan);
+        this.context = context;
+        context.retryBudget.recordSearch();
+    }
+
+    @Override
+    int sizeHedge(long nowMillis, long unansweredCount) {
+        if (unansweredCount >= CONGESTED_UNANSWERED_COUNT) {
+            return 0;
+        }
+        if (getHedgeCount() <= EARLY_HEDGE_COUNT) {
+            int size = getHedgeCount() == 1 ? plan.firstHedgeSize() : SECOND_HEDGE_SIZE;
+            return busyCount >= CONGESTED_BUSY_COUNT ? 0 : context.retryBudget.withdrawAttempts(size);
+        }
+        if (!tryAcquirePermit()) {
+            return context.retryBudget.withdrawAttempts(1);
+        }
+        if (nowMillis >= SWEEP_START_MILLIS) {
+            sweepSize = Math.min(2 * sweepSize, MAX_SWEEP_SIZE);
+        }
+        return sweepSize;
+    }
+
+    @Override
+    boolean takeReplacement(long nowMillis, AttemptException failure) {
+        if (failure.isBusy()) {
+            return ++busyCount < CONGESTED_BUSY_COUNT && context.retryBudget.withdrawAttempts(1) > 0;
+        }
+        if (nowMillis < FAST_FAILURE_MILLIS && unbudgetedCount < MAX_UNBUDGETED_REPLACEMENTS && tryAcquirePermit()) {
+            unbudgetedCount++;
+            return true;
+        }
+        return context.retryBudget.withdrawAttempts(1) > 0;
+    }
+
+    @Override
+    boolean allowsOrigin(boolean originIsPending) {
+        return !originIsPending && (plan.firstNodes().isEmpty() || context.hasOriginShortcut() || tryAcquirePermit());
+    }
+
+    @Override
+    public void close() {
+        if (holdsPermit) {
+            context.searchPermit.release();
+        }
+    }
+
+    private boolean tryAcquirePermit() {
+        holdsPermit = holdsPermit || context.searchPermit.tryAcquire();
+        return holdsPermit;
+    }
+}

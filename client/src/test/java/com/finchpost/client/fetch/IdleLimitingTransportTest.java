@@ -1,0 +1,55 @@
+package com.finchpost.client.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import com.finchpost.transport.HttpTransport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class IdleLimitingTransportTest {
+    private final List<OpenTransport> openTransports = new ArrayList<>();
+
+    @Test
+    void wideSearchLeavesTheWinnerPendingNodesAndTwoOthers() {
+        var transport = new IdleLimitingTransport(OpenTransport::new);
+        List<CompletableFuture<HttpResponse>> responses = IntStream.range(0, 30)
+                .mapToObj(index -> transport.send(HttpRequest.get("https://mirror-" + index + ".test/v1/root")))
+                .toList();
+        responses.get(0).complete(new HttpResponse(200, Map.of(), new byte[0]));
+        responses.subList(2, 30).forEach(response -> response.cancel(false));
+        assertThat(openTransports).hasSize(4);
+        assertThat(List.of("https://mirror-0.test", "https://mirror-1.test")).allMatch(transport::isConnected);
+    }
+
+    private final class OpenTransport implements HttpTransport {
+        OpenTransport() {
+            openTransports.add(this);
+        }
+
+        @Override
+        public CompletableFuture<HttpResponse> send(HttpRequest request) {
+            return new CompletableFuture<>();
+        }
+
+        @Override
+        public boolean isConnected(String url) {
+            return openTransports.contains(this);
+        }
+
+        @Override
+        public void closeConnections() {
+            close();
+        }
+
+        @Override
+        public void close() {
+            openTransports.remove(this);
+        }
+    }
+}
