@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures how quickly edits reach a fleet under read and write load, and what that costs the origin and the mirrors. */
 public final class DisseminationBenchmark {
-    /** A mirror of one shard has up to 200 open files, mostly connections to and from holders of other shards. */
-private static final int MIRRORS_PER_PROCESS = 70;
+    /** A mirror of one shard has up to 300 open files, mostly connections to and from holders of other shards. */
+    private static final int MIRRORS_PER_PROCESS = 50;
 
-private DisseminationBenchmark() {}
+    private DisseminationBenchmark() {}
 
     /** Runs one fleet. Without {@code faultyCounts}, 20% of its mirrors are offline and 10% of the rest are faulty. */
     public static BenchmarkResult run(
@@ -26,7 +26,8 @@ private DisseminationBenchmark() {}
             SyncConfig syncConfig,
             @Nullable Map<Behavior, Integer> faultyCounts)
             throws IOException, InterruptedException, ExecutionException {
-        ClusterSpec spec = settings.createClusterSpec().mirrorsPerProcess(MIRRORS_PER_PROCESS)
+        ClusterSpec spec = settings.createClusterSpec()
+                .mirrorsPerProcess(MIRRORS_PER_PROCESS)
                 .originSettings(originSettings)
                 .mirrorCustomizer(config -> config.sync(syncConfig));
         try (Fleet fleet = Fleet.start(faultyCounts == null ? spec.referenceFaults() : spec.faulty(faultyCounts))) {

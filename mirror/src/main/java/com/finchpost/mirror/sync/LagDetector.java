@@ -6,6 +6,7 @@ import com.finchpost.replica.feed.FeedServer;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -30,11 +31,14 @@ final class LagDetector {
         for (Upstream upstream : upstreams) {
             if (isLagging(upstream)) {
                 lagging.add(upstream);
-                if (previouslyLagging.contains(upstream)) {
-                    upstream.close(DropReason.LAGGING, "more than " + CHECK_INTERVAL_MILLIS + " ms behind this mirror");
-                }
             }
         }
+        // One per check: when many lag, they are usually overloaded, and so are their replacements.
+        lagging.stream()
+                .filter(previouslyLagging::contains)
+                .min(Comparator.comparingLong(Upstream::getLastUsefulMillis))
+                .ifPresent(upstream -> upstream.close(
+                        DropReason.LAGGING, "more than " + CHECK_INTERVAL_MILLIS + " ms behind this mirror"));
         previouslyLagging = lagging;
         previousNextVersions = Map.copyOf(nextVersions);
         previousRoot = root;

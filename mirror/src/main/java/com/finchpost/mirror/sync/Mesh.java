@@ -32,11 +32,11 @@ final class Mesh {
     private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
 
     static final int GLOBAL_DEGREE = 8;
-    static final int SHARD_DEGREE = 6;
+    static final int SHARD_DEGREE = 5;
     static final int REMOTE_DEGREE = 2;
 
     /** Links chosen without regard to shards. Without them, the global mesh would split into one part per shard. */
-    static final int CROSS_SHARD_DEGREE = 4;
+    static final int CROSS_SHARD_DEGREE = 3;
 
     /** A mirror of many shards among mirrors of few stops at this many links, once each shard has the minimum. */
     private static final int UPSTREAM_LIMIT = 24;
@@ -47,6 +47,11 @@ final class Mesh {
     private static final long SELECTION_INTERVAL_MILLIS = 1_000;
     private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
     private static final long MAX_SEARCH_INTERVAL_MILLIS = 10_000;
+
+    /** Overload makes peers time out, and each replacement costs a TLS handshake, so replacements have a budget. */
+    private static final double SUBSCRIPTIONS_PER_SECOND = 0.5;
+
+    private static final int SUBSCRIPTION_BURST = 16;
 
     /** Why an upstream was selected. */
     private enum Role {
@@ -63,6 +68,9 @@ final class Mesh {
     private final Set<String> upstreamIds = new HashSet<>();
     private final Map<String, Long> backoffDeadlines = new HashMap<>();
     private final Multiset<String> unansweredCounts = HashMultiset.create();
+    private double spentSubscriptions;
+    private int subscriptionBudget;
+    private long lastUpdateMillis;
     private long peersRevision;
     private long nextSelectionMillis;
     private long lastUnstarvedMillis;
@@ -80,6 +88,10 @@ final class Mesh {
 
     /** Replaces closed upstreams, widens the search for starved topics, and drops links that no topic needs. */
     void updateUpstreams(Set<Integer> shards, Set<Integer> starvedTopics, long now) {
+        spentSubscriptions =
+                Math.max(0, spentSubscriptions - SUBSCRIPTIONS_PER_SECOND * (now - lastUpdateMillis) / 1000);
+        subscriptionBudget = SUBSCRIPTION_BURST + MIN_SHARD_DEGREE * shards.size();
+        lastUpdateMillis = now;
         boolean changed = refreshEntries();
         changed |= removeClosedUpstreams(starvedTopics.contains(Topics.GLOBAL), now);
         if (changed || now >= nextSelectionMillis) {
@@ -175,7 +187,7 @@ final class Mesh {
 
     /** Adds links until {@code topic} has {@code degree} of them, with a third of them, at most 2, to other regions. */
     private void fillMesh(int topic, Role role, int degree) {
-        while (true) {
+        while (spentSubscriptions < subscriptionBudget) {
             List<Upstream> members = listMembers(topic).stream()
                     .filter(upstream -> role == Role.REGULAR || roles.get(upstream) == role)
                     .toList();
@@ -193,7 +205,7 @@ final class Mesh {
     }
 
     private static int computeRemoteDegree(int degree) {
-        return Math.min(REMOTE_DEGREE, degree / 3);
+        return Math.min(REMOTE_DEGREE, (degree + 1) / 3);
     }
 
     private @Nullable DirectoryEntry selectCandidate(int topic, boolean remote) {
@@ -239,6 +251,7 @@ final class Mesh {
     }
 
     private void addUpstream(DirectoryEntry entry, Role role) {
+        spentSubscriptions++;
         upstreamIds.add(entry.id());
         roles.put(subscriber.apply(entry), role);
     }

@@ -23,7 +23,7 @@ final class PayloadDownloader {
     /** Exceeds two round trips between regions, which a download on a new connection takes. */
     private static final long MIN_HEDGE_DELAY_MILLIS = 350;
 
-    private static final long MAX_HEDGE_DELAY_MILLIS = 2_000;
+    private static final long MAX_HEDGE_DELAY_MILLIS = 5_000;
 
     /** How long a push may trail another upstream's announcement before the payload is pulled from there. */
     private static final long PUSH_GRACE_MILLIS = 50;
