@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             PolicyBenchCommand.class,
             RepairBenchCommand.class,
             StoreBenchCommand.class,
+            ShardBenchCommand.class,
             WriteBenchCommand.class,
         })
 public final class BenchCommand {}
