@@ -101,6 +101,9 @@ public final class Forwarder implements SectionSource {
                     Math.max(1, HolderTable.WARM_HOLDER_COUNT - requested.size()),
                     holder -> filter.test(holder) && !requested.contains(holder));
             if (selection.usable().isEmpty()) {
+                if (requested.isEmpty() && selection.unprobed().isEmpty()) {
+                    holders.moveSearchWindow(shard);
+                }
                 return selection.unprobed().isEmpty()
                         ? null
                         : selection.unprobed().getFirst();

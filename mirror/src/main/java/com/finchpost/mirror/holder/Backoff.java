@@ -7,19 +7,19 @@ import java.util.concurrent.ThreadLocalRandom;
 final class Backoff {
     private static final int MAX_DOUBLINGS = 6;
 
-    private int failureCount;
+    private int delayCount;
     private long endNanos = System.nanoTime();
 
     boolean isActive() {
         return System.nanoTime() - endNanos < 0;
     }
 
-    /** Starts a delay of {@code initial}, doubled for each earlier failure. Concurrent failures count once. */
-    void recordFailure(Duration initial, Duration maximum) {
+    /** Starts a delay of {@code initial}, doubled for each earlier call. Calls during a delay count once. */
+    void startNextDelay(Duration initial, Duration maximum) {
         if (!isActive()) {
-            failureCount++;
+            delayCount++;
         }
-        int doublings = Math.clamp(failureCount - 1L, 0, MAX_DOUBLINGS);
+        int doublings = Math.clamp(delayCount - 1L, 0, MAX_DOUBLINGS);
         startDelay(Duration.ofNanos(Math.min(initial.toNanos() << doublings, maximum.toNanos())));
     }
 
@@ -32,8 +32,14 @@ final class Backoff {
         }
     }
 
+    /** Ends the active delay after at most {@code maximum}. */
+    void limitDelay(Duration maximum) {
+        long nowNanos = System.nanoTime();
+        endNanos = nowNanos + Math.min(endNanos - nowNanos, maximum.toNanos());
+    }
+
     /** Returns the next delay to its initial length. An active delay continues. */
-    void resetFailures() {
-        failureCount = 0;
+    void resetDelay() {
+        delayCount = 0;
     }
 }

@@ -6,6 +6,7 @@ import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.ReadyShards;
 import com.finchpost.replica.repair.RepairSource;
 import java.time.Duration;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +14,12 @@ import org.jspecify.annotations.Nullable;
  * verified data shows honesty, so a successful probe lifts no penalty. Thread-safe.
  */
 public final class Holder {
-    /** Below the idle timeout of connections. */
-    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(15);
+    // Early probes correct a latency that was measured during start-up. Later ones only keep the connection open.
+    private static final Duration MIN_PROBE_INTERVAL = Duration.ofSeconds(4);
+    private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(60);
 
     private static final Duration PROBE_RETRY_DELAY = Duration.ofMillis(500);
-    private static final Duration MAX_UNREADY_PROBE_DELAY = Duration.ofSeconds(4);
+    private static final Duration MAX_UNREADY_PROBE_DELAY = Duration.ofSeconds(8);
     private static final Duration MAX_UNREACHABLE_PROBE_DELAY = Duration.ofSeconds(30);
     private static final Duration BUSY_PENALTY = Duration.ofMillis(200);
     private static final Duration UNAVAILABLE_PENALTY = Duration.ofMillis(500);
@@ -41,6 +43,8 @@ public final class Holder {
     private final Backoff repairDelay = new Backoff();
     private @Nullable ReadyShards readyShards;
     private boolean probed;
+    private boolean reachable;
+    private boolean settled;
     private boolean probing;
     private boolean latencyMeasured;
     private long latencyNanos;
@@ -109,24 +113,32 @@ public final class Holder {
         return true;
     }
 
+    /** Returns whether the last probe was answered. */
+    synchronized boolean isReachable() {
+        return reachable;
+    }
+
     /**
      * Records a probe's result.
      *
-     * @param settled whether the node is ready for all of its shards and its latency has been measured
+     * @param isSettled whether the node is ready for all of its shards and its latency has been measured
      */
-    synchronized void finishProbe(boolean reachable, @Nullable ReadyShards result, boolean settled) {
+    synchronized void finishProbe(boolean isReachable, @Nullable ReadyShards result, boolean isSettled) {
+        if (isReachable != reachable
+                || isSettled != settled
+                || !getShards(result).equals(getShards(readyShards))) {
+            probeDelay.resetDelay();
+        }
         probed = true;
         probing = false;
-        if (result != null && (readyShards == null || !result.shards().equals(readyShards.shards()))) {
-            probeDelay.resetFailures();
-        }
+        reachable = isReachable;
+        settled = isSettled;
         readyShards = result;
-        if (settled) {
-            probeDelay.resetFailures();
-            probeDelay.startDelay(PROBE_INTERVAL);
+        if (isSettled) {
+            probeDelay.startNextDelay(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
         } else {
-            probeDelay.recordFailure(
-                    PROBE_RETRY_DELAY, reachable ? MAX_UNREADY_PROBE_DELAY : MAX_UNREACHABLE_PROBE_DELAY);
+            probeDelay.startNextDelay(
+                    PROBE_RETRY_DELAY, isReachable ? MAX_UNREADY_PROBE_DELAY : MAX_UNREACHABLE_PROBE_DELAY);
         }
     }
 
@@ -136,8 +148,10 @@ public final class Holder {
             latencyMeasured = true;
             latencyNanos = sampleNanos;
         } else {
-            deviationNanos += (Math.abs(sampleNanos - latencyNanos) - deviationNanos) / 4;
-            latencyNanos += (sampleNanos - latencyNanos) / 8;
+            // Capped, so that one pause does not make a nearby node look distant.
+            long errorNanos = Math.min(sampleNanos - latencyNanos, latencyNanos + MIN_HEDGE_MARGIN_NANOS);
+            deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 4;
+            latencyNanos += errorNanos / 8;
         }
     }
 
@@ -163,7 +177,10 @@ public final class Holder {
                 ? Math.min(consecutiveSuccessCount + 1, PENALTY_RESET_SUCCESS_COUNT)
                 : 0;
         if (consecutiveSuccessCount == PENALTY_RESET_SUCCESS_COUNT) {
-            lookupPenalty.resetFailures();
+            lookupPenalty.resetDelay();
+        }
+        if (outcome == PeerOutcome.FAILED || outcome == PeerOutcome.UNAVAILABLE || slow) {
+            probeDelay.limitDelay(MIN_PROBE_INTERVAL);
         }
         applyPenalty(lookupPenalty, outcome);
     }
@@ -172,7 +189,7 @@ public final class Holder {
         repairStepCount--;
         consecutiveBusyRepairCount = outcome == PeerOutcome.BUSY ? consecutiveBusyRepairCount + 1 : 0;
         if (outcome == PeerOutcome.VERIFIED) {
-            repairPenalty.resetFailures();
+            repairPenalty.resetDelay();
         } else if (outcome != PeerOutcome.BUSY) {
             applyPenalty(repairPenalty, outcome);
         } else if (consecutiveBusyRepairCount < MAX_CONSECUTIVE_BUSY_REPAIRS) {
@@ -182,12 +199,16 @@ public final class Holder {
         }
     }
 
+    private static Set<Integer> getShards(@Nullable ReadyShards ready) {
+        return ready == null ? Set.of() : ready.shards();
+    }
+
     private void applyPenalty(Backoff penalty, PeerOutcome outcome) {
         switch (outcome) {
             case VERIFIED -> {}
             case BUSY -> penalty.startDelay(BUSY_PENALTY);
-            case UNAVAILABLE -> penalty.recordFailure(UNAVAILABLE_PENALTY, MAX_PENALTY);
-            case FAILED -> penalty.recordFailure(FAILURE_PENALTY, MAX_PENALTY);
+            case UNAVAILABLE -> penalty.startNextDelay(UNAVAILABLE_PENALTY, MAX_PENALTY);
+            case FAILED -> penalty.startNextDelay(FAILURE_PENALTY, MAX_PENALTY);
             case INVALID -> {
                 lookupPenalty.startDelay(MAX_PENALTY);
                 repairPenalty.startDelay(MAX_PENALTY);

@@ -41,6 +41,10 @@ public final class HolderTable implements AutoCloseable {
     private static final int PREFERRED_CANDIDATE_COUNT = 8;
     private static final int SEARCH_WINDOW_SIZE = 4;
 
+    /** While the origin can supply the data, the search is not urgent. */
+    private static final Duration SLOW_SEARCH_INTERVAL = Duration.ofSeconds(15);
+
+    private static final Duration FAST_SEARCH_INTERVAL = Duration.ofMillis(500);
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
     private static final Duration ASSUMED_REGIONAL_LATENCY = Duration.ofMillis(50);
@@ -50,7 +54,7 @@ public final class HolderTable implements AutoCloseable {
     private final Replica replica;
     private final HttpTransport transport;
     private final Map<String, Holder> holdersByUrl = new ConcurrentHashMap<>();
-    private final Map<Integer, Integer> searchOffsets = new ConcurrentHashMap<>();
+    private final Map<Integer, SearchWindow> searchWindows = new ConcurrentHashMap<>();
     private final ScheduledFuture<?> refreshTask;
     private volatile HolderRanking ranking;
 
@@ -59,6 +63,8 @@ public final class HolderTable implements AutoCloseable {
 
     /** The usable holders that a search found, and the candidates whose first probe has not ended. */
     public record Selection(List<Holder> usable, List<Holder> unprobed) {}
+
+    private record SearchWindow(int offset, long movedNanos) {}
 
     public HolderTable(PeerTable peers, Replica replica, HttpTransport transport, NodeRuntime runtime) {
         this.peers = peers;
@@ -84,6 +90,7 @@ public final class HolderTable implements AutoCloseable {
                 && selection.unprobed().isEmpty()) {
             searchCandidates(candidates.remote(), shard, count, filter, selection);
         }
+
         return selection;
     }
 
@@ -148,16 +155,49 @@ public final class HolderTable implements AutoCloseable {
     private void refreshHolders() {
         updateRanking();
         peers.getOrigins().forEach(this::probeIfDue);
-        for (int shard = ANY_SHARD; shard < ranking.getShardCount(); shard++) {
-            Selection selection = selectHolders(shard, WARM_HOLDER_COUNT, Holder::acceptsLookups);
-            if (selection.unprobed().isEmpty() && selection.usable().stream().noneMatch(Holder::acceptsRepair)) {
-                searchOffsets.merge(shard, SEARCH_WINDOW_SIZE, Integer::sum);
+        for (int shard = 0; shard < ranking.getShardCount(); shard++) {
+            HolderRanking.Candidates candidates = ranking.getCandidates(shard);
+            int regionalCount = warmCandidates(candidates.regional(), WARM_HOLDER_COUNT);
+            if (regionalCount < MIN_REGIONAL_HOLDERS) {
+                warmCandidates(candidates.remote(), WARM_HOLDER_COUNT - regionalCount);
             }
         }
     }
 
+    /**
+     * Keeps up to {@code count} candidates connected, and returns how many. One that is not ready yet counts too;
+     * otherwise every mirror of a new fleet would connect to every candidate.
+     */
+    @CanIgnoreReturnValue
+    private int warmCandidates(List<DirectoryEntry> candidates, int count) {
+        int warmCount = 0;
+        for (int index = 0;
+                index < Math.min(candidates.size(), PREFERRED_CANDIDATE_COUNT) && warmCount < count;
+                index++) {
+            Holder holder = probeIfDue(candidates.get(index));
+            if (holder.acceptsLookups() && (holder.isReachable() || !holder.isProbed())) {
+                warmCount++;
+            }
+        }
+        return warmCount;
+    }
+
+    /** Lets later selections try other candidates, after one found nothing. Rate-limited. */
+    public void moveSearchWindow(int shard) {
+        Duration interval = listReadyOrigins().isEmpty() ? FAST_SEARCH_INTERVAL : SLOW_SEARCH_INTERVAL;
+        long nowNanos = System.nanoTime();
+        searchWindows.merge(
+                shard,
+                new SearchWindow(0, nowNanos),
+                (window, _) -> nowNanos - window.movedNanos() < interval.toNanos()
+                        ? window
+                        : new SearchWindow(window.offset() + SEARCH_WINDOW_SIZE, nowNanos));
+    }
+
     private void searchCandidates(
             List<DirectoryEntry> candidates, int shard, int count, Predicate<Holder> filter, Selection selection) {
+        SearchWindow window = searchWindows.get(shard);
+        int windowOffset = window == null ? 0 : window.offset();
         int searchedCount = Math.min(candidates.size(), PREFERRED_CANDIDATE_COUNT + SEARCH_WINDOW_SIZE);
         for (int position = 0;
                 position < searchedCount
@@ -167,7 +207,7 @@ public final class HolderTable implements AutoCloseable {
                     ? position
                     : PREFERRED_CANDIDATE_COUNT
                             + Math.floorMod(
-                                    position - PREFERRED_CANDIDATE_COUNT + searchOffsets.getOrDefault(shard, 0),
+                                    position - PREFERRED_CANDIDATE_COUNT + windowOffset,
                                     candidates.size() - PREFERRED_CANDIDATE_COUNT);
             Holder holder = probeIfDue(candidates.get(index));
             ReadyShards ready = holder.getReadyShards();

@@ -51,7 +51,9 @@ final class SourceSelector {
                         }
                     }));
         }
-        if (!selection.unprobed().isEmpty() && noSourceSinceNanos == null) {
+        if (selection.unprobed().isEmpty()) {
+            holders.moveSearchWindow(shard);
+        } else if (noSourceSinceNanos == null) {
             return null;
         }
         long sinceNanos = Objects.requireNonNullElse(noSourceSinceNanos, System.nanoTime());

@@ -1,11 +1,13 @@
 package com.finchpost.mirror.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
@@ -13,6 +15,7 @@ import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.transport.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,6 +81,35 @@ class ForwarderTest extends FleetTestBase {
         holder.server().setFault(TestServer.Fault.NONE);
 
         checkAllCompanies(mirror);
+    }
+
+    @Test
+    void onlyLiveHolderIsFoundBehindManyDeadOnes() throws Exception {
+        TestMirror holder = startHolder("holder", "asia");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        origin.getServer().close();
+        List<DirectoryEntry> entries = new ArrayList<>(List.of(holder.entry()));
+        for (int index = 0; index < 24; index++) {
+            // These URLs answer 404 to every request, and their weight ranks them first.
+            entries.add(new DirectoryEntry(
+                    "dead-" + index,
+                    "asia",
+                    holder.server().getUrl() + "/dead-" + index,
+                    Integer.MAX_VALUE,
+                    DirectoryEntry.Status.ONLINE,
+                    "",
+                    "dead",
+                    TestMirror.SHARD_COUNT,
+                    ALL_SHARDS));
+        }
+        mirror.peers().setDirectory(entries, List.of());
+        mirror.holders().updateRanking();
+        Query query = Query.of(KeyRange.ofPoint(TestOrigin.createKey(0, 0)));
+
+        await().atMost(TIMEOUT)
+                .until(() -> mirror.server().sendLookup(query, "").join().status() == 200);
+
+        assertThat(mirror.server().lookUpValue(TestOrigin.createKey(0, 0))).isEqualTo("review-0@1");
     }
 
     @Test

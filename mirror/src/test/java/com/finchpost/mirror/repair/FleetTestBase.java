@@ -36,6 +36,13 @@ public abstract class FleetTestBase extends OriginTestBase {
 
     /** Starts or restarts a mirror, and returns when it serves the origin's version. */
     protected TestMirror startMirror(String id, String region, List<Integer> shards) throws Exception {
+        TestMirror mirror = addMirror(id, region, shards);
+        resynchronizeMirror(mirror);
+        return mirror;
+    }
+
+    /** Starts a mirror without a version, and lists it in every peer table. */
+    protected TestMirror addMirror(String id, String region, List<Integer> shards) throws IOException {
         TestMirror mirror =
                 closeAfterTest(TestMirror.start(id, region, shards, directory.resolve(id), runtime, scrubPeriod));
         mirrors.add(mirror);
@@ -43,13 +50,16 @@ public abstract class FleetTestBase extends OriginTestBase {
             other.peers().setDirectory(Lists.transform(mirrors, TestMirror::entry), origins);
             other.holders().updateRanking();
         }
+        return mirror;
+    }
+
+    protected void resynchronizeMirror(TestMirror mirror) throws VerificationException {
         SignedRoot root = origin.getReplica().getActiveRoot();
         await().atMost(TIMEOUT)
                 .pollDelay(Duration.ZERO)
                 .ignoreException(IOException.class)
                 .until(() -> mirror.repair().resynchronize(root.header()) != null);
         mirror.replica().activate(root);
-        return mirror;
     }
 
     /** Starts a mirror with all shards, and returns when they are complete. */

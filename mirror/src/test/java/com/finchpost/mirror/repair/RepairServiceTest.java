@@ -83,6 +83,24 @@ class RepairServiceTest extends FleetTestBase {
     }
 
     @Test
+    void newFleetTakesMostCopiesFromItself() throws Exception {
+        List<TestMirror> fleet = new ArrayList<>();
+        for (int index = 0; index < 12; index++) {
+            fleet.add(addMirror("mirror-" + index, "europe", ALL_SHARDS));
+        }
+
+        for (TestMirror mirror : fleet) {
+            resynchronizeMirror(mirror);
+        }
+
+        fleet.forEach(FleetTestBase::waitUntilRepaired);
+        assertThat(fleet.stream()
+                        .mapToDouble(mirror -> getServedBytes(mirror.server()))
+                        .sum())
+                .isGreaterThan(getServedBytes(origin.getServer()));
+    }
+
+    @Test
     void missedDeltaIsRepaired() throws Exception {
         TestMirror mirror = startHolder("mirror", "europe");
 
