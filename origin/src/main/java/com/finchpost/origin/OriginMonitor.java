@@ -11,6 +11,8 @@ import com.finchpost.server.HttpServer;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.TrafficClass;
 import java.time.InstantSource;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -86,6 +88,19 @@ final class OriginMonitor {
         }
     }
 
+    /** Regions appear at run time, so call this periodically. */
+    void registerRegionGauges(Metrics metrics) {
+        state.machine().getControl().listMirrorEntries().stream()
+                .map(DirectoryEntry::region)
+                .distinct()
+                .forEach(region -> metrics.gauge(
+                        "finchpost_origin_min_shard_copies",
+                        "Online mirrors of a region that are assigned its rarest shard.",
+                        () -> countRarestShard(region),
+                        "region",
+                        region));
+    }
+
     OriginStatus getStatus() {
         LogStatus log = state.log().getStatus();
         Optional<VersionHeader> served = publisher.getServedHeader();
@@ -102,6 +117,21 @@ final class OriginMonitor {
                 served.map(VersionHeader::keyEpoch).orElse(0L),
                 measureClockOffset().orElse(null),
                 log);
+    }
+
+    /** Returns NaN for a region that no longer has a mirror. */
+    private double countRarestShard(String region) {
+        List<DirectoryEntry> mirrors = state.machine().getControl().listMirrorEntries().stream()
+                .filter(mirror -> mirror.region().equals(region))
+                .toList();
+        if (mirrors.isEmpty()) {
+            return Double.NaN;
+        }
+        int[] copyCounts = new int[mirrors.getFirst().shardCount()];
+        mirrors.stream()
+                .filter(mirror -> mirror.status() == DirectoryEntry.Status.ONLINE)
+                .forEach(mirror -> mirror.shards().forEach(shard -> copyCounts[shard]++));
+        return Arrays.stream(copyCounts).min().orElseThrow();
     }
 
     private Optional<Long> measureClockOffset() {

@@ -46,6 +46,8 @@ public final class OriginNode implements AutoCloseable {
     private static final int AUDIT_ROUNDS_PER_INTERVAL = 30;
     private static final Duration BACKUP_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
+    private static final Duration REGION_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
+
     private final OriginConfig config;
     private final NodeRuntime runtime;
     private final Closer resources;
@@ -161,6 +163,8 @@ public final class OriginNode implements AutoCloseable {
                 batchRoot -> CompletableFuture.completedFuture(
                         publisher.requireTimeSigner().signTime(time.requireMillis(), batchRoot)));
         monitor.register(server, runtime.executor());
+        tasks.startTask(
+                "region-gauges", REGION_DISCOVERY_INTERVAL, () -> monitor.registerRegionGauges(server.metrics()));
         LongAdder failedReadCount = server.metrics()
                 .counter(
                         "finchpost_origin_corrupt_reads_total",

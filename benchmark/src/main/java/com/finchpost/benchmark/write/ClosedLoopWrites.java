@@ -2,8 +2,8 @@ package com.finchpost.benchmark.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.write.Operation;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
@@ -63,16 +63,22 @@ public record ClosedLoopWrites(int writerCount, int batchSize) {
 
     /** Concurrent requests are unordered, so only keys with a single edit have a known final value. */
     private static void checkSample(WriteTarget target, List<Operation> edits) {
-        edits.stream().collect(Collectors.groupingBy(edit -> edit.company() + "/" + edit.key())).values().stream()
-                .filter(sameKey -> sameKey.size() == 1)
-                .map(List::getFirst)
-                .limit(CHECKED_EDIT_COUNT)
-                .forEach(edit -> checkState(
-                        target.readValue(edit.company(), requireNonNull(edit.key()))
-                                .equals(Optional.ofNullable(edit.value())),
-                        "%s %s has a wrong value",
-                        edit.company(),
-                        edit.key()));
+        List<Operation> sample =
+                edits.stream()
+                        .collect(Collectors.groupingBy(edit -> edit.company() + "/" + edit.key()))
+                        .values()
+                        .stream()
+                        .filter(sameKey -> sameKey.size() == 1)
+                        .map(List::getFirst)
+                        .limit(CHECKED_EDIT_COUNT)
+                        .toList();
+        for (List<Operation> batch : Lists.partition(sample, Limits.MAX_QUERY_RANGES)) {
+            List<Optional<String>> expected = batch.stream()
+                    .map(edit -> Optional.ofNullable(edit.value()))
+                    .toList();
+            checkState(
+                    target.readValues(batch).equals(expected), "an acknowledged edit was read back with a wrong value");
+        }
     }
 
     @Override

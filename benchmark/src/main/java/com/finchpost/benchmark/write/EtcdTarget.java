@@ -1,5 +1,7 @@
 package com.finchpost.benchmark.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.protocol.write.Operation;
 import java.io.IOException;
@@ -42,8 +44,10 @@ final class EtcdTarget implements WriteTarget {
     }
 
     @Override
-    public Optional<String> readValue(String company, String key) {
-        return connections.getFirst().readValue(company, key);
+    public List<Optional<String>> readValues(List<Operation> edits) {
+        return edits.stream()
+                .map(edit -> connections.getFirst().readValue(edit.company(), requireNonNull(edit.key())))
+                .toList();
     }
 
     @Override

@@ -31,6 +31,10 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Three origin processes. Each edit is its own transaction with an id, and reads are verified. */
 final class OriginTarget implements WriteTarget {
+    /** Like etcd, a node may use every core. A fixed heap keeps its growth out of a short run. */
+    private static final List<String> JVM_OPTIONS =
+            List.of("-Xms4g", "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
+
     private final LocalCluster cluster;
     private final EventLoops eventLoops = EventLoops.create();
     private final WriteClient writer;
@@ -40,7 +44,12 @@ final class OriginTarget implements WriteTarget {
     OriginTarget(Path directory, Dataset dataset, OriginSettings settings) throws IOException {
         cluster = LocalCluster.create(
                 directory,
-                new ClusterSpec().origins(3).mirrors(0).dataset(dataset).originSettings(settings));
+                new ClusterSpec()
+                        .origins(3)
+                        .mirrors(0)
+                        .dataset(dataset)
+                        .originSettings(settings)
+                        .originJvmOptions(JVM_OPTIONS));
         cluster.startAll();
         AdminConfig config = cluster.getAdminConfig();
         List<String> leaderUrl =
@@ -68,14 +77,18 @@ final class OriginTarget implements WriteTarget {
     }
 
     @Override
-    public Optional<String> readValue(String company, String key) {
-        Query query = Query.of(KeyRange.ofPoint(CompanyKeys.parseKey(company, key)));
+    public List<Optional<String>> readValues(List<Operation> edits) {
+        Query query = new Query(edits.stream()
+                .map(edit -> KeyRange.ofPoint(CompanyKeys.parseKey(edit.company(), requireNonNull(edit.key()))))
+                .toList());
         while (true) {
             QueryResult result = reader.executeQuery(TreeId.DATA, query)
                     .orTimeout(1, TimeUnit.MINUTES)
                     .join();
             if (result.root().getVersion() >= acknowledgedVersion.get()) {
-                return result.results().getFirst().findFirstValue().map(Bytes::toUtf8);
+                return result.results().stream()
+                        .map(range -> range.findFirstValue().map(Bytes::toUtf8))
+                        .toList();
             }
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
         }

@@ -10,7 +10,8 @@ interface WriteTarget extends AutoCloseable {
     /** Sends {@code edits} to the leader in one request, and returns once all are acknowledged. */
     void writeEdits(List<Operation> edits) throws InterruptedException;
 
-    Optional<String> readValue(String company, String key);
+    /** Returns the current value of the record of each of at most 128 {@code edits}. */
+    List<Optional<String>> readValues(List<Operation> edits);
 
     @Override
     void close() throws IOException;

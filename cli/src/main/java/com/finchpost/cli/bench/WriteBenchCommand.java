@@ -45,7 +45,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
             names = "--load",
             paramLabel = "WRITERSxEDITS",
             description = "The origin's concurrent writers, and edits per request.")
-    private String originLoad = "64x1000";
+    private String originLoad = "48x1000";
 
     @Option(
             names = "--etcd-load",
