@@ -137,12 +137,16 @@ final class Connector {
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
                     .handler(this)
                     .connect(address);
+            if (connected.cause() != null) {
+                // Without a socket, as at the descriptor limit, the future would call listeners on another thread.
+                failConnect(connected.cause());
+                return;
+            }
             pendingChannel = connected.channel();
             tcpAttempt = this;
             connected.addListener(result -> {
                 if (!result.isSuccess()) {
-                    fail("cannot connect: "
-                            + Throwables.getRootCause(result.cause()).getMessage());
+                    failConnect(result.cause());
                 } else if (!endpoint.secure()) {
                     succeed(connected.channel(), true);
                 } else {
@@ -177,11 +181,15 @@ final class Connector {
             }
         }
 
+        private void failConnect(Throwable cause) {
+            fail("cannot connect: " + Throwables.getRootCause(cause).getMessage());
+        }
+
         private void fail(String detail) {
             if (!tryFinish()) {
                 return;
             }
-            if (pendingChannel != null && pendingChannel.isRegistered()) {
+            if (pendingChannel != null) {
                 pendingChannel.close();
             }
             pendingChannel = null;
