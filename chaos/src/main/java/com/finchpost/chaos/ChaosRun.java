@@ -62,7 +62,7 @@ public final class ChaosRun implements Closeable {
                 .mapToObj(index -> generateRecord(index, random))
                 .toList();
         cluster = LocalCluster.create(directory.resolve("cluster"), createSpec(options, importedRecords));
-        injector = new FaultInjector(cluster);
+        injector = new FaultInjector(cluster, options.mirrorCoverage());
     }
 
     /** Stops the cluster at the end, and writes {@code history.jsonl.gz}, {@code report.json} and {@code timeline.svg}. */

@@ -1,6 +1,6 @@
 package com.finchpost.chaos.fault;
 
-import com.finchpost.origin.OriginStatus;
+import com.finchpost.origin.admin.AdminClient;
 import java.io.IOException;
 import java.util.List;
 
@@ -46,15 +46,7 @@ final class DiskScenarios {
         }
         run.injector.getLinks().healLinks(true);
         run.injector.startNodes(List.of(damaged));
-        run.awaitCondition(
-                "a node with a damaged disk starts",
-                () -> run.cluster
-                                .getProbe()
-                                .fetchPath(run.cluster.getNode(damaged), OriginStatus.PATH)
-                                .join()
-                                .isPresent()
-                        ? null
-                        : damaged + " reports no status");
+        awaitStart(run, damaged);
         // Longer than a survey's wait for an absent peer, plus an election.
         run.sleepSeconds(11, 13);
         run.injector.startNodes(majority);
@@ -107,6 +99,34 @@ final class DiskScenarios {
     }
 
     static void cutPower(ScenarioRun run) throws IOException, InterruptedException {
+        stopWithoutPower(run);
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    /** Continues without the leader, whose own copy would otherwise hide a follower that acknowledged before its fsync. */
+    static void cutPowerAndOverrideGate(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, false);
+        stopWithoutPower(run);
+        run.injector.startNodes(majority);
+        for (String node : majority) {
+            awaitStart(run, node);
+        }
+        try (var admin = new AdminClient(run.cluster.getAdminConfig())) {
+            for (String node : majority) {
+                admin.overrideGate(run.cluster.getNode(node).url());
+            }
+        }
+        run.awaitWrite();
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    private static void awaitStart(ScenarioRun run, String id) throws IOException, InterruptedException {
+        run.awaitCondition(
+                "a node with a damaged disk starts",
+                () -> run.fetchStatus(id).isPresent() ? null : id + " reports no status");
+    }
+
+    private static void stopWithoutPower(ScenarioRun run) throws IOException, InterruptedException {
         List<String> origins = run.injector.listOrigins();
         run.sleepSeconds(0, 3);
         run.awaitWrite();
@@ -115,7 +135,6 @@ final class DiskScenarios {
             run.injector.getLoopDisk(origin).cutPower();
             run.injector.getDisk(origin).deleteRuntimeDirectory();
         }
-        run.injector.startNodes(origins);
     }
 
     private static List<String> selectMinorityOrAll(ScenarioRun run) throws IOException, InterruptedException {

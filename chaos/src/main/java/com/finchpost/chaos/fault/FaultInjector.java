@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,12 +21,14 @@ public final class FaultInjector implements Closeable {
     private final LocalCluster cluster;
     private final Closer resources = Closer.create();
     private final PeerLinks links;
+    private final int shardsPerMirror;
     private final Map<String, LoopDisk> loopDiskById = new HashMap<>();
     private Duration timeJump = Duration.ZERO;
     private boolean closed;
 
     /** Takes ownership of {@code cluster}, which has not been started. */
-    public FaultInjector(LocalCluster cluster) throws IOException {
+    public FaultInjector(LocalCluster cluster, double mirrorCoverage) throws IOException {
+        shardsPerMirror = (int) Math.ceil(mirrorCoverage * TreeLayout.DEFAULT_SHARD_COUNT);
         this.cluster = cluster;
         links = resources.register(new PeerLinks(cluster));
         listOrigins().forEach(id -> resources.register((Closeable) getDisk(id)::deleteRuntimeDirectory));
@@ -53,6 +56,10 @@ public final class FaultInjector implements Closeable {
 
     LocalCluster getCluster() {
         return cluster;
+    }
+
+    int getShardsPerMirror() {
+        return shardsPerMirror;
     }
 
     PeerLinks getLinks() {

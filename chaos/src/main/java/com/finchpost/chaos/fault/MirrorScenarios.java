@@ -4,12 +4,15 @@ import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.OriginStatus;
-import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Faults of mirrors and clients. {@link ScenarioRun} makes the mirrors honest again afterwards. */
 final class MirrorScenarios {
@@ -51,6 +54,22 @@ final class MirrorScenarios {
         }
     }
 
+    static void corruptMirrors(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> mirrors = selectProcess(run);
+        run.killNodes(mirrors);
+        for (String mirror : mirrors) {
+            flipBit(run.cluster.getNodeDirectory(mirror).getDataDirectory(), run);
+        }
+        run.injector.startNodes(mirrors);
+    }
+
+    static void limitFileSize(ScenarioRun run) throws IOException, InterruptedException {
+        String process = run.declareFaulty(selectProcess(run)).getFirst();
+        run.injector.limitFileSize(process, "16384");
+        run.sleepSeconds(6, 12);
+        run.injector.limitFileSize(process, "unlimited");
+    }
+
     static void pauseMirrors(ScenarioRun run) throws IOException, InterruptedException {
         List<String> process = run.declareFaulty(selectProcess(run)).subList(0, 1);
         run.injector.sendSignal("STOP", process);
@@ -62,7 +81,7 @@ final class MirrorScenarios {
     static void withholdNewestVersion(ScenarioRun run) throws IOException, InterruptedException {
         List<String> liars = run.selectSome(
                 run.injector.listMirrors(), run.injector.listMirrors().size() - 1);
-        run.cluster.setBehavior(run.declareFaulty(liars), Behavior.WITHHOLD_SYNC);
+        run.assignBehaviors(liars, List.of(Behavior.WITHHOLD_SYNC));
         run.sleepSeconds(3, 12);
         run.killNodes(run.injector.listOrigins());
         run.sleepSeconds(1, 2);
@@ -96,13 +115,24 @@ final class MirrorScenarios {
     }
 
     private static boolean hasTrueClusterTime(ScenarioRun run, ClusterNode origin) {
-        return run.cluster
-                .getProbe()
-                .fetchPath(origin, OriginStatus.PATH)
-                .join()
-                .map(body -> Json.decode(body, OriginStatus.class).clockOffsetMillis())
+        return run.fetchStatus(origin.id())
+                .map(OriginStatus::clockOffsetMillis)
                 .filter(offsetMillis -> Math.abs(offsetMillis) < 10_000)
                 .isPresent();
+    }
+
+    private static void flipBit(Path directory, ScenarioRun run) throws IOException {
+        try (Stream<Path> paths = Files.find(
+                directory,
+                Integer.MAX_VALUE,
+                (path, attributes) -> attributes.isRegularFile()
+                        && attributes.size() > 0
+                        && !path.endsWith(MirrorConfig.KEY_FILE_NAME))) {
+            Path file = run.selectOne(paths.sorted().toList());
+            byte[] content = Files.readAllBytes(file);
+            content[run.random.nextInt(content.length)] ^= (byte) (1 << run.random.nextInt(Byte.SIZE));
+            Files.write(file, content);
+        }
     }
 
     private static List<String> selectProcess(ScenarioRun run) {

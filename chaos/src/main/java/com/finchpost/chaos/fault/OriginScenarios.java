@@ -94,16 +94,31 @@ final class OriginScenarios {
         run.injector.startNodes(nodes);
     }
 
+    /** With their restart markers, the former followers must not wait for the former leader. */
+    static void restartOnlyMajority(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, false);
+        run.killNodes(run.injector.listOrigins());
+        run.injector.startNodes(majority);
+        holdMinorityFault(run);
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    /** Ends with a minority down, so that on three nodes one of the two remaining clocks is wrong. */
     static void skewLeaderClock(ScenarioRun run) throws IOException, InterruptedException {
-        String leader = run.declareFaulty(run.selectOrigins(1, true)).getFirst();
+        String leader = run.selectOrigins(1, true).getFirst();
         for (int minutes : run.selectSome(List.of(-10, 10), 2)) {
             run.injector.setClockError(leader, Duration.ofMinutes(minutes));
             holdMinorityFault(run);
         }
+        List<String> followers = run.selectSome(run.listOtherOrigins(List.of(leader)), run.getMinoritySize());
+        run.killNodes(followers);
+        run.sleepSeconds(4, 5);
+        holdMinorityFault(run);
         run.injector.setClockError(leader, Duration.ZERO);
+        run.injector.startNodes(followers);
     }
 
-    /** Half of the time, the leader dies before the first root of the new epoch is released. */
+    /** A third of the epochs are recoveries. Half of the time, the leader dies before the first root of the new epoch is released. */
     static void rotateKey(ScenarioRun run) throws IOException, InterruptedException {
         try (var admin = new AdminClient(run.cluster.getAdminConfig())) {
             TrustRoot current = admin.fetchOverview().decodeTrustRoots().getLast();
@@ -112,7 +127,7 @@ final class OriginScenarios {
                 offlineKeys.add(
                         KeyFiles.readKey(run.cluster.getNetworkFiles().getOfflineKeyFile(offlineKeys.size() + 1)));
             }
-            admin.rotateKey(NextEpoch.generate(current, offlineKeys, false));
+            admin.rotateKey(NextEpoch.generate(current, offlineKeys, run.random.nextInt(3) == 0));
         }
         if (run.random.nextBoolean()) {
             List<String> leader = run.selectOrigins(1, true);

@@ -7,8 +7,15 @@ import com.finchpost.checker.HistoryWriter;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.origin.OriginStatus;
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +23,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,6 +40,7 @@ public final class ScenarioRun {
 
     private final Expectations expectations;
     private final Set<String> faultyIds = new TreeSet<>();
+    private final Set<String> misbehavingIds = new HashSet<>();
     private final Set<String> supervisedIds = new HashSet<>();
     private boolean quorumLost;
 
@@ -62,6 +71,7 @@ public final class ScenarioRun {
             scenario.injectFaults(this);
             cluster.setBehavior(injector.listMirrors(), Behavior.HONEST);
             awaitRecovery();
+            reinstateMirrors();
             return true;
         } catch (UnmetExpectationException _) {
             return false;
@@ -125,8 +135,11 @@ public final class ScenarioRun {
     /** Gives {@code mirrors} the {@code behaviors} in a random order, repeating none until all are in use. */
     void assignBehaviors(List<String> mirrors, List<Behavior> behaviors) throws IOException {
         Iterator<Behavior> shuffled = Iterators.cycle(selectSome(behaviors, behaviors.size()));
-        for (String mirror : declareFaulty(mirrors)) {
-            cluster.setBehavior(List.of(mirror), shuffled.next());
+        misbehavingIds.addAll(mirrors);
+        for (var group : Multimaps.index(declareFaulty(mirrors), _ -> shuffled.next())
+                .asMap()
+                .entrySet()) {
+            cluster.setBehavior(group.getValue(), group.getKey());
         }
     }
 
@@ -141,6 +154,13 @@ public final class ScenarioRun {
                 "a majority acknowledges a new write",
                 () -> workload.findVersionWrittenAfter(start).isPresent() ? null : "none is acknowledged");
         return workload.findVersionWrittenAfter(start).orElseThrow();
+    }
+
+    Optional<OriginStatus> fetchStatus(String originId) {
+        return cluster.getProbe()
+                .fetchPath(cluster.getNode(originId), OriginStatus.PATH)
+                .join()
+                .map(body -> Json.decode(body, OriginStatus.class));
     }
 
     void awaitLookup() throws IOException, InterruptedException {
@@ -183,6 +203,31 @@ public final class ScenarioRun {
                 "every node serves the new write",
                 cluster.getNodes(),
                 node -> workload.lookupVersion(node.toAddress()) >= version);
+        // A mirror whose store never recovers would still answer, by forwarding.
+        awaitNodes(
+                "every mirror has its shards again",
+                cluster.getMirrors(),
+                node -> cluster.getProbe()
+                        .fetchPath(node, "/v1/shards")
+                        .join()
+                        .filter(body ->
+                                Json.MAPPER.readTree(body).path("shards").size() >= injector.getShardsPerMirror())
+                        .isPresent());
+    }
+
+    /** Otherwise the audits would delist every mirror in a long run. */
+    private void reinstateMirrors() throws IOException, InterruptedException {
+        try (var admin = new AdminClient(cluster.getAdminConfig())) {
+            for (MirrorRecord mirror : admin.fetchOverview().mirrors()) {
+                String id = mirror.entry().id();
+                if (mirror.entry().status() == DirectoryEntry.Status.DELISTED) {
+                    if (!misbehavingIds.contains(id)) {
+                        expectations.recordFailure("no honest mirror is delisted", id + ": " + mirror.statusReason());
+                    }
+                    admin.executeCommand(new OperatorCommand.SetDelisted(id, false, System.currentTimeMillis()));
+                }
+            }
+        }
     }
 
     private void awaitNodes(String name, List<ClusterNode> nodes, NodeCondition condition)
