@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Measures how quickly edits reach a fleet under read and write load, and what that costs the origin and the mirrors. */
 public final class DisseminationBenchmark {
-    /** A mirror of one shard has up to 300 open files, mostly connections to and from holders of other shards. */
-    private static final int MIRRORS_PER_PROCESS = 50;
+    /** A mirror of one shard has up to 200 open files, mostly connections to and from holders of other shards. */
+    private static final int MIRRORS_PER_PROCESS = 80;
 
     private DisseminationBenchmark() {}
 

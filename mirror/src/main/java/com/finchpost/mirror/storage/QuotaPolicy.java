@@ -8,13 +8,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * wrong estimate and other files in the data directory. Not thread-safe.
  */
 final class QuotaPolicy {
-    /** The rest of the quota is for compaction output and the write-ahead log. */
-    private static final double MAX_SHARD_FILL = 0.8;
+    /** Room for compaction output and the write-ahead log, within a tenth and a half of the quota. */
+    private static final long RESERVE_BYTES = 400_000_000;
 
     private static final double MAX_TOTAL_FILL = 0.95;
 
-    /** The gap to the limits above keeps a shard from being downloaded and deleted repeatedly. */
-    private static final double MAX_FILL_TO_ADD = 0.6;
+    /** A fraction of the shards' budget. The gap keeps a shard from being downloaded and deleted repeatedly. */
+    private static final double MAX_FILL_TO_ADD = 0.85;
 
     /** The store needs time to erase a dropped shard. */
     private static final long DROP_INTERVAL_NANOS = SECONDS.toNanos(60);
@@ -22,6 +22,7 @@ final class QuotaPolicy {
     private static final long ADD_INTERVAL_NANOS = MINUTES.toNanos(10);
 
     private final long quotaBytes;
+    private final long shardBudgetBytes;
     private int shardLimit = Integer.MAX_VALUE;
     private long shardBytes;
     private long previousUsedBytes = Long.MAX_VALUE;
@@ -30,6 +31,7 @@ final class QuotaPolicy {
 
     QuotaPolicy(long quotaBytes, long nowNanos) {
         this.quotaBytes = quotaBytes;
+        this.shardBudgetBytes = quotaBytes - Math.clamp(RESERVE_BYTES, quotaBytes / 10, quotaBytes / 2);
         this.nextDropNanos = nowNanos;
     }
 
@@ -44,7 +46,7 @@ final class QuotaPolicy {
         }
         long growthBytes = Math.max(0, usedBytes - previousUsedBytes);
         previousUsedBytes = usedBytes;
-        long fittingCount = (long) (MAX_SHARD_FILL * quotaBytes / Math.max(1, shardBytes));
+        long fittingCount = shardBudgetBytes / Math.max(1, shardBytes);
         boolean growsQuickly = growthBytes > quotaBytes / 100;
         if (usedBytes + growthBytes > MAX_TOTAL_FILL * quotaBytes && (growsQuickly || nowNanos - nextDropNanos >= 0)) {
             fittingCount = Math.min(fittingCount, Math.max(0, ownedCount - 1));
@@ -55,7 +57,7 @@ final class QuotaPolicy {
             nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
         } else if (shardLimit == ownedCount
                 && nowNanos - nextAddNanos >= 0
-                && usedBytes + shardBytes < MAX_FILL_TO_ADD * quotaBytes) {
+                && usedBytes + shardBytes < MAX_FILL_TO_ADD * shardBudgetBytes) {
             shardLimit++;
             nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
         }

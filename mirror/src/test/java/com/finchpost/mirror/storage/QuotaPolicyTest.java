@@ -12,7 +12,7 @@ class QuotaPolicyTest {
     @Test
     void firstDownloadedShardLimitsTheOthersBeforeTheQuotaIsReached() {
         assertThat(policy.updateShardLimit(16, 10, 20, 0)).isGreaterThanOrEqualTo(16);
-        assertThat(policy.updateShardLimit(16, 200, 210, SECONDS.toNanos(1))).isEqualTo(4);
+        assertThat(policy.updateShardLimit(16, 120, 130, SECONDS.toNanos(1))).isEqualTo(4);
     }
 
     @Test
