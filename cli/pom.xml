@@ -39,13 +39,30 @@
       <version>1.5.1</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.networknt</groupId>
+      <artifactId>json-schema-validator</artifactId>
+      <version>3.0.9</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../web/dashboard/static</directory>
+        <targetPath>com/finchpost/cli/dashboard</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
+          <!-- The manifest lists the dependencies, which can change without a class changing. -->
+          <forceCreation>true</forceCreation>
           <archive>
             <manifest>
               <mainClass>com.finchpost.cli.FinchpostCommand</mainClass>
@@ -60,7 +77,7 @@
         <version>3.8.1</version>
         <executions>
           <execution>
-            <phase>package</phase>
+            <phase>prepare-package</phase>
             <goals>
               <goal>copy-dependencies</goal>
             </goals>

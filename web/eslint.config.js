@@ -3,10 +3,12 @@ import { defineConfig } from 'eslint/config';
 import typescript from 'typescript-eslint';
 
 export default defineConfig({ ignores: ['**/dist/'] }, eslint.configs.recommended, {
-  files: ['**/*.ts'],
+  files: ['**/*.ts', 'dashboard/static/*.js'],
   extends: [typescript.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },
   rules: {
+    // tsc checks this, in JavaScript files too.
+    'no-undef': 'off',
     '@typescript-eslint/restrict-template-expressions': ['error', { allowNumber: true }],
     '@typescript-eslint/no-confusing-void-expression': ['error', { ignoreArrowShorthand: true }],
     '@typescript-eslint/no-floating-promises': [

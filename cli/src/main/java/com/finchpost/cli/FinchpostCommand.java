@@ -8,6 +8,7 @@ import com.finchpost.cli.bench.BenchCommand;
 import com.finchpost.cli.chaos.ChaosCommand;
 import com.finchpost.cli.client.LookupCommand;
 import com.finchpost.cli.client.WriteCommand;
+import com.finchpost.cli.dashboard.DashboardCommand;
 import com.finchpost.cli.demo.DemoCommand;
 import com.finchpost.cli.harness.ClusterCommand;
 import com.finchpost.cli.harness.GenerateCommand;
@@ -25,10 +26,13 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Predicate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 
 /** The entry point. Exit codes: 0 for success, 1 for a failure, 2 for a usage error. */
 @Command(
@@ -37,8 +41,9 @@ import picocli.CommandLine.Command;
         version = "finchpost 0.1.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
-        scope = CommandLine.ScopeType.INHERIT,
-        subcommands = {
+        scope = CommandLine.ScopeType.INHERIT)
+public final class FinchpostCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             LookupCommand.class,
             WriteCommand.class,
             DemoCommand.class,
@@ -51,20 +56,32 @@ import picocli.CommandLine.Command;
             OriginCommand.class,
             NetworkCommand.class,
             AdminCommand.class,
+            DashboardCommand.class,
             KeysCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
-            ReviewCommand.class,
-        })
-public final class FinchpostCommand {
+            ReviewCommand.class);
+
     private FinchpostCommand() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(List.of(arguments)::contains).execute(arguments));
     }
 
     public static CommandLine createCommandLine() {
-        return new CommandLine(new FinchpostCommand())
+        return createCommandLine(_ -> true);
+    }
+
+    /** Reflection over every subcommand would dominate start-up, so unselected ones get only their line in the help. */
+    private static CommandLine createCommandLine(Predicate<String> isSelected) {
+        CommandLine commandLine = new CommandLine(new FinchpostCommand());
+        for (Class<?> type : SUBCOMMANDS) {
+            Command command = requireNonNull(type.getAnnotation(Command.class));
+            CommandSpec helpEntry = CommandSpec.create();
+            helpEntry.usageMessage().description(command.description());
+            commandLine.addSubcommand(command.name(), isSelected.test(command.name()) ? type : helpEntry);
+        }
+        return commandLine
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
