@@ -1,0 +1,679 @@
+openapi: 3.1.0
+info:
+  title: Finchpost node API
+  version: 0.1.0
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    Every route of origin nodes and mirrors. An operation's tags name the node types that serve it.
+    Mirrors are untrusted: read reviews through a client library, which verifies each answer (protocol.md).
+    Every GET route also answers HEAD, and every route allows cross-origin requests. Later releases may add
+    members to JSON responses. An unknown member in a request is an error.
+tags:
+  - {name: origin, description: Served by origin nodes}
+  - {name: mirror, description: Served by mirrors}
+security: []
+paths:
+  /v1/lookup:
+    get:
+      operationId: queryRecords
+      tags: [origin, mirror]
+      summary: An answer with its proof from the data tree (protocol.md)
+      parameters:
+        - {$ref: '#/components/parameters/Query'}
+        - {$ref: '#/components/parameters/MinVersion'}
+        - {$ref: '#/components/parameters/FloorRoot'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        '409': {$ref: '#/components/responses/Behind'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+    post:
+      operationId: queryRecordsByPost
+      tags: [origin, mirror]
+      summary: The same, for parameters over 6,000 characters
+      requestBody: {$ref: '#/components/requestBodies/QueryString'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        '409': {$ref: '#/components/responses/Behind'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/directory:
+    get:
+      operationId: queryDirectory
+      tags: [origin, mirror]
+      summary: An answer with its proof from the directory tree (protocol.md)
+      parameters:
+        - {$ref: '#/components/parameters/Query'}
+        - {$ref: '#/components/parameters/MinVersion'}
+        - {$ref: '#/components/parameters/FloorRoot'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        '409': {$ref: '#/components/responses/Behind'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+    post:
+      operationId: queryDirectoryByPost
+      tags: [origin, mirror]
+      summary: The same, for parameters over 6,000 characters
+      requestBody: {$ref: '#/components/requestBodies/QueryString'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        '409': {$ref: '#/components/responses/Behind'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/root:
+    get:
+      operationId: getRoot
+      tags: [origin, mirror]
+      summary: The signed root that the node serves
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/trust:
+    get:
+      operationId: getTrustChain
+      tags: [origin, mirror]
+      summary: Up to 32 later trust roots
+      parameters:
+        - {name: after, in: query, required: true, description: The last key epoch that the caller has, schema: {$ref: '#/components/schemas/Count'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/time:
+    get:
+      operationId: getTimeProof
+      tags: [origin, mirror]
+      summary: A signed timestamp that covers the nonce
+      parameters:
+        - {name: nonce, in: query, required: true, description: 32 random bytes, schema: {$ref: '#/components/schemas/Base64Url'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/write:
+    post:
+      operationId: writeTransactions
+      tags: [origin]
+      summary: Apply transactions in order, each atomically and at most once (origin.md)
+      security: [token: [moderator]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/WriteRequest'}}}
+      responses:
+        '200':
+          description: One result per transaction
+          content: {application/json: {schema: {$ref: '#/components/schemas/WriteResponse'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/mirrors:
+    post:
+      operationId: enrolMirror
+      tags: [origin]
+      summary: Enrol a mirror, or update its settings
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/EnrolmentRequest'}}}
+      responses:
+        '200':
+          description: The mirror's entry
+          content: {application/json: {schema: {$ref: '#/components/schemas/DirectoryEntry'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/overview:
+    get:
+      operationId: getOverview
+      tags: [origin]
+      summary: The control state, without private keys
+      security: [token: [moderator]]
+      responses:
+        '200':
+          description: For a moderator, credentials and invitations are empty
+          content: {application/json: {schema: {$ref: '#/components/schemas/Overview'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/commands:
+    post:
+      operationId: executeCommand
+      tags: [origin]
+      summary: Change a credential, an invitation or a mirror
+      security: [token: [operator]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/OperatorCommand'}}}
+      responses:
+        '204': {description: Applied}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/keys:
+    post:
+      operationId: rotateKey
+      tags: [origin]
+      summary: Start the next key epoch
+      security: [token: [operator]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/KeyChange'}}}
+      responses:
+        '204': {description: Applied}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/members:
+    post:
+      operationId: changeMembers
+      tags: [origin]
+      summary: Replace the set of origin nodes; idempotent
+      security: [token: [operator]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/Membership'}}}
+      responses:
+        '204': {description: Applied}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/gate-override:
+    post:
+      operationId: overrideGate
+      tags: [origin]
+      summary: Let this node vote without its absent peers, which can lose writes (consensus.md)
+      security: [token: [operator]]
+      responses:
+        '204': {description: Applied}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/backups:
+    post:
+      operationId: createBackup
+      tags: [origin]
+      summary: Create a checkpoint on this node
+      security: [token: [operator]]
+      responses:
+        '200':
+          description: Kept until it is unread for 5 minutes
+          content: {application/json: {schema: {$ref: '#/components/schemas/Backup'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/backups/{id}/{file}:
+    get:
+      operationId: readBackupChunk
+      tags: [origin]
+      summary: Up to 4 MiB of a checkpoint file
+      security: [token: [operator]]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: file, in: path, required: true, schema: {type: string}}
+        - {name: offset, in: query, required: true, description: In bytes, schema: {$ref: '#/components/schemas/Count'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/section:
+    get:
+      operationId: getSection
+      tags: [origin, mirror]
+      summary: One bucket's proof, for a mirror that forwards a lookup (repair.md)
+      parameters:
+        - {$ref: '#/components/parameters/Query'}
+        - {name: bucket_hash, in: query, required: true, description: The hash of the bucket in a recent version, schema: {$ref: '#/components/schemas/Base64Url'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+    post:
+      operationId: getSectionByPost
+      tags: [origin, mirror]
+      summary: The same, for parameters over 6,000 characters
+      requestBody: {$ref: '#/components/requestBodies/QueryString'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/shards:
+    get:
+      operationId: getReadyShards
+      tags: [origin, mirror]
+      summary: The shards that the node holds completely
+      responses:
+        '200':
+          description: An origin node reports a single shard
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReadyShards'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/manifest:
+    get:
+      operationId: getManifest
+      tags: [mirror]
+      summary: The newest manifest that the mirror has applied (sync.md)
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/feed/announcement:
+    get:
+      operationId: getAnnouncement
+      tags: [origin, mirror]
+      summary: The versions that the node offers; with parameters, a long poll of up to 5 s (sync.md)
+      security: [{}, mirrorCredential: []]
+      parameters:
+        - {name: from, in: query, description: The versions that end the poll, schema: {$ref: '#/components/schemas/TopicVersions'}}
+        - {name: epoch, in: query, description: Any other key epoch ends the poll, schema: {$ref: '#/components/schemas/Count'}}
+        - {name: root, in: query, description: A root above this version ends the poll, schema: {$ref: '#/components/schemas/Count'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/feed/payloads:
+    get:
+      operationId: getPayloads
+      tags: [origin, mirror]
+      summary: A batch of manifests, summaries and deltas (sync.md)
+      security: [{}, mirrorCredential: []]
+      parameters:
+        - {name: from, in: query, required: true, description: The first version of each topic, schema: {$ref: '#/components/schemas/TopicVersions'}}
+        - {name: wait, in: query, description: 1 holds the request for up to 5 s, schema: {$ref: '#/components/schemas/Count'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/repair/top-tree:
+    post:
+      operationId: compareTopTree
+      tags: [origin, mirror]
+      summary: The top-tree nodes that differ from the fingerprints sent (repair.md)
+      requestBody: {$ref: '#/components/requestBodies/Repair'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/repair/matches:
+    post:
+      operationId: matchRanges
+      tags: [origin, mirror]
+      summary: Which of the fingerprinted key ranges match (repair.md)
+      requestBody: {$ref: '#/components/requestBodies/Repair'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/repair/records:
+    post:
+      operationId: getRangeRecords
+      tags: [origin, mirror]
+      summary: The records of key ranges, with proofs (repair.md)
+      requestBody: {$ref: '#/components/requestBodies/Repair'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/status:
+    get:
+      operationId: getStatus
+      tags: [origin, mirror]
+      summary: The node's own, unsigned report
+      responses:
+        '200':
+          description: Depends on the node type
+          content: {application/json: {schema: {$ref: '#/components/schemas/NodeStatus'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /:
+    get:
+      operationId: getStatusPage
+      tags: [mirror]
+      summary: The status as a web page
+      responses:
+        '200': {description: A page without scripts, content: {text/html: {}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [origin, mirror]
+      summary: Succeeds while the process serves HTTP
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [origin, mirror]
+      summary: Succeeds while the node can answer lookups; otherwise 503 with the cause
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [origin, mirror]
+      summary: Prometheus metrics (monitoring.md)
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The token in admin.json. The operator role includes the moderator role.
+    mirrorCredential:
+      type: apiKey
+      in: header
+      name: finchpost-mirror
+      description: A mirror's id and signature (sync.md).
+  parameters:
+    Query: {name: q, in: query, required: true, description: An encoded query, schema: {$ref: '#/components/schemas/Base64Url'}}
+    MinVersion: {name: min_version, in: query, description: The client's version floor, schema: {$ref: '#/components/schemas/Count'}}
+    FloorRoot: {name: root, in: query, description: The floor's signed root, schema: {$ref: '#/components/schemas/Base64Url'}}
+  requestBodies:
+    QueryString: {required: true, description: The query string of the GET form, content: {text/plain: {}}}
+    Repair: {required: true, description: At most 256 KiB, content: {application/octet-stream: {}}}
+  responses:
+    Binary: {description: The encoding that protocol.md or the named page defines, content: {application/octet-stream: {}}}
+    Text: {description: UTF-8 text, content: {text/plain: {}}}
+    Behind: {description: The node is behind min_version. The body is its signed root., content: {text/plain: {}}}
+    Refused:
+      description: >-
+        The request changed nothing, and the body names the cause: invalid (400), no valid credential (401),
+        insufficient role (403), not on this node (404), a conflict (409), too large (413) or overload (429).
+      headers: {Retry-After: {description: Seconds; with 429, schema: {type: integer}}}
+      content: {text/plain: {}}
+    Unavailable:
+      description: Try another node. After status 500, the outcome of a write is unknown.
+      headers: {Retry-After: {description: Seconds; with 503, schema: {type: integer}}}
+      content: {text/plain: {}}
+  schemas:
+    Count: {type: integer, format: int64, minimum: 0}
+    Timestamp: {type: integer, format: int64, description: Milliseconds since 1970}
+    Base64Url: {type: string, pattern: '^[A-Za-z0-9_-]*$'}
+    Label: {type: string, pattern: '^[a-z0-9][a-z0-9-]{0,62}$'}
+    SignedNote: {type: string, description: A signed note (protocol.md)}
+    TopicVersions: {type: string, pattern: '^(\d+:\d+(,\d+:\d+)*)?$', description: 'TOPIC:VERSION pairs'}
+    ShardIndexes: {type: array, items: {type: integer, minimum: 0}}
+    WriteRequest:
+      type: object
+      required: [transactions]
+      properties:
+        transactions: {type: array, maxItems: 10000, items: {$ref: '#/components/schemas/Transaction'}}
+    Transaction:
+      type: object
+      required: [id, operations]
+      properties:
+        id: {type: string, pattern: '^[!-~]{1,128}$', description: The idempotency key}
+        preconditions: {type: array, items: {$ref: '#/components/schemas/Precondition'}}
+        operations: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Operation'}}
+    Operation:
+      description: put needs key and value, delete needs key, and delete_company takes neither.
+      type: object
+      required: [op, company]
+      properties:
+        op: {enum: [put, delete, delete_company]}
+        company: {type: string, examples: [shop.example]}
+        key: {type: string, examples: [score, review/17]}
+        value: {type: string}
+    Precondition:
+      description: Has exactly one of exists and value.
+      type: object
+      required: [company, key]
+      properties:
+        company: {type: string}
+        key: {type: string}
+        exists: {type: boolean}
+        value: {type: string}
+    WriteResponse:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: '#/components/schemas/WriteResult'}}
+    WriteResult:
+      description: An acknowledged result has a version, the others a reason. After unknown, retry with the same id.
+      type: object
+      required: [id, outcome]
+      properties:
+        id: {type: string}
+        outcome: {enum: [acknowledged, refused, unknown]}
+        version: {type: integer, format: int64}
+        reason: {type: string}
+    EnrolmentRequest:
+      type: object
+      required: [statement]
+      properties:
+        statement: {type: string, description: A note signed with the mirror's key (origin.md)}
+        invitation_secret: {type: string}
+    DirectoryEntry:
+      type: object
+      required: [id, region, url, weight, status, key, operator, shard_count, shards]
+      properties:
+        id: {$ref: '#/components/schemas/Label'}
+        region: {$ref: '#/components/schemas/Label'}
+        url: {type: string}
+        weight: {type: integer, format: int64}
+        status: {enum: [online, offline, delisted]}
+        key: {type: string}
+        operator: {type: string}
+        shard_count: {type: integer, format: int64}
+        shards: {$ref: '#/components/schemas/ShardIndexes'}
+    NodeAddress:
+      type: object
+      required: [id, url, region, weight]
+      properties:
+        id: {$ref: '#/components/schemas/Label'}
+        url: {type: string}
+        region: {$ref: '#/components/schemas/Label'}
+        weight: {type: integer, format: int64}
+    Member:
+      type: object
+      required: [id, address]
+      properties:
+        id: {type: string}
+        address: {type: string}
+    Overview:
+      type: object
+      required: [trust_roots, allow_private_addresses, members, origins, mirrors, credentials, invitations]
+      properties:
+        trust_roots: {type: array, items: {$ref: '#/components/schemas/SignedNote'}}
+        ca_certificate: {type: string}
+        allow_private_addresses: {type: boolean}
+        members: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        origins: {type: array, items: {$ref: '#/components/schemas/NodeAddress'}}
+        mirrors: {type: array, items: {$ref: '#/components/schemas/MirrorRecord'}}
+        credentials: {type: array, items: {$ref: '#/components/schemas/Credential'}}
+        invitations: {type: array, items: {$ref: '#/components/schemas/Invitation'}}
+    MirrorRecord:
+      type: object
+      required: [entry, status_since_millis, status_reason]
+      properties:
+        entry: {$ref: '#/components/schemas/DirectoryEntry'}
+        enrolment: {$ref: '#/components/schemas/Enrolment'}
+        status_since_millis: {$ref: '#/components/schemas/Timestamp'}
+        status_reason: {type: string}
+    Enrolment:
+      type: object
+      required: [disk_quota_bytes, sequence]
+      properties:
+        disk_quota_bytes: {type: integer, format: int64}
+        sequence: {type: integer, format: int64}
+        invitation_id: {type: string}
+    Credential:
+      type: object
+      required: [name, role, token_hash]
+      properties:
+        name: {$ref: '#/components/schemas/Label'}
+        role: {enum: [moderator, operator]}
+        token_hash: {type: string}
+    Invitation:
+      type: object
+      required: [operator, token_hash, remaining_count, expires_at_millis]
+      properties:
+        operator: {$ref: '#/components/schemas/Label'}
+        token_hash: {type: string}
+        remaining_count: {type: integer, format: int64}
+        expires_at_millis: {$ref: '#/components/schemas/Timestamp'}
+    OperatorCommand:
+      oneOf:
+        - {$ref: '#/components/schemas/AddCredential'}
+        - {$ref: '#/components/schemas/RevokeCredential'}
+        - {$ref: '#/components/schemas/AddInvitation'}
+        - {$ref: '#/components/schemas/RevokeById'}
+        - {$ref: '#/components/schemas/SetDelisted'}
+    AddCredential:
+      type: object
+      required: [type, credential]
+      properties:
+        type: {const: add_credential}
+        credential: {$ref: '#/components/schemas/Credential'}
+    RevokeCredential:
+      type: object
+      required: [type, name]
+      properties:
+        type: {const: revoke_credential}
+        name: {type: string}
+    AddInvitation:
+      type: object
+      required: [type, invitation]
+      properties:
+        type: {const: add_invitation}
+        invitation: {$ref: '#/components/schemas/Invitation'}
+    RevokeById:
+      type: object
+      required: [type, id]
+      properties:
+        type: {enum: [revoke_invitation, revoke_mirror]}
+        id: {type: string}
+    SetDelisted:
+      type: object
+      required: [type, id, delisted, now_millis]
+      properties:
+        type: {const: set_delisted}
+        id: {type: string}
+        delisted: {type: boolean}
+        now_millis: {$ref: '#/components/schemas/Timestamp'}
+    KeyChange:
+      type: object
+      required: [trust_root, online_key]
+      properties:
+        trust_root: {$ref: '#/components/schemas/SignedNote'}
+        online_key: {type: string, description: The private key}
+    Membership:
+      type: object
+      required: [members, origins]
+      properties:
+        members: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        origins: {type: array, items: {$ref: '#/components/schemas/NodeAddress'}}
+    Backup:
+      type: object
+      required: [id, file_sizes]
+      properties:
+        id: {type: string}
+        file_sizes: {type: object, additionalProperties: {$ref: '#/components/schemas/Count'}}
+    ReadyShards:
+      type: object
+      required: [format, latest_version, shard_count, shards]
+      properties:
+        format: {const: 1}
+        latest_version: {type: integer, format: int64}
+        shard_count: {type: integer, format: int64}
+        shards: {$ref: '#/components/schemas/ShardIndexes'}
+    NodeStatus:
+      oneOf:
+        - {$ref: '#/components/schemas/OriginStatus'}
+        - {$ref: '#/components/schemas/MirrorStatus'}
+    OriginStatus:
+      type: object
+      required: [id, role, ready, leader, version, signed_version, signing_age_millis, key_epoch, log]
+      properties:
+        id: {type: string}
+        role: {const: origin}
+        ready: {type: boolean}
+        problem: {type: string}
+        leader: {type: boolean}
+        version: {type: integer, format: int64}
+        signed_version: {type: integer, format: int64}
+        signing_age_millis: {type: integer, format: int64}
+        key_epoch: {type: integer, format: int64}
+        clock_offset_millis: {type: integer, format: int64}
+        log: {$ref: '#/components/schemas/LogStatus'}
+    LogStatus:
+      type: object
+      required: [node_id, term, members, commit_index, applied_index, gate_state]
+      properties:
+        node_id: {type: string}
+        term: {type: integer, format: int64}
+        leader_id: {type: string}
+        members: {type: array, items: {$ref: '#/components/schemas/Member'}}
+        commit_index: {type: integer, format: int64}
+        applied_index: {type: integer, format: int64}
+        gate_state: {enum: [awaiting_checkpoint, awaiting_peers, catching_up, open]}
+        wait_reason: {type: string}
+    MirrorStatus:
+      type: object
+      required: [format, id, key, time_millis, uptime_seconds, fresh, synced, storage, traffic, sync, problems]
+      properties:
+        format: {const: 1}
+        id: {type: string}
+        key: {type: string}
+        time_millis: {$ref: '#/components/schemas/Timestamp'}
+        uptime_seconds: {type: integer, format: int64}
+        version: {type: integer, format: int64}
+        signed_at_millis: {$ref: '#/components/schemas/Timestamp'}
+        fresh: {type: boolean}
+        synced: {type: boolean}
+        directory_entry: {$ref: '#/components/schemas/DirectoryEntry'}
+        storage: {$ref: '#/components/schemas/MirrorStorage'}
+        traffic: {$ref: '#/components/schemas/MirrorTraffic'}
+        sync: {$ref: '#/components/schemas/SyncStatus'}
+        certificate_expiry_millis: {$ref: '#/components/schemas/Timestamp'}
+        problems: {type: array, items: {$ref: '#/components/schemas/MirrorProblem'}}
+    MirrorStorage:
+      type: object
+      required: [assigned, held_shards, ready_shards, held_bucket_count, remaining_bucket_count, used_bytes]
+      properties:
+        assigned: {type: boolean}
+        held_shards: {$ref: '#/components/schemas/ShardIndexes'}
+        ready_shards: {$ref: '#/components/schemas/ShardIndexes'}
+        held_bucket_count: {type: integer, format: int64}
+        remaining_bucket_count: {type: integer, format: int64}
+        used_bytes: {type: integer, format: int64}
+        quota_bytes: {type: integer, format: int64}
+    MirrorTraffic:
+      type: object
+      required: [client_request_count, shed_request_count, sent_bytes, received_bytes, monthly_bytes, monthly_cap_exhausted]
+      properties:
+        client_request_count: {type: integer, format: int64}
+        shed_request_count: {type: integer, format: int64}
+        sent_bytes: {type: integer, format: int64}
+        received_bytes: {type: integer, format: int64}
+        monthly_bytes: {type: integer, format: int64}
+        monthly_cap_bytes: {type: integer, format: int64}
+        monthly_cap_exhausted: {type: boolean}
+    SyncStatus:
+      type: object
+      required: [starved, starved_shards, upstreams, subscriber_count]
+      properties:
+        newest_version: {type: integer, format: int64}
+        starved: {type: boolean}
+        starved_shards: {$ref: '#/components/schemas/ShardIndexes'}
+        upstreams: {type: array, items: {$ref: '#/components/schemas/Upstream'}}
+        subscriber_count: {type: integer, format: int64}
+        origin_failure: {type: string}
+        apply_failure: {type: string}
+    Upstream:
+      type: object
+      required: [id, region, origin, received_bytes]
+      properties:
+        id: {type: string}
+        region: {type: string}
+        origin: {type: boolean}
+        announced_version: {type: integer, format: int64}
+        received_bytes: {type: integer, format: int64}
+    MirrorProblem:
+      description: volunteer.md lists the codes.
+      type: object
+      required: [code, cause, remedy]
+      properties:
+        code: {type: string}
+        cause: {type: string}
+        remedy: {type: string}

@@ -1,0 +1,165 @@
+# promtool test rules packaging/prometheus/alerts.test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy network with one leader election fires nothing
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_signing_age_seconds', values: 1x3 4 1x200}
+      - {series: 'finchpost_origin_signed_version', values: 1+15x200}
+      - {series: 'finchpost_origin_quorum', values: 1x3 0 1x200}
+      - {series: 'finchpost_origin_ready', values: 1x3 0 1x200}
+      - {series: 'finchpost_origin_min_shard_copies{region="europe"}', values: 3x200}
+      - {series: 'finchpost_mirror_root_age_seconds', values: 3x200}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 60s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 75s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples: []
+
+  - name: signing that stops at 60 s fires 45 s later
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_signing_age_seconds', values: 0x4 15+15x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 90s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 105s
+        exp_samples: [{value: 1}]
+
+  - name: a crash loop that resets the signing age still fires
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_signing_age_seconds', values: 0x4 5x20}
+      - {series: 'finchpost_origin_signed_version', values: 1+15x4 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 60s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 75s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 5m
+        exp_samples: [{value: 1}]
+
+  - name: losing every origin node after 60 s fires 30 s later
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_quorum', values: 1x4 stale}
+      - {series: 'up{job="finchpost-origin"}', values: 1x4 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostQuorumLost"})
+        eval_time: 75s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostQuorumLost"})
+        eval_time: 90s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostOriginNodeNotReady"})
+        eval_time: 4m
+        exp_samples: [{value: 1}]
+
+  - name: an isolated node fires only its own alert
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_quorum{instance="a"}', values: 1x40}
+      - {series: 'finchpost_origin_quorum{instance="b"}', values: 0x40}
+      - {series: 'finchpost_origin_ready{instance="b"}', values: 0x40}
+      - {series: 'finchpost_origin_min_shard_copies{instance="b", region="europe"}', values: 0x40}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostOriginNodeNotReady"})
+        eval_time: 10m
+        exp_samples: [{value: 1}]
+
+  - name: coverage alerts fire per region
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_ready', values: 1x130}
+      - {series: 'finchpost_origin_min_shard_copies{region="africa"}', values: 0x130}
+      - {series: 'finchpost_origin_min_shard_copies{region="asia"}', values: 2x130}
+      - {series: 'finchpost_origin_min_shard_copies{region="europe"}', values: 3x130}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostShardUncovered"})
+        eval_time: 5m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostShardCoverageLow"})
+        eval_time: 29m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostShardCoverageLow"})
+        eval_time: 30m
+        exp_samples: [{value: 2}]
+
+  - name: a certificate that lasts 7 days and 10 minutes fires after 25 minutes
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_certificate_expiry_timestamp_seconds', values: 605400x130}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostCertificateExpiring"})
+        eval_time: 24m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostCertificateExpiring"})
+        eval_time: 26m
+        exp_samples: [{value: 1}]
+
+  - name: a slow clock fires
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_clock_offset_seconds', values: -3x30}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostClockOffset"})
+        eval_time: 5m
+        exp_samples: [{value: 1}]
+
+  - name: a delisting fires for an hour
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_mirrors{status="delisted"}', values: 2x260 3x300}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 62m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 70m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 130m
+        exp_samples: []
+
+  - name: a mirror without updates fires 210 s before its root expires
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_mirror_root_age_seconds', values: 0+15x130}
+      - {series: 'finchpost_mirror_synced', values: 0x130}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorRootOld"})
+        eval_time: 60s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorRootOld"})
+        eval_time: 90s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorNotSynced"})
+        eval_time: 30m
+        exp_samples: [{value: 1}]
+
+  - name: monthly traffic fires above 90% of the cap
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_monthly_traffic_bytes', values: 89 91}
+      - {series: 'finchpost_monthly_traffic_cap_bytes', values: 100 100}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMonthlyTrafficHigh"})
+        eval_time: 0s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMonthlyTrafficHigh"})
+        eval_time: 15s
+        exp_samples: [{value: 1}]

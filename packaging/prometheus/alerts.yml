@@ -1,0 +1,72 @@
+# Expects the scrape jobs finchpost-origin and finchpost-mirror; see docs/monitoring.md.
+groups:
+  - name: finchpost
+    interval: 15s
+    rules:
+      # A root lasts 300 s. The second condition covers a crash loop, in which each restart resets the signing age.
+      - alert: FinchpostSigningStopped
+        expr: >-
+          min(finchpost_origin_signing_age_seconds) > 30
+          or max(finchpost_origin_signed_version) <= max(finchpost_origin_signed_version offset 45s)
+        labels: {severity: critical}
+        annotations:
+          summary: No origin node signs. Every lookup fails 5 minutes after the last signature.
+      # Also fires if no origin node can be scraped.
+      - alert: FinchpostQuorumLost
+        expr: absent(finchpost_origin_quorum == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: No origin node reports contact with a majority.
+      - alert: FinchpostOriginNodeNotReady
+        expr: up{job="finchpost-origin"} == 0 or finchpost_origin_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: An origin node is down or not ready.
+      - alert: FinchpostClockOffset
+        expr: abs(finchpost_origin_clock_offset_seconds) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An origin node's clock differs from cluster time by over 2 s.
+      - alert: FinchpostShardUncovered
+        expr: max by (region) (finchpost_origin_min_shard_copies and on (instance) finchpost_origin_ready == 1) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A shard has no online mirror in this region.
+      - alert: FinchpostShardCoverageLow
+        expr: max by (region) (finchpost_origin_min_shard_copies and on (instance) finchpost_origin_ready == 1) < 3
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A shard has fewer than 3 online mirrors in this region.
+      - alert: FinchpostMirrorDelisted
+        expr: max(finchpost_origin_mirrors{status="delisted"}) > max(finchpost_origin_mirrors{status="delisted"} offset 1h)
+        labels: {severity: warning}
+        annotations:
+          summary: More mirrors are delisted than an hour ago.
+      - alert: FinchpostCertificateExpiring
+        expr: finchpost_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The HTTPS certificate expires within 7 days.
+      - alert: FinchpostMirrorRootOld
+        expr: finchpost_mirror_root_age_seconds > 60
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: The mirror's root is over 60 s old. Clients reject it at 300 s.
+      - alert: FinchpostMirrorNotSynced
+        expr: up{job="finchpost-mirror"} == 0 or finchpost_mirror_synced == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The mirror is down or lacks assigned data.
+      - alert: FinchpostMonthlyTrafficHigh
+        expr: finchpost_monthly_traffic_bytes / finchpost_monthly_traffic_cap_bytes > 0.9
+        labels: {severity: warning}
+        annotations:
+          summary: The node has used 90% of its monthly traffic cap.
