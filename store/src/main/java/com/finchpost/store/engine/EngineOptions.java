@@ -73,9 +73,10 @@ final class EngineOptions implements AutoCloseable {
             // The prefix filter lets a seek skip the levels that hold no value of its partition.
             case VALUES ->
                 options.useCappedPrefixExtractor(KeySpace.PARTITION_PREFIX_BYTES)
-                        .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                        .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
-                        .setBottommostCompressionOptions(SharedResources.FAST_ZSTD);
+
+                        // One codec on all levels lets sorted writes move down without being recompressed.
+                        .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+                        .setCompressionOptions(SharedResources.FAST_ZSTD);
         };
     }
 

@@ -1,5 +1,6 @@
 package com.finchpost.store.engine;
 
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -57,6 +58,9 @@ final class SharedResources {
 
     /** Unlinks the extracted library once it is mapped. RocksDB's own loader leaks that file on SIGKILL. */
     private static void loadNativeLibrary() {
+        // zstd-jni resolves its functions in every loaded library, and RocksDB exports another version of them. Binding
+        // them first rules out a race that would mix the two.
+        var _ = Zstd.compressBound(0);
         try {
             Path directory = Files.createTempDirectory("finchpost-rocksdb");
             NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
