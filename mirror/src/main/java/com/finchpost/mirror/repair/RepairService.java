@@ -52,6 +52,9 @@ public final class RepairService implements AutoCloseable {
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
+    /** Limits the records that are fetched in vain while the disk is full. */
+    private static final Duration FAILURE_INTERVAL = Duration.ofSeconds(10);
+
     /** Well within the time for which sources keep a version. */
     private static final Duration RESYNCHRONIZATION_TIMEOUT = Duration.ofSeconds(10);
 
@@ -131,9 +134,9 @@ public final class RepairService implements AutoCloseable {
                     new FixedVersionTarget(opened.getStore(), header, topTreeJob.getTopTree()).createDirectoryJob(),
                     header,
                     deadlineNanos);
-        } catch (StoreCorruptionException e) {
-            opened.discardCorruptData();
-            throw new IOException("Stored directory was corrupt and has been discarded", e);
+        } catch (StoreException e) {
+            opened.reportStoreFailure();
+            throw new IOException("Cannot store the directory: " + e.getMessage(), e);
         } finally {
             partialTopTree = topTreeJob.getTopTree();
         }
@@ -225,6 +228,7 @@ public final class RepairService implements AutoCloseable {
         if (opened == null) {
             opened = new StoreWriter(replica, storeDirectory, bucketBits);
             writer = opened;
+            replica.setCorruptionListener((_, _) -> requireNonNull(writer).reportStoreFailure());
             thread.start();
         }
         return opened;
@@ -276,11 +280,13 @@ public final class RepairService implements AutoCloseable {
                 Duration delay = IDLE_INTERVAL;
                 try {
                     delay = runRepairPass(opened, scrubber);
-                } catch (StoreException e) {
-                    // The next pass starts by discarding any corrupt data.
-                    LOG.warn("Repair could not use the store: {}", e.getMessage());
+                } catch (StoreCorruptionException e) {
+                    LOG.warn("Store is corrupt: {}", e.getMessage());
+                    opened.reportStoreFailure();
                 } catch (RuntimeException e) {
-                    LOG.warn("Repair pass failed and will be retried", e);
+                    LOG.warn("Repair failed and will be retried in {} s", FAILURE_INTERVAL.toSeconds(), e);
+                    opened.reportStoreFailure();
+                    delay = FAILURE_INTERVAL;
                 }
                 var _ = wakeups.tryAcquire(delay.toNanos(), NANOSECONDS);
                 wakeups.drainPermits();
@@ -292,11 +298,12 @@ public final class RepairService implements AutoCloseable {
 
     /** Returns the delay before the next pass. */
     private Duration runRepairPass(StoreWriter opened, Scrubber scrubber) throws InterruptedException {
+        opened.recoverFromCorruption();
         ShardRepairer directory = directoryRepairer;
         if (directory == null) {
             return IDLE_INTERVAL;
         }
-        opened.discardCorruptData();
+
         Ownership owned = ownership;
         if (owned != null) {
             opened.retainShards(owned.shardCount(), owned.shards());

@@ -18,11 +18,14 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +54,12 @@ final class StoreWriter implements AutoCloseable {
 
     /** The applied versions since the last resynchronisation, oldest first. Replaced under the lock. */
     private volatile List<AppliedVersion> history = List.of();
+
+    private final AtomicBoolean corruptionSuspected = new AtomicBoolean();
+
+    /** Recovery reads every file. Meanwhile versions are published without being stored, to keep the mirror fresh. */
+    @GuardedBy("this")
+    private boolean recovering;
 
     private record AppliedVersion(
             FixedVersionTarget target, long appliedNanos, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
@@ -113,7 +122,7 @@ final class StoreWriter implements AutoCloseable {
     synchronized void applyVersion(
             VersionHeader header, TopTree topTree, List<Mutation> dataMutations, List<Mutation> directoryMutations) {
         try {
-            if (!dataMutations.isEmpty() || !directoryMutations.isEmpty()) {
+            if (!recovering && !(dataMutations.isEmpty() && directoryMutations.isEmpty())) {
                 commitTransaction(transaction -> {
                     dataMutations.forEach(mutation -> transaction.apply(TreeId.DATA, mutation));
                     directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
@@ -121,6 +130,7 @@ final class StoreWriter implements AutoCloseable {
             }
         } catch (StoreException e) {
             LOG.error("Cannot store version {}: {}", header.version(), e.getMessage());
+            reportStoreFailure();
         }
         publishVersion(
                 header,
@@ -129,10 +139,31 @@ final class StoreWriter implements AutoCloseable {
                 history.subList(history.size() < MAX_TRACKED_VERSIONS ? 0 : 1, history.size()));
     }
 
-    /** Empties the buckets in which the store has detected corruption, if any. */
-    synchronized void discardCorruptData() {
-        store.discardCorruptData();
-        replica.replaceLatestSnapshot(store.openSnapshot());
+    /** Makes the next {@link #recoverFromCorruption} check the store. Does not block. */
+    void reportStoreFailure() {
+        corruptionSuspected.set(true);
+    }
+
+    /** After a reported failure, empties the buckets in which the store has detected corruption. One thread calls it. */
+    void recoverFromCorruption() {
+        if (!corruptionSuspected.getAndSet(false)) {
+            return;
+        }
+        synchronized (this) {
+            recovering = true;
+        }
+        try {
+            // Native calls pin a virtual thread's carrier, of which a one-core mirror has only one.
+            CompletableFuture.runAsync(
+                            store::discardCorruptData,
+                            Thread.ofPlatform().daemon().name("store-recovery")::start)
+                    .join();
+        } finally {
+            synchronized (this) {
+                recovering = false;
+                replica.replaceLatestSnapshot(store.openSnapshot());
+            }
+        }
     }
 
     /** Pins a recent version for one repair step. A version must have been published. */
@@ -212,16 +243,6 @@ final class StoreWriter implements AutoCloseable {
     }
 
     private void commitTransaction(Consumer<WriteTransaction> changes) {
-        try {
-            commitOnce(changes);
-        } catch (StoreCorruptionException e) {
-            LOG.warn("Discarding corrupt data: {}", e.getMessage());
-            discardCorruptData();
-            commitOnce(changes);
-        }
-    }
-
-    private void commitOnce(Consumer<WriteTransaction> changes) {
         try (WriteTransaction transaction = store.beginTransaction()) {
             changes.accept(transaction);
             // A write that is lost in a crash is one more differing bucket.

@@ -1,0 +1,67 @@
+# Repair
+
+## Problem
+
+A mirror returns with an empty, old or damaged store while 300 edits a second continue. It must move at
+most 1.2 times the changed bytes, from peers that may lie, and finish although the root never stops.
+Reviews per company are heavy-tailed, and edits fall on companies in proportion to their records, so a
+*changed* bucket is far larger than the average of 57 records.
+
+## What to transfer
+
+`experiments/repair-granularity/run '' 8 128,8 256,32,4`: 233,472 generated records in 4,096 buckets and the
+generator's edit stream. Cells are request plus response bodies, top tree included, divided by the raw
+bytes of the changed records. These are counts, so each is one run. A day at full size is 0.43 edits per record.
+
+| Method | 0.001 edits per record | 0.02 | 0.43 |
+|---|---|---|---|
+| Whole changed buckets, zstd (computed, not transferred) | 141.5 | 20.8 | 1.56 |
+| One fingerprint per local record | 2.19 | 0.727 | 0.399 |
+| First compare subtrees of 8 records | 1.40 | 0.619 | 0.397 |
+| **Subtrees of 128, then 8** | **1.03** | **0.604** | **0.397** |
+| Subtrees of 256, 32, then 4 | 1.01 | 0.607 | 0.398 |
+| Floor: the changed records as one zstd frame | 0.447 | 0.383 | 0.364 |
+
+Whole buckets miss the target even after a day. Plain fingerprints would do for a day, but not for an
+outage of a few minutes, just past the feed's retention, which is the more common case. The fourth round
+trip buys 2% there and nothing elsewhere.
+
+Considered and not built:
+
+- **Walking the source's trie by path.** A path is valid in one version only, so a long walk either pins a
+  version at the source or restarts. Requester-side fingerprints and key intervals need no such state.
+- **Source-chosen range boundaries.** Branch hashes do not commit to key prefixes, so a false boundary
+  shows only when *another* source fails to match it, and the wrong peer is blamed. In the chosen format
+  each response proves itself against the bucket hash.
+- **Invertible Bloom filters.** They need an estimate of the difference, and the table leaves at most 9% to
+  gain after a day.
+
+## Not chasing the root
+
+Deltas carry whole records. So the mirror applies them to unrepaired buckets too, remembers the keys of the
+last 64 versions, and drops from a patch every key touched since the patch's version. No delta is
+buffered or replayed, and each step can pin a newer version. `RepairServiceTest` copies a bucket of 30,000
+records in one pass while each version edits it on both sides of the cursor.
+
+## Failures and wrong guesses
+
+- **Pinning "two versions back" never ends when versions stop.** The lag was meant to ensure that sources
+  have the version. A test dropped the last delta before a pause, and repair kept restoring the older
+  state. The pin is now the newest version that is 1.5 s old, at most two back.
+- **The store already rehashes what it reads.** The first version hashed every value again in lookups,
+  repair responses and the scrub. That code is gone.
+- **Recovery from bit rot held the writer's lock** while it read every file, which on a large store would
+  have stopped versions for as long. Found by reading, not measured. Versions are now published unstored
+  during recovery, and their buckets are repaired afterwards.
+- **The first fleet run measured the machine.** At a load average of 80 to 130 on 32 cores, repair took 35 s
+  at the median and moved 1.20 times the zstd floor, against 1.06 in a later, smaller run; probably because a shed
+  request has already sent its fingerprints. It also exposed a collapse of lookups; see
+  [partial-mirrors.md](partial-mirrors.md).
+
+## Seeding
+
+Filling an empty disk uses the same steps, with no fingerprints. With 1M records on one core, two runs took
+80 and 92 s: 40% of the CPU time was RocksDB compaction, 9% flushes and 12% the JIT compiler, and 5.3 GB were
+written for a store of 0.78 GB. Ingesting sorted table files would remove most of that half. It was not
+built: one core already fills a 40 Mbit/s link, and ingested files cannot be merged with the deltas that
+arrive for the same buckets, so it would be a second path.
