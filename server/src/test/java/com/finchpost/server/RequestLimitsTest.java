@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
@@ -13,15 +14,19 @@ import com.finchpost.transport.TransportException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -196,6 +201,44 @@ class RequestLimitsTest extends ServerFixture {
     }
 
     @Test
+    void saturatedEventLoopShedsLookupsThenConnectionsAndRecovers() throws Exception {
+        HttpServer server =
+                startServer(ServerConfig.loopback(0), closeAfterTest(NodeRuntime.create(EventLoops.create(1))));
+        server.router().get("/costly", TrafficClass.CLIENT, request -> {
+            // Stands for CPU time on the event loop.
+            Thread.sleep(request.requireLongParameter("millis"));
+            return Response.noContent().toFuture();
+        });
+        Socket peer = openSocket(server, "127.0.0.1");
+        peer.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+        List<HttpTransport> clients =
+                Stream.generate(this::createTransport).limit(3).toList();
+        for (var stage : List.of(Map.entry(100, "requests"), Map.entry(300, "connections"))) {
+            BooleanSupplier hasShed =
+                    () -> server.metrics().getTotal("finchpost_http_shed_" + stage.getValue() + "_total") > 0;
+            var loads = clients.stream()
+                    .map(client -> CompletableFuture.runAsync(
+                            () -> {
+                                while (!hasShed.getAsBoolean()
+                                        && !Thread.currentThread().isInterrupted()) {
+                                    sendGet(client, server, "/costly?millis=" + stage.getKey())
+                                            .exceptionally(_ -> null)
+                                            .join();
+                                }
+                            },
+                            runtime.executor()))
+                    .toList();
+            loads.forEach(load -> assertThat(load).succeedsWithin(TIMEOUT));
+        }
+        await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() ->
+                        sendGet(clients.getFirst(), server, "/hello").join().status() == 200);
+        peer.getOutputStream().write(HELLO.getBytes(US_ASCII));
+        assertThat(new String(peer.getInputStream().readAllBytes(), US_ASCII)).endsWith("hello");
+    }
+
+    @Test
     void fullUplinkShedsLookupsAndServesSync() throws Exception {
         // 100 KB/s, so each response adds 5 s of backlog.
         HttpServer server = startServer(ServerConfig.loopback(0).withUplinkMbps(0.8));
@@ -215,6 +258,15 @@ class RequestLimitsTest extends ServerFixture {
         assertThat(shed.bodyText()).contains("uplink_mbps");
         assertThat(shed.header("access-control-expose-headers")).isEqualTo("retry-after");
         assertThat(sendGet(transport, server, "/delta").join().status()).isEqualTo(204);
+    }
+
+    @Test
+    void damagedTrafficCountIsReplacedByTheProRataShare() throws Exception {
+        Files.writeString(directory.resolve("monthly-traffic"), "finchpost traffic 1\n2030-96 5\n");
+        NodeRuntime afterTenDays =
+                runtime.withClock(Clock.fixed(Instant.parse("2030-06-11T00:00:00Z"), ZoneOffset.UTC));
+        HttpServer server = startServer(ServerConfig.loopback(0).withMonthlyTrafficGb(3.0), afterTenDays);
+        assertThat(server.monthlyTraffic().usedBytes()).isEqualTo(1_000_000_000);
     }
 
     @Test

@@ -42,6 +42,9 @@ public final class AdmissionController {
     /** The band for a client beyond that share: so low that one large response leaves the level below the others'. */
     private static final double DEMOTED_MAX_LOAD = 0.25;
 
+    /** A client below this rank connects at most half as often as the mean. */
+    private static final double INFREQUENT_RANK = 1.0 / 3;
+
     private record ClassState(
             double maxLoad,
             FairQuota requests,
@@ -52,6 +55,7 @@ public final class AdmissionController {
     private final ClientKey clientKey = new ClientKey();
     private final Map<TrafficClass, ClassState> states = new EnumMap<>(TrafficClass.class);
     private final FairQuota connections;
+    private final RecentDemand connectionAttempts;
     private final TrafficMeter trafficMeter;
     private final MonthlyTraffic monthlyTraffic;
     private final Metrics metrics;
@@ -68,6 +72,7 @@ public final class AdmissionController {
         this.monthlyTraffic = monthlyTraffic;
         this.metrics = metrics;
         connections = new FairQuota(limits.maxConnections());
+        connectionAttempts = new RecentDemand(nanoTime.getAsLong());
         for (TrafficClass trafficClass : TrafficClass.values()) {
             FairQuota requests = new FairQuota(IntMath.saturatedMultiply(
                     limits.maxConcurrentRequests(), trafficClass == TrafficClass.SYNC ? SYNC_CONCURRENCY_FACTOR : 1));
@@ -110,8 +115,12 @@ public final class AdmissionController {
     }
 
     /** Acquires a connection, which the caller releases through {@link #connections}. */
-    public boolean tryAdmitConnection(InetAddress address, int clientSlot) {
-        boolean admitted = mayStayConnected(address) && connections.tryAcquire(clientSlot, 1);
+    public boolean tryAdmitConnection(InetAddress address, int clientSlot, EventLoopDelay loopDelay, long nowNanos) {
+        connectionAttempts.applyDecay(nowNanos);
+        connectionAttempts.addDemand(clientSlot, REQUEST_COST_BYTES);
+        boolean admitted = mayStayConnected(address)
+                && loopDelay.tryAdmitConnection(connectionAttempts.computeRank(clientSlot) < INFREQUENT_RANK, nowNanos)
+                && connections.tryAcquire(clientSlot, 1);
         (admitted ? acceptedConnectionCount : refusedConnectionCount).increment();
         return admitted;
     }

@@ -15,7 +15,7 @@ public final class FairQuota {
     private final AtomicLong total = new AtomicLong();
     private final AtomicIntegerArray heldBySlot = new AtomicIntegerArray(ClientKey.SLOT_COUNT);
 
-    FairQuota(int capacity) {
+    public FairQuota(int capacity) {
         this.capacity = capacity;
     }
 

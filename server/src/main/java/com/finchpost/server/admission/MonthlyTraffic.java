@@ -56,22 +56,28 @@ public final class MonthlyTraffic {
     }
 
     /**
-     * Continues the count in {@code file}, if it exists.
+     * Continues the count in {@code file}, if it exists. A damaged file must not stop an unattended node, so it counts
+     * as the share of the cap for the month's elapsed days.
      *
      * @param meteredBytes the node's bytes since it started
      */
     public static MonthlyTraffic open(Path file, @Nullable Double capGb, LongSupplier meteredBytes, Clock clock)
             throws IOException {
+        long capBytes = capGb == null ? Long.MAX_VALUE : (long) (capGb * 1e9);
         Period period = new Period(getMonth(clock), 0);
         if (Files.exists(file)) {
             Matcher matcher = FILE_FORMAT.matcher(Files.readString(file, ISO_8859_1));
-            if (!matcher.matches()) {
-                throw new IOException(file + " is not a traffic count of format 1; delete it to count from zero");
+            if (matcher.matches()) {
+                period = new Period(YearMonth.parse(matcher.group(1)), Long.parseLong(matcher.group(2)));
+            } else {
+                int elapsedDays = clock.instant().atOffset(ZoneOffset.UTC).getDayOfMonth() - 1;
+                period = new Period(
+                        period.month(),
+                        capGb == null ? 0 : capBytes / period.month().lengthOfMonth() * elapsedDays);
+                LOG.warn("{} is not a traffic count of format 1; assuming {} bytes", file, period.offsetBytes());
             }
-            period = new Period(YearMonth.parse(matcher.group(1)), Long.parseLong(matcher.group(2)));
         }
-        MonthlyTraffic traffic = new MonthlyTraffic(
-                file, capGb == null ? Long.MAX_VALUE : (long) (capGb * 1e9), meteredBytes, clock, period);
+        MonthlyTraffic traffic = new MonthlyTraffic(file, capBytes, meteredBytes, clock, period);
         traffic.update();
         return traffic;
     }

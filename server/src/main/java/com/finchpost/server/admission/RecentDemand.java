@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Each client's recently served bytes in one traffic class, halved twice a second. Thread-safe. The figures only rank
+ * Each client's recent use of one resource, in bytes, halved twice a second. Thread-safe. The figures only rank
  * clients, so updates are unsynchronized and a concurrent one may be lost.
  */
 final class RecentDemand {

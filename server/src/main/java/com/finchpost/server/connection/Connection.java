@@ -30,6 +30,7 @@ final class Connection {
     final InetAddress peerAddress;
     final int peerSlot;
     final EventLoopDelay eventLoopDelay;
+    final ConnectionShedder shedder;
 
     /** Unordered; each exchange knows its index, so that removal takes constant time. */
     private final List<Exchange> exchanges = new ArrayList<>(2);
@@ -46,6 +47,7 @@ final class Connection {
         this.peerAddress = peerAddress;
         this.peerSlot = peerSlot;
         this.eventLoopDelay = EventLoopDelay.of(channel.eventLoop());
+        this.shedder = new ConnectionShedder(eventLoopDelay, dispatcher.shedConnectionCount);
         long interval = dispatcher.requestTimeoutNanos / 2;
         timeoutCheck = channel.eventLoop()
                 .scheduleWithFixedDelay(this::checkTimeouts, interval, interval, TimeUnit.NANOSECONDS);
@@ -108,6 +110,7 @@ final class Connection {
 
     private void checkTimeouts() {
         long now = System.nanoTime();
+        shedder.startInterval();
         long idleNanos = now - lastActiveNanos;
         if (!dispatcher.admission.mayStayConnected(peerAddress)) {
             abort();

@@ -37,6 +37,7 @@ public final class Dispatcher {
     final AdmissionController admission;
     final @Nullable String forwardedHeader;
     final long requestTimeoutNanos;
+    final LongAdder shedConnectionCount;
     private final Map<TrafficClass, Counters> counters = new EnumMap<>(TrafficClass.class);
     private final AtomicLong nextErrorLogNanos = new AtomicLong(System.nanoTime());
 
@@ -45,6 +46,8 @@ public final class Dispatcher {
         this.admission = admission;
         this.forwardedHeader = config.forwardedHeader();
         this.requestTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(config.limits().requestTimeoutMillis());
+        shedConnectionCount = metrics.counter(
+                "finchpost_http_shed_connections_total", "Established connections closed under CPU overload.");
         for (TrafficClass trafficClass : TrafficClass.values()) {
             String[] labels = {"class", trafficClass.label()};
             counters.put(

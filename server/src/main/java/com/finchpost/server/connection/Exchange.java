@@ -195,6 +195,7 @@ final class Exchange {
                 ? Rejection.DRAINING
                 : dispatcher.admission.admitRequest(
                         trafficClass, clientSlot, connection.eventLoopDelay.measureLoad(nowNanos), nowNanos);
+        connection.shedder.recordRequest(trafficClass, rejection);
         if (rejection != null) {
             shedRequest(rejection);
             return false;

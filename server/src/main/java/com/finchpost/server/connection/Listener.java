@@ -2,14 +2,18 @@ package com.finchpost.server.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.server.admission.EventLoopDelay;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.CloseOnException;
 import com.finchpost.transport.EventLoops;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class Listener {
     private static final AttributeKey<Connection> CONNECTION = AttributeKey.valueOf(Connection.class.getName());
+
+    /** At Netty's default of 16, an overloaded loop accepts only connections whose clients gave up in the backlog. */
+    private static final int MAX_ACCEPTS_PER_ITERATION = 256;
 
     private final EventLoops eventLoops;
     private final ChannelCustomizer customizer;
@@ -50,6 +57,11 @@ public final class Listener {
         ChannelFuture bound = new ServerBootstrap()
                 .group(eventLoops.group())
                 .channel(EpollServerSocketChannel.class)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
+                // One read of at most 64 KiB per iteration, so that no connection delays the others for long.
+                .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
@@ -95,7 +107,8 @@ public final class Listener {
     private void acceptChannel(SocketChannel channel) {
         InetSocketAddress peer = channel.remoteAddress();
         int clientSlot = dispatcher.admission.computeClientSlot(peer.getAddress());
-        if (!dispatcher.admission.tryAdmitConnection(peer.getAddress(), clientSlot)) {
+        if (!dispatcher.admission.tryAdmitConnection(
+                peer.getAddress(), clientSlot, EventLoopDelay.of(channel.eventLoop()), System.nanoTime())) {
             channel.close();
             return;
         }
@@ -108,6 +121,7 @@ public final class Listener {
             return;
         }
         customizer.customize(channel, peer);
+        channel.pipeline().addLast(connection.shedder);
         if (tls != null) {
             // Sends the session ticket, the HTTP/2 settings and the first response in one system call.
             channel.pipeline().addLast(new FlushConsolidationHandler(), tls.createHandler(channel.alloc()));

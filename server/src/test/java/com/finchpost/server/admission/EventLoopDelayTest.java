@@ -5,35 +5,59 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EventLoopDelayTest {
-    private final Queue<Runnable> tasks = new ArrayDeque<>();
+    private final Queue<Runnable> probes = new ArrayDeque<>();
     private long nowNanos;
-    private final EventLoopDelay delay = new EventLoopDelay(tasks::add, () -> nowNanos);
+    private final EventLoopDelay delay = new EventLoopDelay(probes::add, () -> nowNanos);
 
     @Test
-    void singlePauseIsNotOverload() {
-        assertThat(runIteration(3000)).isZero();
-        assertThat(runIteration(200)).isZero();
+    void occasionalPausesAreNotOverload() {
+        for (int iteration = 0; iteration < 200; iteration++) {
+            assertThat(runIteration(iteration % 20 < 2 ? 3000 : 20)).isZero();
+        }
     }
 
     @Test
-    void standingQueueIsOverloadUntilAShortIteration() {
-        for (int iteration = 0; iteration < 7; iteration++) {
-            assertThat(runIteration(80)).isZero();
-        }
+    void standingQueueSurvivesAPunctualProbeAndEndsWhenIdle() {
+        createStandingQueue();
+        runIteration(20);
         assertThat(runIteration(80)).isEqualTo(0.8);
-        assertThat(runIteration(1)).isEqualTo(0.01);
+        runIteration(20);
+        nowNanos += TimeUnit.SECONDS.toNanos(1);
         assertThat(runIteration(80)).isZero();
     }
 
-    /** Returns the load level of the iteration's last request. */
+    @Test
+    void standingQueueLimitsHandshakesButAdmitsSomeFromEachKindOfClient() {
+        assertThat(countAdmittedConnections(false)).isEqualTo(100);
+        createStandingQueue();
+        assertThat(countAdmittedConnections(false)).isEqualTo(1);
+        assertThat(countAdmittedConnections(true)).isEqualTo(1);
+        runIteration(20);
+        assertThat(countAdmittedConnections(false)).isEqualTo(2);
+    }
+
+    private void createStandingQueue() {
+        for (int iteration = 0; iteration < 8; iteration++) {
+            runIteration(200);
+        }
+    }
+
+    private long countAdmittedConnections(boolean infrequentClient) {
+        return IntStream.range(0, 100)
+                .filter(_ -> delay.tryAdmitConnection(infrequentClient, nowNanos))
+                .count();
+    }
+
+    /** Returns the load level of the last request before the probe runs. The first is always admitted. */
     private double runIteration(long millis) {
         assertThat(delay.measureLoad(nowNanos)).isZero();
         nowNanos += TimeUnit.MILLISECONDS.toNanos(millis);
         double load = delay.measureLoad(nowNanos);
-        tasks.remove().run();
+        probes.remove().run();
         return load;
     }
 }

@@ -1,0 +1,56 @@
+package com.finchpost.server.connection;
+
+import com.finchpost.server.TrafficClass;
+import com.finchpost.server.admission.EventLoopDelay;
+import com.finchpost.server.admission.Rejection;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes a connection, before TLS decrypts its input, when shedding requests does not end a CPU overload. Refusing a
+ * request costs about as much as a cached answer, so beyond some rate only fewer connections reduce the work.
+ */
+final class ConnectionShedder extends ChannelInboundHandlerAdapter {
+    /** Above the load level of every class that browsers use, so their requests would all be shed anyway. */
+    private static final double MAX_CLIENT_LOAD = 2.5;
+
+    /** A client that ignores so many Retry-After responses is flooding, whatever classes it has used. */
+    private static final int MAX_REJECTIONS_PER_INTERVAL = 1024;
+
+    private final EventLoopDelay eventLoopDelay;
+    private final LongAdder shedConnectionCount;
+    private boolean carriesNodeTraffic;
+    private int rejectionCount;
+
+    ConnectionShedder(EventLoopDelay eventLoopDelay, LongAdder shedConnectionCount) {
+        this.eventLoopDelay = eventLoopDelay;
+        this.shedConnectionCount = shedConnectionCount;
+    }
+
+    void recordRequest(TrafficClass trafficClass, @Nullable Rejection rejection) {
+        carriesNodeTraffic |= trafficClass != TrafficClass.CLIENT && trafficClass != TrafficClass.TIME;
+        rejectionCount += rejection == Rejection.CPU ? 1 : 0;
+    }
+
+    void startInterval() {
+        rejectionCount = 0;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (rejectionCount > MAX_REJECTIONS_PER_INTERVAL
+                || (!carriesNodeTraffic
+                        && eventLoopDelay.hasStandingQueue()
+                        && eventLoopDelay.measureLoad(System.nanoTime()) > MAX_CLIENT_LOAD)) {
+            ReferenceCountUtil.release(message);
+            shedConnectionCount.increment();
+            context.close();
+        } else {
+            context.fireChannelRead(message);
+        }
+    }
+}
