@@ -42,7 +42,7 @@ final class Mesh {
     private static final int UPSTREAM_LIMIT = 24;
 
     private static final int MIN_SHARD_DEGREE = 3;
-    private static final int MAX_SEARCH_LINKS = 4;
+    private static final int MAX_SEARCH_LINKS = 2;
     private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private static final long SELECTION_INTERVAL_MILLIS = 1_000;
     private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
@@ -113,7 +113,7 @@ final class Mesh {
                             (now - lastUnstarvedMillis) / 3, MIN_SEARCH_INTERVAL_MILLIS, MAX_SEARCH_INTERVAL_MILLIS);
             widenSearch(requireNonNull(selectRandom(List.copyOf(starvedTopics))));
         }
-        roles.forEach((upstream, role) -> upstream.setShardLink(role == Role.REGULAR && starvedTopics.isEmpty()));
+        roles.forEach((upstream, role) -> upstream.setShardLink(role == Role.REGULAR));
     }
 
     /** Forgets past failures. A peer may have been rejected only because this mirror followed forged manifests. */

@@ -65,7 +65,7 @@ class MeshTest {
         assertThat(subscriptions).hasSizeGreaterThan(16);
         assertThat(mesh.getUpstreams())
                 .filteredOn(upstream -> !upstream.isClosed())
-                .hasSize(12);
+                .hasSize(10);
 
         runSeconds(30, Set.of(5), Set.of());
         assertThat(mesh.getUpstreams()).hasSize(8);
