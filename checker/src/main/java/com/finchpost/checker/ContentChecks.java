@@ -46,8 +46,7 @@ record ContentChecks(History history, RootRegistry roots, Replay replay) {
                                     other.root().text(),
                                     other.node())));
         }
-        if (!versions.isEmpty()
-                && history.listEvents(Event.Start.class).stream().allMatch(Event.Start::exclusive)) {
+        if (!versions.isEmpty() && history.isExclusive()) {
             recomputeRoots(
                     versions.stream().map(group -> group.getFirst().root()).toList(), findings);
         }

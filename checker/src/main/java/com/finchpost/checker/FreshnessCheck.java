@@ -5,11 +5,15 @@ import com.finchpost.checker.RootRegistry.Observation;
 import com.finchpost.checker.RootRegistry.Root;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Checks the age of accepted roots on the true clock, and that no timestamp makes a root look younger than it is. */
 final class FreshnessCheck {
     private static final long MAX_AGE_MICROS = 300_000_000;
+    private static final long MAX_PROPAGATION_MICROS = 60_000_000;
     private static final long FALLBACK_LIFETIME_MICROS = 30_000_000;
     /** Signed timestamps and client clocks are rounded to milliseconds. */
     private static final long ROUNDING_MICROS = 2_000;
@@ -56,6 +60,41 @@ final class FreshnessCheck {
                 findings.addViolation(history.describeLookup(answer.lookup()) + " is " + ageMicros / 1000 + " ms old");
             }
         }
+        checkTimestamps(findings);
+        // Only a schedule's own history says which mirrors were honest.
+        if (history.isExclusive()) {
+            checkPropagation(findings);
+        }
+        return findings;
+    }
+
+    /** Requires an honest node's answer to include every write that was acknowledged 60 s before the lookup. */
+    private void checkPropagation(Findings findings) {
+        NavigableMap<Long, Long> acknowledgementTimeByVersion = new TreeMap<>();
+        history.listEvents(Event.Reply.class)
+                .forEach(reply -> acknowledgementTimeByVersion.merge(reply.version(), reply.end(), Math::min));
+        List<Event.Fault> faults = history.listEvents(Event.Fault.class);
+        for (Answer answer : roots.getAnswers()) {
+            Event.Lookup lookup = answer.lookup();
+            Map.Entry<Long, Long> missed =
+                    acknowledgementTimeByVersion.higherEntry(answer.root().version());
+            if (missed == null
+                    || faults.stream()
+                            .anyMatch(fault -> fault.overlaps(missed.getValue(), lookup.end())
+                                    && (fault.quorumLost() || fault.nodes().contains(lookup.node())))) {
+                continue;
+            }
+            long delayMicros = lookup.start() - missed.getValue();
+            findings.recordMaximum(
+                    "ms, the longest that an honest node lacked an acknowledged write", delayMicros / 1000);
+            if (delayMicros > MAX_PROPAGATION_MICROS) {
+                findings.addViolation("%s lacks version %d, acknowledged %d ms earlier"
+                        .formatted(history.describeLookup(lookup), missed.getKey(), delayMicros / 1000));
+            }
+        }
+    }
+
+    private void checkTimestamps(Findings findings) {
         Set<Root> futureRoots = new HashSet<>();
         for (Observation observation : roots.getObservations()) {
             long leadMicros = -computeAgeMicros(observation.root(), observation.time());
@@ -64,7 +103,6 @@ final class FreshnessCheck {
                         .formatted(observation.root().version(), leadMicros / 1000, observation.node()));
             }
         }
-        return findings;
     }
 
     /** Returns how long {@code root} stays fresh after {@code time}; negative if it is stale. */

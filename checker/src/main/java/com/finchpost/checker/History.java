@@ -66,6 +66,10 @@ public final class History {
                 .orElseThrow();
     }
 
+    boolean isExclusive() {
+        return listEvents(Event.Start.class).stream().allMatch(Event.Start::exclusive);
+    }
+
     String formatTime(long time) {
         return String.format(Locale.ROOT, "%.3f s", (time - startTime) / 1e6);
     }

@@ -132,6 +132,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void writeMissingAfter61SecondsViolatesFreshness() {
+        long time = toMicros(81);
+        List<Event.Range> ranges = List.of(TestHistory.createRange(128, "a=1 b=1 first=1", null));
+        history.addEvent(new Event.Lookup("new", time, time, time, "mirror", history.firstRoot, ranges, false));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
+
+    @Test
     void timeJumpAgesRoots() {
         history.addEvent(new Event.TimeJump(toMicros(29), toMicros(300)));
         history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 second=2");

@@ -70,6 +70,17 @@ final class MirrorScenarios {
         run.injector.limitFileSize(process, "unlimited");
     }
 
+    static void skewMirrorClocks(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> mirrors = run.declareFaulty(selectProcess(run));
+        for (String mirror : mirrors) {
+            run.injector.setClockError(mirror, Duration.ofMinutes(run.selectOne(List.of(-100_000, -10, 10, 100_000))));
+        }
+        run.sleepSeconds(5, 10);
+        for (String mirror : mirrors) {
+            run.injector.setClockError(mirror, Duration.ZERO);
+        }
+    }
+
     static void pauseMirrors(ScenarioRun run) throws IOException, InterruptedException {
         List<String> process = run.declareFaulty(selectProcess(run)).subList(0, 1);
         run.injector.sendSignal("STOP", process);

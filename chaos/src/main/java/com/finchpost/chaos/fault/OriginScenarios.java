@@ -59,6 +59,19 @@ final class OriginScenarios {
         run.injector.getLinks().healLinks(run.random.nextBoolean());
     }
 
+    /** The last acknowledged write must reach the honest mirrors although nothing more is signed. */
+    static void isolateEveryNode(ScenarioRun run) throws IOException, InterruptedException {
+        run.awaitWrite();
+        List<String> origins = run.declareFaulty(run.injector.listOrigins());
+        run.injector.getLinks().partitionNodes(origins, origins);
+        run.sleepSeconds(3, 8);
+        run.awaitVersion(
+                "honest mirrors serve the last write without a majority",
+                run.listHonestMirrors(),
+                run.workload.findVersionWrittenAfter(0).orElseThrow());
+        run.injector.getLinks().healLinks(run.random.nextBoolean());
+    }
+
     /** Gives every link a random mode several times, which interrupts elections and delivers old messages late. */
     static void flapLinks(ScenarioRun run) throws IOException, InterruptedException {
         List<String> origins = run.declareFaulty(run.injector.listOrigins());

@@ -11,6 +11,7 @@ public enum Scenario {
     PAUSE(Kind.ORIGIN, OriginScenarios::pauseMinority),
     PARTITION(Kind.ORIGIN, OriginScenarios::partitionLeader),
     ONE_WAY_PARTITION(Kind.ORIGIN, OriginScenarios::partitionOneWay),
+    FULL_PARTITION(Kind.ORIGIN, OriginScenarios::isolateEveryNode),
     FLAPPING_LINKS(Kind.ORIGIN, OriginScenarios::flapLinks),
     MAJORITY_LOSS(Kind.ORIGIN, OriginScenarios::loseMajorityBriefly),
     LONG_MAJORITY_LOSS(Kind.LONG, OriginScenarios::loseMajorityPastExpiry),
@@ -35,6 +36,7 @@ public enum Scenario {
     MIRROR_CORRUPTION(Kind.MIRROR, MirrorScenarios::corruptMirrors),
     MIRROR_FILE_SIZE_LIMIT(Kind.MIRROR, MirrorScenarios::limitFileSize),
     MIRROR_PAUSE(Kind.MIRROR, MirrorScenarios::pauseMirrors),
+    MIRROR_CLOCK(Kind.MIRROR, MirrorScenarios::skewMirrorClocks),
     WITHHELD_VERSION(Kind.MIRROR, MirrorScenarios::withholdNewestVersion),
     CLIENT_SLEEP(Kind.MIRROR, MirrorScenarios::suspendClients);
 

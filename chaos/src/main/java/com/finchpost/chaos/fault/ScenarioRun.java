@@ -128,6 +128,12 @@ public final class ScenarioRun {
         return injector.listOrigins().stream().filter(id -> !ids.contains(id)).toList();
     }
 
+    List<ClusterNode> listHonestMirrors() {
+        return cluster.getMirrors().stream()
+                .filter(mirror -> !faultyIds.contains(mirror.id()))
+                .toList();
+    }
+
     void killNodes(List<String> ids) throws IOException {
         cluster.killNodes(declareFaulty(ids));
     }
@@ -169,6 +175,10 @@ public final class ScenarioRun {
                 () -> workload.isNewClientServed() ? null : "its lookups fail");
     }
 
+    void awaitVersion(String name, List<ClusterNode> nodes, long version) throws IOException, InterruptedException {
+        awaitNodes(name, nodes, node -> workload.lookupVersion(node.toAddress()) >= version);
+    }
+
     void awaitReadyOrigins() throws IOException, InterruptedException {
         awaitNodes(
                 "every origin node is ready",
@@ -199,10 +209,7 @@ public final class ScenarioRun {
     private void awaitRecovery() throws IOException, InterruptedException {
         awaitReadyOrigins();
         long version = awaitWrite();
-        awaitNodes(
-                "every node serves the new write",
-                cluster.getNodes(),
-                node -> workload.lookupVersion(node.toAddress()) >= version);
+        awaitVersion("every node serves the new write", cluster.getNodes(), version);
         // A mirror whose store never recovers would still answer, by forwarding.
         awaitNodes(
                 "every mirror has its shards again",
