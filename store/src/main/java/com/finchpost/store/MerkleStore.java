@@ -8,6 +8,7 @@ import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.engine.SystemEntries;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
@@ -17,6 +18,8 @@ import java.util.function.Consumer;
  * its callers' concern. See docs/storage.md.
  */
 public final class MerkleStore implements AutoCloseable {
+    private static final Duration MIN_REOPEN_INTERVAL = Duration.ofSeconds(3);
+
     /** The open engine with its latest snapshot, of which the store holds one reference. */
     private record State(Engine engine, PurgeScheduler purgeScheduler, StoreSnapshot snapshot) {}
 
@@ -28,6 +31,10 @@ public final class MerkleStore implements AutoCloseable {
 
     /** Replaced only by the holder of {@link #writerPermit}. */
     private volatile State state;
+
+    // Guarded by writerPermit.
+    private boolean commitFailed;
+    private long nextReopenNanos = System.nanoTime();
 
     private boolean closed;
 
@@ -63,9 +70,20 @@ public final class MerkleStore implements AutoCloseable {
         }
     }
 
-    /** Starts a transaction, after waiting for the previous one to close. */
+    /**
+     * Starts a transaction, after waiting for the previous one to close.
+     *
+     * <p>RocksDB refuses all writes after one has failed, so the store is reopened after a failed commit. That commit may
+     * then turn out to be applied, and snapshots opened earlier throw {@link StoreException}.
+     */
     public WriteTransaction beginTransaction() {
         writerPermit.acquireUninterruptibly();
+        try {
+            reopenIfFailed();
+        } catch (RuntimeException e) {
+            releaseWriter();
+            throw e;
+        }
         return new WriteTransaction(this, openSnapshot());
     }
 
@@ -99,10 +117,11 @@ public final class MerkleStore implements AutoCloseable {
         try {
             synchronized (this) {
                 Engine engine = state.engine();
-                if (!closed && engine.isCorruptionDetected()) {
+                // A closed engine means that reopening has failed, possibly because of corruption.
+                if (!closed && (engine.isCorruptionDetected() || engine.isClosed())) {
                     engine.close();
                     CorruptionRecovery.discardCorruptData(directory, options, engine.listCorruptKeys());
-                    replaceState(loadState(directory, options));
+                    reopenEngine();
                 }
             }
         } finally {
@@ -120,7 +139,13 @@ public final class MerkleStore implements AutoCloseable {
     void commitBatch(
             Durability durability, TopTree dataHashes, TopTree directoryHashes, Consumer<EngineBatch> builder) {
         Engine engine = state.engine();
-        engine.writeBatch(durability, builder);
+        try {
+            engine.writeBatch(durability, builder);
+        } catch (StoreException e) {
+            // Reopening does not remove corruption; that is left to discardCorruptData.
+            commitFailed = !(e instanceof StoreCorruptionException);
+            throw e;
+        }
         replaceState(new State(
                 engine,
                 state.purgeScheduler(),
@@ -133,6 +158,23 @@ public final class MerkleStore implements AutoCloseable {
 
     void releaseWriter() {
         writerPermit.release();
+    }
+
+    private synchronized void reopenIfFailed() {
+        if (closed || !(commitFailed || state.engine().isClosed())) {
+            return;
+        }
+        if (System.nanoTime() - nextReopenNanos < 0) {
+            throw new StoreException("Store " + directory + " is waiting to be reopened after a disk failure");
+        }
+        nextReopenNanos = System.nanoTime() + MIN_REOPEN_INTERVAL.toNanos();
+        reopenEngine();
+    }
+
+    private void reopenEngine() {
+        state.engine().close();
+        replaceState(loadState(directory, options));
+        commitFailed = false;
     }
 
     private void replaceState(State next) {

@@ -1,6 +1,8 @@
 package com.finchpost.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.testing.ReferenceTree;
@@ -9,6 +11,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,6 +87,27 @@ class CrashRecoveryTest {
         }
 
         assertThat(verifyAgainstReplay()).isBetween(1, 19);
+    }
+
+    @Test
+    void commitsResumeAfterATransientDiskFailure(@TempDir Path otherDirectory) throws IOException {
+        int commitCount;
+        try (MerkleStore store = MerkleStore.open(directory, OPTIONS)) {
+            // With a regular file in the directory's place, RocksDB cannot create its next log file.
+            Path movedDirectory = Files.move(directory, otherDirectory.resolve("store"));
+            Files.createFile(directory);
+            await().atMost(Duration.ofMinutes(1))
+                    .untilAsserted(() -> assertThatThrownBy(() -> commitNextBatch(store))
+                            .hasMessageStartingWith("Cannot create " + directory));
+            Files.delete(directory);
+            Files.move(movedDirectory, directory);
+
+            commitCount = await().atMost(Duration.ofMinutes(1))
+                    .ignoreException(StoreException.class)
+                    .until(() -> commitNextBatch(store), count -> count > 1);
+        }
+
+        assertThat(verifyAgainstReplay()).isEqualTo(commitCount);
     }
 
     private int verifyAgainstReplay() {
