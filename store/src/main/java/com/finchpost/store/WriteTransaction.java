@@ -8,6 +8,7 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,11 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
 
     public void apply(TreeId tree, Mutation mutation) {
         getTreeUpdate(tree).applyMutation(mutation);
+    }
+
+    /** Applies {@code mutations} in order. Many buckets are read and edited on the common pool's threads. */
+    public void applyAll(TreeId tree, List<Mutation> mutations) {
+        getTreeUpdate(tree).applyMutations(mutations);
     }
 
     /** Empties the buckets {@code [fromBucket, toBucket)} without reading them. */

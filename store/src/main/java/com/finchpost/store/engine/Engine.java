@@ -114,9 +114,11 @@ public final class Engine implements AutoCloseable {
 
     /** Atomically applies the operations that {@code builder} adds, in their order. */
     public void writeBatch(Durability durability, Consumer<EngineBatch> builder) {
+        EngineBatch operations = new EngineBatch(this);
+        builder.accept(operations);
         run(database -> {
-            try (WriteBatch batch = new WriteBatch()) {
-                builder.accept(new EngineBatch(this, batch));
+            try (WriteBatch batch = new WriteBatch(operations.estimateBytes())) {
+                operations.copyTo(batch);
                 database.write(
                         durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE,
                         batch);

@@ -1,27 +1,37 @@
 package com.finchpost.store.engine;
 
 import com.finchpost.protocol.codec.Bytes;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
-/** The operations of one atomic write. Valid only inside {@link Engine#writeBatch}. */
+/** The operations of one atomic write. They are collected first, so that the native buffer never has to grow. */
 public final class EngineBatch {
-    private final Engine engine;
-    private final WriteBatch batch;
+    /** A tag, a column id and two lengths. */
+    private static final int OPERATION_OVERHEAD_BYTES = 12;
 
-    EngineBatch(Engine engine, WriteBatch batch) {
+    private interface Operation {
+        void addTo(WriteBatch batch) throws RocksDBException;
+    }
+
+    private final Engine engine;
+    private final List<Operation> operations = new ArrayList<>();
+    private long byteCount;
+
+    EngineBatch(Engine engine) {
         this.engine = engine;
-        this.batch = batch;
     }
 
     public void put(Column column, byte[] key, byte[] value) {
-        engine.run(_ -> batch.put(engine.getHandle(column), key, value));
+        addOperation(key.length + value.length, batch -> batch.put(engine.getHandle(column), key, value));
     }
 
     /** Deletes the entry if {@code value} is null. */
     public void putOrDelete(Column column, byte[] key, @Nullable Bytes value) {
         if (value == null) {
-            engine.run(_ -> batch.delete(engine.getHandle(column), key));
+            addOperation(key.length, batch -> batch.delete(engine.getHandle(column), key));
         } else {
             put(column, key, value.array());
         }
@@ -29,6 +39,22 @@ public final class EngineBatch {
 
     /** Deletes from {@code fromKey} up to, but excluding, {@code toKey} without reading the entries. */
     public void deleteRange(Column column, byte[] fromKey, byte[] toKey) {
-        engine.run(_ -> batch.deleteRange(engine.getHandle(column), fromKey, toKey));
+        addOperation(
+                fromKey.length + toKey.length, batch -> batch.deleteRange(engine.getHandle(column), fromKey, toKey));
+    }
+
+    int estimateBytes() {
+        return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
+    }
+
+    void copyTo(WriteBatch batch) throws RocksDBException {
+        for (Operation operation : operations) {
+            operation.addTo(batch);
+        }
+    }
+
+    private void addOperation(int contentBytes, Operation operation) {
+        byteCount += contentBytes + OPERATION_OVERHEAD_BYTES;
+        operations.add(operation);
     }
 }

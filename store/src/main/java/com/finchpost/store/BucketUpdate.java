@@ -1,0 +1,140 @@
+package com.finchpost.store;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.store.engine.Column;
+import com.finchpost.store.engine.EngineBatch;
+import com.finchpost.store.engine.KeySpace;
+import com.finchpost.store.trie.PageChanges;
+import com.finchpost.store.trie.TrieEditor;
+import com.finchpost.store.trie.TrieLeaf;
+import com.finchpost.store.trie.TrieNode;
+import com.finchpost.store.trie.TrieSearch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction's uncommitted changes to one bucket. Different buckets may be updated on different threads. */
+final class BucketUpdate {
+    /** Smaller partitions are deleted key by key, because every range tombstone slows reads until it is compacted. */
+    private static final int MIN_RANGE_DELETION_LEAVES = 1024;
+
+    private final StoredTree base;
+    private final int bucketIndex;
+    private final Hash uneditedHash;
+    private final List<Hash> rangeDeletedPartitions = new ArrayList<>();
+
+    /** Changes to values that are not inlined. An empty optional is a deletion. */
+    private final NavigableMap<RecordKey, Optional<Bytes>> values = new TreeMap<>();
+
+    /** Loaded on first use, so that the disk read happens on the thread that edits the bucket. */
+    private @Nullable TrieEditor editor;
+
+    private @Nullable PageChanges pages;
+
+    BucketUpdate(StoredTree base, int bucketIndex, Hash uneditedHash) {
+        this.base = base;
+        this.bucketIndex = bucketIndex;
+        this.uneditedHash = uneditedHash;
+    }
+
+    TrieEditor getEditor() {
+        if (editor == null) {
+            editor = new TrieEditor(base.loadTrie(bucketIndex, uneditedHash));
+        }
+        return editor;
+    }
+
+    void applyMutation(Mutation mutation) {
+        switch (mutation) {
+            case Mutation.Put put -> {
+                TrieLeaf leaf = TrieLeaf.of(put.key(), put.value());
+                deleteValue(getEditor().putLeaf(leaf));
+                if (leaf.inlineValue() == null) {
+                    values.put(put.key(), Optional.of(put.value()));
+                }
+            }
+            case Mutation.Delete delete -> deleteValue(getEditor().removeLeaf(delete.key()));
+            case Mutation.DeletePartition delete -> deletePartition(delete.partitionHash());
+        }
+    }
+
+    Hash computeHash() {
+        return getEditor().computeBucketHash();
+    }
+
+    Bytes readValue(TrieLeaf leaf) {
+        return values.getOrDefault(leaf.key(), Optional.empty()).orElseGet(() -> base.readValue(leaf));
+    }
+
+    /** Prepares {@link #writePages}. No mutation may follow. */
+    void encodePages() {
+        pages = computeHash().equals(uneditedHash) ? null : getEditor().encodePages();
+    }
+
+    /** Range deletions go first: the changes that preceded them have already been dropped from this update. */
+    void writeValues(EngineBatch batch) {
+        for (Hash partitionHash : rangeDeletedPartitions) {
+            byte[] lastKey = KeySpace.encodeValueKey(base.id(), createLastKey(partitionHash));
+            batch.deleteRange(
+                    Column.VALUES,
+                    KeySpace.encodeValueKey(base.id(), new RecordKey(partitionHash, Bytes.EMPTY)),
+                    Arrays.copyOf(lastKey, lastKey.length + 1));
+        }
+        values.forEach((key, value) ->
+                batch.putOrDelete(Column.VALUES, KeySpace.encodeValueKey(base.id(), key), value.orElse(null)));
+    }
+
+    void writePages(EngineBatch batch) {
+        if (pages == null) {
+            return;
+        }
+        byte[] rootPageKey = base.encodeBucketKey(KeySpace.PAGES, bucketIndex);
+        for (Hash hash : pages.deletedChildPages()) {
+            batch.putOrDelete(Column.PAGES, KeySpace.encodeChildPageKey(rootPageKey, hash), null);
+        }
+        pages.writtenChildPages()
+                .forEach((hash, page) ->
+                        batch.put(Column.PAGES, KeySpace.encodeChildPageKey(rootPageKey, hash), page.array()));
+        batch.putOrDelete(Column.PAGES, rootPageKey, pages.rootPage());
+        batch.putOrDelete(
+                KeySpace.BUCKET_HASHES.getColumn(),
+                base.encodeBucketKey(KeySpace.BUCKET_HASHES, bucketIndex),
+                pages.rootPage() == null ? null : Bytes.wrap(computeHash().toByteArray()));
+    }
+
+    private void deletePartition(Hash partitionHash) {
+        TrieNode removed = getEditor().removePartition(partitionHash);
+        if (removed == null) {
+            return;
+        }
+        if (removed.leafCount() >= MIN_RANGE_DELETION_LEAVES) {
+            values.subMap(new RecordKey(partitionHash, Bytes.EMPTY), true, createLastKey(partitionHash), true)
+                    .clear();
+            rangeDeletedPartitions.add(partitionHash);
+            return;
+        }
+        for (int rank = 0; rank < removed.leafCount(); rank++) {
+            deleteValue(TrieSearch.getLeaf(removed, rank));
+        }
+    }
+
+    private void deleteValue(@Nullable TrieLeaf removedLeaf) {
+        if (removedLeaf != null && removedLeaf.inlineValue() == null) {
+            values.put(removedLeaf.key(), Optional.empty());
+        }
+    }
+
+    private static RecordKey createLastKey(Hash partitionHash) {
+        byte[] sortKey = new byte[Limits.MAX_KEY_BYTES];
+        Arrays.fill(sortKey, (byte) 0xFF);
+        return new RecordKey(partitionHash, Bytes.wrap(sortKey));
+    }
+}
