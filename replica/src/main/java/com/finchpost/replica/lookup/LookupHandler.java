@@ -58,9 +58,9 @@ public final class LookupHandler implements Handler {
         long minVersion = request.longParameter("min_version", 0);
         if (!hasActiveVersion(minVersion) && activateClientRoot(request, minVersion) && !hasActiveVersion(minVersion)) {
             return replica.waitUntil(() -> hasActiveVersion(minVersion), MIN_VERSION_TIMEOUT)
-                    .thenComposeAsync(_ -> answerQuery(encodedQuery, minVersion), eventLoops);
+                    .thenComposeAsync(_ -> answerQuery(request, encodedQuery, minVersion), eventLoops);
         }
-        return answerQuery(encodedQuery, minVersion);
+        return answerQuery(request, encodedQuery, minVersion);
     }
 
     static Query decodeQuery(String encodedQuery) {
@@ -94,7 +94,7 @@ public final class LookupHandler implements Handler {
         }
     }
 
-    private CompletableFuture<Response> answerQuery(String encodedQuery, long minVersion) {
+    private CompletableFuture<Response> answerQuery(Request request, String encodedQuery, long minVersion) {
         PublishedVersion version = replica.getActive();
         if (version == null || !replica.isFresh(version)) {
             return NO_FRESH_ROOT.toFuture();
@@ -110,7 +110,11 @@ public final class LookupHandler implements Handler {
         }
         List<BucketQuery> buckets =
                 decodeQuery(encodedQuery).splitByBucket(version.header().getBucketBits(tree));
-        return answerAtVersion(version, buckets, minVersion, 0);
+        return sections.getLoadQuota()
+                .admitRequest(
+                        request.clientAddress(),
+                        buckets.size(),
+                        () -> answerAtVersion(version, buckets, minVersion, 0));
     }
 
     private CompletableFuture<Response> answerAtVersion(

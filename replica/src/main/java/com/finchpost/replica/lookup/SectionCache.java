@@ -40,9 +40,6 @@ import org.slf4j.LoggerFactory;
 public final class SectionCache {
     private static final Logger LOG = LoggerFactory.getLogger(SectionCache.class);
 
-    /** Applies separately to store reads and forwarded requests, so that neither can starve the other. */
-    private static final int MAX_PENDING_LOADS = 4096;
-
     private static final String DIRECTORY_KEY_PREFIX = "/";
     /** The objects of an entry, its cached path, and an answer's signed root and path. */
     private static final int ENTRY_OVERHEAD_BYTES = 1600;
@@ -53,6 +50,7 @@ public final class SectionCache {
     private final Replica replica;
     private final SectionSource forwarder;
     private final Executor diskExecutor;
+    private final LoadQuota loadQuota = new LoadQuota();
     private final Cache<String, CachedSection> entries;
 
     // Separate, because a peer's request that joined a forwarded load could wait for itself.
@@ -84,6 +82,11 @@ public final class SectionCache {
         var eviction = entries.policy().eviction().orElseThrow();
         metrics.gauge("finchpost_section_cache_bytes", "Estimated size of the section cache.", () ->
                 (double) eviction.weightedSize().orElse(0));
+    }
+
+    /** Returns the quota under which handlers call {@link #getSection}. */
+    LoadQuota getLoadQuota() {
+        return loadQuota;
     }
 
     /** Returns the answer to a single-bucket data query, if its section is cached for {@code version}. */
@@ -137,9 +140,6 @@ public final class SectionCache {
             var _ = section != null ? result.complete(section) : result.completeExceptionally(requireNonNull(error));
         };
         try {
-            if (pendingLoads.size() > MAX_PENDING_LOADS) {
-                throw new HttpException(503, "node has more than " + MAX_PENDING_LOADS + " pending section loads");
-            }
             var _ = loader.get().whenComplete(completion);
         } catch (RuntimeException e) {
             completion.accept(null, e);
@@ -156,7 +156,13 @@ public final class SectionCache {
             throw new HttpException(404, "node does not hold the bucket with this hash");
         }
         storeCount.increment();
-        return CompletableFuture.supplyAsync(() -> proveSection(snapshot, tree, bucket), diskExecutor);
+        long queuedNanos = System.nanoTime();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    loadQuota.recordReadStart(queuedNanos);
+                    return proveSection(snapshot, tree, bucket);
+                },
+                diskExecutor);
     }
 
     /** Builds a section and closes {@code snapshot}. The store checks every page and value against the bucket hash. */

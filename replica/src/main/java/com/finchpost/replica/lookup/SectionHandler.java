@@ -57,6 +57,11 @@ public final class SectionHandler implements Handler {
         if (replica.findBucketHash(TreeId.DATA, bucket.bucketIndex(), bucketHash::equals) == null) {
             throw new HttpException(404, "bucket_hash is in no recent version");
         }
-        return sections.getSection(TreeId.DATA, bucket, bucketHash, false).thenApply(Response::binary);
+        return sections.getLoadQuota()
+                .admitRequest(
+                        request.clientAddress(),
+                        1,
+                        () -> sections.getSection(TreeId.DATA, bucket, bucketHash, false)
+                                .thenApply(Response::binary));
     }
 }
