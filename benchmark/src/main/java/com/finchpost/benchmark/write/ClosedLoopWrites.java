@@ -16,26 +16,19 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 
-/** {@code writerCount} writers, each of which sends {@code batchSize} edits as soon as its last ones are acknowledged. */
-public record ClosedLoopWrites(int writerCount, int batchSize) {
+/** Writers that each send {@code transactionCount} transactions as soon as their previous ones are acknowledged. */
+public record ClosedLoopWrites(int writerCount, int transactionCount, int transactionSize) {
     private static final int CHECKED_EDIT_COUNT = 1_000;
-
-    public ClosedLoopWrites {
-        checkArgument(
-                writerCount > 0 && batchSize > 0,
-                "writer count %s and batch size %s must be positive",
-                writerCount,
-                batchSize);
-    }
 
     /** Parses the form of {@link #toString}. */
     public static ClosedLoopWrites parse(String text) {
         checkArgument(
-                text.matches("[0-9]{1,6}x[0-9]{1,6}"),
-                "load '%s' must have the form WRITERSxEDITS, such as 64x1000",
+                text.matches("[1-9][0-9]{0,3}(x[1-9][0-9]{0,3}){2}"),
+                "load '%s' must have the form WRITERSxTRANSACTIONSxEDITS, each from 1 to 9999",
                 text);
-        List<String> numbers = Splitter.on('x').splitToList(text);
-        return new ClosedLoopWrites(Integer.parseInt(numbers.getFirst()), Integer.parseInt(numbers.getLast()));
+        List<Integer> numbers =
+                Splitter.on('x').splitToStream(text).map(Integer::valueOf).toList();
+        return new ClosedLoopWrites(numbers.get(0), numbers.get(1), numbers.get(2));
     }
 
     /** Returns edits per second after the first quarter, which is warm-up, and checks a sample by reading it back. */
@@ -50,10 +43,11 @@ public record ClosedLoopWrites(int writerCount, int batchSize) {
     }
 
     void writeAll(WriteTarget target, List<Operation> edits) throws InterruptedException, ExecutionException {
-        List<Callable<Integer>> requests = Lists.transform(Lists.partition(edits, batchSize), batch -> () -> {
-            target.writeEdits(batch);
-            return batch.size();
-        });
+        List<Callable<Integer>> requests =
+                Lists.transform(Lists.partition(edits, transactionCount * transactionSize), batch -> () -> {
+                    target.writeEdits(batch, transactionSize);
+                    return batch.size();
+                });
         try (ExecutorService writers = Executors.newFixedThreadPool(writerCount)) {
             for (Future<Integer> request : writers.invokeAll(requests)) {
                 request.get();
@@ -83,6 +77,6 @@ public record ClosedLoopWrites(int writerCount, int batchSize) {
 
     @Override
     public String toString() {
-        return writerCount + "x" + batchSize;
+        return writerCount + "x" + transactionCount + "x" + transactionSize;
     }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.protocol.write.Operation;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,9 +39,11 @@ final class EtcdTarget implements WriteTarget {
         }
     }
 
+    /** An etcd request holds one transaction. */
     @Override
-    public void writeEdits(List<Operation> edits) {
-        connections.get(ThreadLocalRandom.current().nextInt(CONNECTION_COUNT)).writeEdits(edits);
+    public void writeEdits(List<Operation> edits, int transactionSize) {
+        Lists.partition(edits, transactionSize)
+                .forEach(connections.get(ThreadLocalRandom.current().nextInt(CONNECTION_COUNT))::writeEdits);
     }
 
     @Override

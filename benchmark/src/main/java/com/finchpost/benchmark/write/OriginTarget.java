@@ -20,6 +20,7 @@ import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.transport.EventLoops;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,7 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Three origin processes. Each edit is its own transaction with an id, and reads are verified. */
+/** Three origin processes. Reads are verified. */
 final class OriginTarget implements WriteTarget {
     /** Like etcd, a node may use every core. A fixed heap keeps its growth out of a short run. */
     private static final List<String> JVM_OPTIONS =
@@ -68,9 +69,11 @@ final class OriginTarget implements WriteTarget {
     }
 
     @Override
-    public void writeEdits(List<Operation> edits) throws InterruptedException {
-        for (WriteResult result :
-                writer.writeTransactions(edits.stream().map(Transaction::of).toList())) {
+    public void writeEdits(List<Operation> edits, int transactionSize) throws InterruptedException {
+        List<Transaction> transactions = Lists.partition(edits, transactionSize).stream()
+                .map(operations -> new Transaction(null, null, operations))
+                .toList();
+        for (WriteResult result : writer.writeTransactions(transactions)) {
             checkState(result.outcome() == WriteResult.Outcome.ACKNOWLEDGED, "write failed: %s", result);
             acknowledgedVersion.accumulateAndGet(requireNonNull(result.version()), Math::max);
         }

@@ -43,7 +43,7 @@ public record WriteBenchmark(
         List<ClosedLoopWrites> etcdLoads) {
     private static final int REFERENCE_EDITS_PER_SECOND = 300;
     private static final int LATENCY_WARMUP_SECONDS = 2;
-    private static final ClosedLoopWrites ETCD_IMPORT = new ClosedLoopWrites(16, 1_000);
+    private static final ClosedLoopWrites ETCD_IMPORT = new ClosedLoopWrites(4, 1, 5_000);
 
     public Figures run(Consumer<String> progressListener) throws IOException, InterruptedException, ExecutionException {
         List<Operation> edits = IntStream.range(0, editCount)

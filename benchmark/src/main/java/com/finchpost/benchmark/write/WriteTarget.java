@@ -7,8 +7,8 @@ import java.util.Optional;
 
 /** A running three-node cluster that holds a dataset. Thread-safe. */
 interface WriteTarget extends AutoCloseable {
-    /** Sends {@code edits} to the leader in one request, and returns once all are acknowledged. */
-    void writeEdits(List<Operation> edits) throws InterruptedException;
+    /** Sends {@code edits} to the leader as transactions of {@code transactionSize}, and waits until all are acknowledged. */
+    void writeEdits(List<Operation> edits, int transactionSize) throws InterruptedException;
 
     /** Returns the current value of the record of each of at most 128 {@code edits}. */
     List<Optional<String>> readValues(List<Operation> edits);

@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -161,14 +163,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @GuardedBy("this")
     private byte[] applyTransactions(LogPosition position, LogEntry.Transactions batch) throws VerificationException {
-        boolean authorized = control.findCredential(batch.tokenHash()).isPresent();
+        List<Outcome> outcomes = control.findCredential(batch.tokenHash()).isPresent()
+                ? getBuilder().applyTransactions(batch.transactions())
+                : Collections.nCopies(batch.transactions().size(), new Outcome(Outcome.Kind.CREDENTIAL_REVOKED, 0));
         ByteWriter reply = new ByteWriter();
-        for (EncodedTransaction transaction : batch.transactions()) {
-            Outcome outcome = authorized
-                    ? getBuilder().applyTransaction(transaction)
-                    : new Outcome(Outcome.Kind.CREDENTIAL_REVOKED, 0);
-            outcome.write(reply);
-        }
+        outcomes.forEach(outcome -> outcome.write(reply));
         if (getBuilder().getPendingBytes() >= MAX_VERSION_BYTES) {
             // Reusing the previous timestamp can only make the version look older than it is.
             sealVersion(position, getBuilder().getHead().timestampMillis());

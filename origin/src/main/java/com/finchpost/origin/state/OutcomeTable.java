@@ -1,6 +1,7 @@
 package com.finchpost.origin.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
@@ -22,17 +23,14 @@ public record OutcomeTable(long generation, long generationStartMillis) {
 
     private static final byte[] PREFIX = "outcome/".getBytes(UTF_8);
 
-    /** Returns the outcome for {@code transaction} if its id has been used. */
-    @Nullable
-    Outcome findOutcome(StoreReader store, EncodedTransaction transaction) throws VerificationException {
-        Bytes stored = store.getMetadata(createKey(generation, transaction.id()));
-        if (stored == null && generation > 0) {
-            stored = store.getMetadata(createKey(generation - 1, transaction.id()));
-        }
-        if (stored == null) {
-            return null;
-        }
-        ByteReader reader = new ByteReader(stored.array());
+    boolean containsId(StoreReader store, Bytes id) {
+        return findEntry(store, id) != null;
+    }
+
+    /** Returns the outcome for a {@code transaction} whose id has been used. */
+    Outcome readOutcome(StoreReader store, EncodedTransaction transaction) throws VerificationException {
+        ByteReader reader = new ByteReader(
+                requireNonNull(findEntry(store, transaction.id())).array());
         return reader.readHash().equals(transaction.contentHash())
                 ? Outcome.read(reader)
                 : new Outcome(Outcome.Kind.ID_REUSED, 0);
@@ -52,6 +50,11 @@ public record OutcomeTable(long generation, long generationStartMillis) {
             store.deleteMetadataPrefix(createKey(generation - 1, Bytes.EMPTY));
         }
         return new OutcomeTable(generation + 1, timestampMillis);
+    }
+
+    private @Nullable Bytes findEntry(StoreReader store, Bytes id) {
+        Bytes entry = store.getMetadata(createKey(generation, id));
+        return entry == null && generation > 0 ? store.getMetadata(createKey(generation - 1, id)) : entry;
     }
 
     private static Bytes createKey(long generation, Bytes id) {

@@ -5,6 +5,7 @@ import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.PayloadDigest;
@@ -14,9 +15,13 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.Durability;
+import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +32,10 @@ final class VersionBuilder implements AutoCloseable {
     private final StateStore store;
     private final ClusterSecret secret;
     private final List<List<Mutation>> mutationsByShard;
+    private final Set<Bytes> pendingIds = new HashSet<>();
+    /** Accepted mutations wait here until something reads the records, so that the store applies many in parallel. */
+    private final List<Mutation> deferredMutations = new ArrayList<>();
+
     private WriteTransaction transaction;
     private StateHead head;
     private ControlState sealedControl;
@@ -59,15 +68,20 @@ final class VersionBuilder implements AutoCloseable {
         return pendingBytes;
     }
 
-    Outcome applyTransaction(EncodedTransaction candidate) throws VerificationException {
-        Outcome outcome = head.outcomes().findOutcome(transaction, candidate);
-        if (outcome == null) {
-            outcome = executeTransaction(candidate);
-            // A refusal is stored too: otherwise a delayed duplicate could apply after the caller was told "refused".
-            head.outcomes().putOutcome(transaction, candidate, outcome);
-            pendingBytes += candidate.getEncodedBytes();
+    List<Outcome> applyTransactions(List<EncodedTransaction> candidates) throws VerificationException {
+        Set<Bytes> sealedIds = findSealedIds(candidates);
+        List<Outcome> outcomes = new ArrayList<>();
+        for (EncodedTransaction candidate : candidates) {
+            if (sealedIds.contains(candidate.id()) || !pendingIds.add(candidate.id())) {
+                outcomes.add(head.outcomes().readOutcome(transaction, candidate));
+            } else {
+                outcomes.add(executeTransaction(candidate));
+                // A refusal is stored too: otherwise a delayed duplicate could apply after the caller saw "refused".
+                head.outcomes().putOutcome(transaction, candidate, outcomes.getLast());
+                pendingBytes += candidate.getEncodedBytes();
+            }
         }
-        return outcome;
+        return outcomes;
     }
 
     /** Throws {@link IllegalArgumentException}, and changes nothing, if the command is refused. */
@@ -78,6 +92,7 @@ final class VersionBuilder implements AutoCloseable {
     /** Commits the next version. Timestamps ascend strictly, which bounds how many versions a period can have. */
     SealedVersion sealVersion(LogPosition position, long proposedMillis) {
         long timestampMillis = Math.max(proposedMillis, head.timestampMillis() + 1);
+        applyDeferredMutations();
         List<Mutation> directoryMutations = writeControlChanges();
         VersionSummary summary = new VersionSummary(transaction.computeChangedBuckets(TreeId.DATA), directoryMutations);
         List<ShardDelta> deltas = mutationsByShard.stream().map(ShardDelta::new).toList();
@@ -93,7 +108,9 @@ final class VersionBuilder implements AutoCloseable {
                 header,
                 head.manifestHash(),
                 PayloadDigest.of(summary.encode()),
-                deltas.stream().map(delta -> PayloadDigest.of(delta.encode())).toList(),
+                deltas.parallelStream()
+                        .map(delta -> PayloadDigest.of(delta.encode()))
+                        .toList(),
                 signer.key());
 
         head = new StateHead(
@@ -109,6 +126,7 @@ final class VersionBuilder implements AutoCloseable {
 
         transaction = store.records().beginTransaction();
         mutationsByShard.forEach(List::clear);
+        pendingIds.clear();
         pendingBytes = 0;
         return new SealedVersion(manifest, SignedRoot.sign(header, signer.key()), summary, deltas, control, signer);
     }
@@ -118,14 +136,32 @@ final class VersionBuilder implements AutoCloseable {
         transaction.close();
     }
 
+    /** Returns the ids that an earlier version has an outcome for. Each lookup may read the disk. */
+    private Set<Bytes> findSealedIds(List<EncodedTransaction> candidates) {
+        try (StoreSnapshot sealed = store.records().openSnapshot()) {
+            return candidates.parallelStream()
+                    .map(EncodedTransaction::id)
+                    .filter(id -> head.outcomes().containsId(sealed, id))
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    private void applyDeferredMutations() {
+        transaction.applyAll(TreeId.DATA, deferredMutations);
+        deferredMutations.clear();
+    }
+
     private Outcome executeTransaction(EncodedTransaction candidate) {
+        if (!candidate.conditions().isEmpty()) {
+            applyDeferredMutations();
+        }
         for (int index = 0; index < candidate.conditions().size(); index++) {
             if (!candidate.conditions().get(index).isMetIn(transaction)) {
                 return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
             }
         }
         for (Mutation mutation : candidate.mutations()) {
-            transaction.apply(TreeId.DATA, mutation);
+            deferredMutations.add(mutation);
             mutationsByShard
                     .get(store.layout().getShardOfPartition(mutation.partitionHash()))
                     .add(mutation);

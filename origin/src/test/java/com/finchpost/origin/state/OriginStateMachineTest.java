@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +111,37 @@ class OriginStateMachineTest {
     }
 
     @Test
+    void parallelAndSerialApplicationYieldTheSameRoot() throws IOException {
+        Random random = new Random(1);
+        List<Operation> operations = IntStream.range(0, 6_000)
+                .mapToObj(index -> {
+                    String company = "shop-" + random.nextInt(2_000) + ".example";
+                    return switch (random.nextInt(8)) {
+                        case 0 -> Operation.ofDeleteCompany(company);
+                        case 1 -> Operation.ofDelete(company, "review/0");
+                        default -> Operation.ofPut(company, "review/" + random.nextInt(2), "value " + index);
+                    };
+                })
+                .toList();
+        List<LogEntry> smallVersions = new ArrayList<>();
+        Lists.partition(operations, 100)
+                .forEach(batch -> smallVersions.addAll(List.of(
+                        createEntry("id-" + smallVersions.size(), batch.toArray(Operation[]::new)), createSeal(0))));
+        List<LogEntry> oneVersion = List.of(createEntry("id", operations.toArray(Operation[]::new)), createSeal(0));
+
+        assertThat(applyLog("parallel", oneVersion, 12)
+                        .getLast()
+                        .root()
+                        .header()
+                        .dataRoot())
+                .isEqualTo(applyLog("serial", smallVersions, 12)
+                        .getLast()
+                        .root()
+                        .header()
+                        .dataRoot());
+    }
+
+    @Test
     void burstIsSealedEarlyAtTheSizeLimit() throws IOException {
         String value = "x".repeat(Limits.MAX_VALUE_BYTES);
         List<LogEntry> log = IntStream.range(0, OriginStateMachine.MAX_VERSION_BYTES / value.length())
@@ -154,12 +186,16 @@ class OriginStateMachineTest {
                 createSeal(3_000));
     }
 
-    /** Starts the node, applies the entries after its stored position, stops it, and returns what it signed. */
     private List<SealedVersion> applyLog(String nodeName, List<LogEntry> log) throws IOException {
+        return applyLog(nodeName, log, 4);
+    }
+
+    /** Starts the node, applies the entries after its stored position, stops it, and returns what it signed. */
+    private List<SealedVersion> applyLog(String nodeName, List<LogEntry> log, int bucketBits) throws IOException {
         Path storeDirectory = directory.resolve(nodeName);
         if (!Files.exists(storeDirectory)) {
-            BulkImport.importRecords(InputStream.nullInputStream(), storeDirectory, _ -> 4, _ -> {});
-            try (StateStore store = StateStore.adoptImport(storeDirectory, new TreeLayout(4, 16))) {
+            BulkImport.importRecords(InputStream.nullInputStream(), storeDirectory, _ -> bucketBits, _ -> {});
+            try (StateStore store = StateStore.adoptImport(storeDirectory, new TreeLayout(bucketBits, 16))) {
                 store.writeInitialState(
                         new ControlState(
                                 List.of(createEpoch(1)), Map.of(WRITER.name(), WRITER), Map.of(), Map.of(), Map.of()),
