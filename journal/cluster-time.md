@@ -1,0 +1,35 @@
+# Cluster time
+
+## Problem
+
+Clients trust the origin's time twice: a root's timestamp says when the data was current, and a time proof says what time it
+is. A leader 10 minutes slow signs roots that are already stale. One that is 10 minutes fast is worse: timestamps never
+decrease, so every later root is future-dated, and its own roots stay acceptable for 15 minutes. A new client also waits for a
+time proof before it shows anything, so the proof is on the path that sets the network's p99.
+
+## Options
+
+The round trips are arithmetic for 150 ms between regions. Only the last option was built.
+
+| Option | Added wait per proof | One wrong clock |
+|---|---|---|
+| The leader's clock | 150 ms from a follower | moves time |
+| Ask a majority for each batch of nonces | 150 ms | outvoted |
+| The last seal's timestamp plus local elapsed time | 0 | moves time if it is the leader's; and runs slow by the commit delay, which is the unsafe direction |
+| Sample all clocks in the background, and extrapolate | 0 | outvoted |
+
+Sampling costs two small calls a second per pair of nodes. They use the Raft connections: on the public port, a flood of
+lookups could have delayed the samples and so stopped signing.
+
+## What a plain median gets wrong
+
+- **Two of three.** With one node down, a majority is two clocks, and their mean follows a wrong one half-way. Refusing to sign
+  would turn one dead node and one bad clock into a read outage. Each node therefore keeps its last median running on the
+  monotonic clock, and picks the nearer sample. It also reports that value, for a peer that has just restarted.
+- **"Never backward" as a maximum.** If a majority jumps a year ahead and back, `max(previous, median)` stops time for a year,
+  and during that year no root expires. Time instead runs at no less than 99% of real time, which stretches the 300 s window to
+  303 s.
+- **Suspension.** The monotonic clock stops while a machine is suspended, so on resuming, old samples look recent and the node
+  would sign an old time for a new nonce. A sample counts only if the wall clock agrees about its age.
+
+`ClusterClockTest` has each case. `OriginFaultTest` forces a node that is 10 minutes fast to lead a group with one node down.
