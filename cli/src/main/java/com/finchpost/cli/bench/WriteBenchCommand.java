@@ -43,10 +43,16 @@ public final class WriteBenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--load",
-            paramLabel = "LOAD", description = "The origin's load, as writers x transactions per request x edits per transaction.")
+            paramLabel = "LOAD",
+            description = "The origin's load, as writers x transactions per request x edits per transaction.")
     private String originLoad = "48x1x1000";
 
-    @Option(names = "--etcd-load", split = ",", arity = "0..*", paramLabel = "LOAD", description = "Loads for etcd, which must be on the PATH. The best one counts. No value skips etcd.")
+    @Option(
+            names = "--etcd-load",
+            split = ",",
+            arity = "0..*",
+            paramLabel = "LOAD",
+            description = "Loads for etcd, which must be on the PATH. The best one counts. No value skips etcd.")
     private List<String> etcdLoads = List.of("4x1x5000");
 
     @Option(names = "--seed", description = "Selects the generated records and edits.")

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -140,6 +141,42 @@ class OperatorCommandsTest {
                 .until(() -> executeCommand("review takedown-company shop.example" + moderator)
                         .output()
                         .contains("revoked"));
+    }
+
+    @Test
+    void rollingRestartAndKeyRotationsUnderLoadFailNoWriteOrLookup() throws Exception {
+        AtomicBoolean finished = new AtomicBoolean();
+        Future<Integer> writer = runtime.executor().submit(() -> {
+            int editCount = 0;
+            while (!finished.get()) {
+                editCount++;
+                runCommand("review correct shop.example 10 --value edit-" + editCount + " --score edit-" + editCount
+                        + ADMIN);
+            }
+            return editCount;
+        });
+        await().atMost(TIMEOUT).until(() -> lookupOnMirror().contains("edit-"));
+        Future<?> reader = runtime.executor().submit(() -> {
+            while (!finished.get()) {
+                assertThat(lookupOnMirror())
+                        .as("the score and the review of one transaction")
+                        .containsPattern("(\"edit-\\d+\").*\\1");
+            }
+        });
+        try {
+            for (String id : List.of("a", "b", "c")) {
+                origins.remove(id).close();
+                runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+                startOrigins("network", id);
+                await().atMost(TIMEOUT)
+                        .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
+            }
+        } finally {
+            finished.set(true);
+        }
+        reader.get();
+        String lastValue = "\"edit-" + writer.get() + "\"";
+        await().atMost(TIMEOUT).until(() -> lookupOnMirror().contains(lastValue));
     }
 
     @Test
