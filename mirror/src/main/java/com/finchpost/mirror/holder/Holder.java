@@ -22,6 +22,7 @@ public final class Holder {
     private static final Duration MAX_UNREADY_PROBE_DELAY = Duration.ofSeconds(8);
     private static final Duration MAX_UNREACHABLE_PROBE_DELAY = Duration.ofSeconds(30);
     private static final Duration BUSY_PENALTY = Duration.ofMillis(200);
+    private static final Duration MAX_BUSY_REPAIR_DELAY = Duration.ofSeconds(2);
     private static final Duration UNAVAILABLE_PENALTY = Duration.ofMillis(500);
     private static final Duration FAILURE_PENALTY = Duration.ofSeconds(5);
     private static final Duration MAX_PENALTY = Duration.ofMinutes(10);
@@ -31,7 +32,7 @@ public final class Holder {
     /** Long enough that a node which fails only sometimes keeps doubling its penalty. */
     private static final int PENALTY_RESET_SUCCESS_COUNT = 50;
 
-    private static final int MAX_CONSECUTIVE_BUSY_REPAIRS = 50;
+    private static final int MAX_CONSECUTIVE_BUSY_REPAIRS = 30;
     private static final long MIN_HEDGE_MARGIN_NANOS = MILLISECONDS.toNanos(5);
 
     private final String url;
@@ -190,10 +191,12 @@ public final class Holder {
         consecutiveBusyRepairCount = outcome == PeerOutcome.BUSY ? consecutiveBusyRepairCount + 1 : 0;
         if (outcome == PeerOutcome.VERIFIED) {
             repairPenalty.resetDelay();
+            repairDelay.resetDelay();
         } else if (outcome != PeerOutcome.BUSY) {
             applyPenalty(repairPenalty, outcome);
         } else if (consecutiveBusyRepairCount < MAX_CONSECUTIVE_BUSY_REPAIRS) {
-            applyPenalty(repairDelay, outcome);
+            // A request that is shed has already sent its fingerprints, so retries are not free.
+            repairDelay.startNextDelay(BUSY_PENALTY, MAX_BUSY_REPAIR_DELAY);
         } else {
             applyPenalty(repairPenalty, PeerOutcome.FAILED);
         }

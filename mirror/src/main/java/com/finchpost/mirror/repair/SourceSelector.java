@@ -27,7 +27,11 @@ final class SourceSelector {
     /** Long enough for probes to notice that the previous wave has finished. */
     private static final Duration MIN_WAVE_DURATION = Duration.ofSeconds(2);
 
+    /** Exceeds a first penalty, so mirrors that have the data but timed out are retried before the origin is asked. */
+    private static final Duration MIRROR_RETRY_PERIOD = Duration.ofSeconds(8);
+
     private final HolderTable holders;
+    private volatile boolean mirrorWasUsable;
 
     /** Since when no mirror has been usable; null after a mirror supplied data. */
     private volatile @Nullable Long noSourceSinceNanos;
@@ -42,7 +46,13 @@ final class SourceSelector {
         HolderTable.Selection selection =
                 holders.selectHolders(shard, RepairRunner.MAX_PARALLEL_STEPS, Holder::acceptsRepair);
         if (!selection.usable().isEmpty()) {
+            mirrorWasUsable = true;
             RepairSource source = acquireLeastLoaded(selection.usable());
+            if (source == null) {
+                source = acquireLeastLoaded(
+                        holders.selectHolders(shard, 2 * RepairRunner.MAX_PARALLEL_STEPS, Holder::acceptsRepair)
+                                .usable());
+            }
             return source == null
                     ? null
                     : new RepairSource(source.url(), source.release().andThen(outcome -> {
@@ -61,9 +71,10 @@ final class SourceSelector {
         int waveIndex = Math.min(holders.getSeedingRank(shard) / WAVE_SIZE, MAX_WAVE_INDEX);
         // A mirror cannot answer at all without the top tree, so that waits only as long as its size requires.
         Duration waveDuration = shard == HolderTable.ANY_SHARD ? transferTime : transferTime.plus(MIN_WAVE_DURATION);
-        return System.nanoTime() - sinceNanos < waveIndex * waveDuration.toNanos()
-                ? null
-                : acquireLeastLoaded(holders.listReadyOrigins());
+        Duration delay = waveDuration
+                .multipliedBy(waveIndex)
+                .plus(mirrorWasUsable && shard != HolderTable.ANY_SHARD ? MIRROR_RETRY_PERIOD : Duration.ZERO);
+        return System.nanoTime() - sinceNanos < delay.toNanos() ? null : acquireLeastLoaded(holders.listReadyOrigins());
     }
 
     /** Makes the next use of the origin wait for its wave again. */
