@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.stream.Stream;
 
 /**
  * The mirror or one of its peers.
@@ -19,6 +20,27 @@ record MeasuredServer(String name, ProcessHandle process, String urlPrefix) {
 
     Duration readCpuTime() {
         return process.info().totalCpuDuration().orElseThrow(() -> new IllegalStateException(name + " has exited"));
+    }
+
+    /** Returns the CPU time of the live threads of a JVM's optimizing compiler. */
+    Duration readCompilerCpuTime() throws IOException {
+        try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {
+            return Duration.ofNanos(
+                    threads.mapToLong(MeasuredServer::readCompilerNanos).sum());
+        }
+    }
+
+    private static long readCompilerNanos(Path thread) {
+        try {
+            boolean isCompiler = Files.readString(thread.resolve("comm")).startsWith("C2 Compiler");
+            return isCompiler
+                    ? Long.parseLong(
+                            Files.readString(thread.resolve("schedstat")).split(" ", 2)[0])
+                    : 0;
+        } catch (IOException _) {
+            // The thread has exited.
+            return 0;
+        }
     }
 
     /** Returns a memory size from {@code /proc/PID/status}, such as VmHWM. */

@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Measures one mirror process on one core while it applies edits, in alternation with nginx and bare Netty. */
@@ -59,7 +60,9 @@ public final class MirrorBenchmark {
         }
     }
 
-    private static final int MAX_CLIENT_THREADS = 12;
+    private static final int MAX_CLIENT_THREADS = 8;
+    private static final int MAX_WARMUP_SECONDS = 30;
+    private static final Duration IDLE_COMPILER_TIME = Duration.ofMillis(50);
     private static final int SIZE_SAMPLE_COUNT = 5000;
     private static final Duration UNLIMITED = Duration.ofDays(1);
 
@@ -108,7 +111,9 @@ public final class MirrorBenchmark {
                 .mirrorCoverage(settings.coverage())
                 .tls(true)
                 .dataset(settings.dataset())
-                .mirrorJvmOptions(settings.jvmOptions())
+                .mirrorJvmOptions(
+                        Stream.concat(Stream.of(PeerServers.COMPILER_THREADS_OPTION), settings.jvmOptions().stream())
+                                .toList())
                 .mirrorCustomizer(
                         config -> Optional.ofNullable(settings.cacheBytes()).ifPresent(config::cacheBytes));
         int clientThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, MAX_CLIENT_THREADS);
@@ -196,8 +201,9 @@ public final class MirrorBenchmark {
     }
 
     private void measureWorkload(Workload workload, List<MeasuredServer> servers) throws IOException {
-        // Unpinned, because the JIT compiler takes over a minute when it shares a saturated core.
-        servers.forEach(server -> runWorkload(workload, server, settings.warmupDuration()));
+        for (MeasuredServer server : servers) {
+            warmUpServer(workload, server);
+        }
         Map<String, Double> metricsBefore = fetchMetrics(mirrorNode);
         ListMultimap<MeasuredServer, Run> runs = ArrayListMultimap.create();
         for (int runIndex = 0; runIndex < settings.runCount(); runIndex++) {
@@ -224,6 +230,22 @@ public final class MirrorBenchmark {
                     prefix + source + "_ratio",
                     computeIncrease(metricsBefore, metricsAfter, "finchpost_sections_total{source=\"" + source)
                             / computeIncrease(metricsBefore, metricsAfter, "finchpost_sections_total"));
+        }
+    }
+
+    /**
+     * Runs unpinned until the JIT compiler is nearly idle, which takes minutes on a saturated core. The runs are short,
+     * because the first closed connections deoptimize the code.
+     */
+    private void warmUpServer(Workload workload, MeasuredServer server) throws IOException {
+        boolean compiling = true;
+        for (int second = 0;
+                second < settings.warmupDuration().toSeconds() || (compiling && second < MAX_WARMUP_SECONDS);
+                second++) {
+            Duration before = server.readCompilerCpuTime();
+            runWorkload(workload, server, Duration.ofSeconds(1));
+            // The total falls when an idle compiler thread exits.
+            compiling = server.readCompilerCpuTime().minus(before).abs().compareTo(IDLE_COMPILER_TIME) > 0;
         }
     }
 

@@ -49,6 +49,9 @@ final class PeerServers implements AutoCloseable {
             }
             """;
 
+    /** Shortens the warm-up of a JVM that is sized for one processor. */
+    static final String COMPILER_THREADS_OPTION = "-XX:CICompilerCount=9";
+
     private static final int NGINX_RESERVED_DESCRIPTORS = 1100;
 
     private final Path answerDirectory;
@@ -94,6 +97,8 @@ final class PeerServers implements AutoCloseable {
                         "-XX:+UseSerialGC",
                         "-XX:+UseCompactObjectHeaders",
                         "-Xmn32m",
+                        "-XX:+UseTransparentHugePages",
+                        COMPILER_THREADS_OPTION,
                         "-Dio.netty.leakDetection.level=disabled",
                         "-cp",
                         System.getProperty("java.class.path"),

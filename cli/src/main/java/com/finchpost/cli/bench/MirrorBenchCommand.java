@@ -49,8 +49,8 @@ public final class MirrorBenchCommand implements Callable<Integer> {
     @Option(names = "--duration", description = "Seconds per run.")
     private int runSeconds = 3;
 
-    @Option(names = "--warmup", description = "Seconds of warm-up per server and workload.")
-    private int warmupSeconds = 10;
+    @Option(names = "--warmup", description = "Minimum seconds of warm-up per server and workload.")
+    private int warmupSeconds = 3;
 
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
