@@ -7,7 +7,7 @@ import { parseSignedRoot } from '../../src/protocol/signed-root.js';
 import { createTemporaryDirectory } from './fixtures.js';
 import { waitUntil } from './wait.js';
 
-const FINCHPOST_COMMAND = join(import.meta.dirname, '../../../../finchpost');
+export const FINCHPOST_COMMAND = join(import.meta.dirname, '../../../../finchpost');
 
 // Clusters are detached, so an interrupted run must stop them before their directories are deleted.
 const runningDirectories = new Set<string>();

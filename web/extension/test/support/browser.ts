@@ -15,18 +15,17 @@ function findExecutable(variableName: string, names: readonly string[]): string 
 }
 
 /** Launches a headless Chromium that can reach loopback only. */
-export async function launchChromium(
-  extensionDirectory: string,
-  profileDirectory: string,
+export function launchPlainChromium(
+  extraArguments: readonly string[] = [],
+  profileDirectory?: string,
 ): Promise<Browser> {
-  const browser = await launch({
+  return launch({
     executablePath: findExecutable('CHROMIUM_PATH', ['chromium', 'chromium-browser']),
     userDataDir: profileDirectory,
     defaultViewport: VIEWPORT,
     enableExtensions: true,
     args: [
-      `--load-extension=${extensionDirectory}`,
-      `--disable-extensions-except=${extensionDirectory}`,
+      ...extraArguments,
       '--disable-gpu',
       '--disable-quic',
       '--no-first-run',
@@ -38,6 +37,16 @@ export async function launchChromium(
       ...(process.getuid?.() === 0 ? ['--no-sandbox'] : []),
     ],
   });
+}
+
+export async function launchChromium(
+  extensionDirectory: string,
+  profileDirectory: string,
+): Promise<Browser> {
+  const browser = await launchPlainChromium(
+    [`--load-extension=${extensionDirectory}`, `--disable-extensions-except=${extensionDirectory}`],
+    profileDirectory,
+  );
   await browser.waitForTarget((target) => target.url().endsWith('/background.js'));
   return browser;
 }

@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Polls the directory, the origin nodes and the mirrors, each on its own thread, so that timeouts in one do not delay
@@ -93,7 +94,11 @@ final class NetworkMonitor implements AutoCloseable {
         executor.execute(() -> {
             try {
                 while (true) {
-                    task.run();
+                    try {
+                        task.run();
+                    } catch (RuntimeException e) {
+                        LoggerFactory.getLogger(NetworkMonitor.class).error("poll failed; retrying", e);
+                    }
                     Thread.sleep(interval);
                 }
             } catch (InterruptedException _) {

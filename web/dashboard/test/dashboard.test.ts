@@ -1,0 +1,195 @@
+import assert from 'node:assert/strict';
+import { type ChildProcess, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { readFile } from 'node:fs/promises';
+import { get, type IncomingMessage } from 'node:http';
+import { join } from 'node:path';
+import { createInterface } from 'node:readline';
+import { after, before, describe, it } from 'node:test';
+import type { Browser, Page } from 'puppeteer-core';
+import { FINCHPOST_COMMAND, TestCluster } from '../../client/test/support/test-cluster.js';
+import { waitUntil } from '../../client/test/support/wait.js';
+import { launchPlainChromium } from '../../extension/test/support/browser.js';
+import type { Mirror, Snapshot } from '../snapshot.js';
+
+let cluster: TestCluster;
+let dashboard: ChildProcess;
+let dashboardUrl: string;
+let browser: Browser;
+/** Uncaught exceptions and console errors, which include violations of the content security policy. */
+const pageErrors: string[] = [];
+
+/** Opens `url`. With `snapshot`, the page receives that in place of the server's. */
+async function openPage(url: string, snapshot?: Snapshot): Promise<Page> {
+  const page = await browser.newPage();
+  page.on('pageerror', (error) => pageErrors.push(String(error)));
+  page.on('console', (message) => {
+    if (message.type() === 'error') pageErrors.push(message.text());
+  });
+  if (snapshot) {
+    await page.setRequestInterception(true);
+    page.on('request', (request) => {
+      void (request.url().endsWith('/snapshot.json')
+        ? request.respond({ body: JSON.stringify(snapshot) })
+        : request.continue());
+    });
+  }
+  await page.goto(url);
+  return page;
+}
+
+function readTexts(page: Page, selector: string): Promise<string[]> {
+  return page.$$eval(selector, (elements) => elements.map((element) => element.textContent));
+}
+
+async function waitForText(page: Page, selector: string, expected: RegExp): Promise<void> {
+  const readText = async () => (await readTexts(page, selector)).join(' ');
+  await waitUntil(async () => expected.test(await readText()), 120_000).catch(async () =>
+    assert.match(await readText(), expected),
+  );
+}
+
+function createSnapshot(mirrors: Mirror[]): Snapshot {
+  return { origins: [], egress_history_mbps: [], survey: { mirrors } };
+}
+
+function createMirror(index: number): Mirror {
+  return {
+    entry: {
+      id: `mirror-${index}`,
+      region: `region-${index % 8}`,
+      url: `https://mirror-${index}.example`,
+      operator: 'volunteer',
+      status: 'online',
+      shard_count: 16,
+      shards: [Math.floor(index / 8) % 16],
+    },
+    status_reason: 'audited',
+    version_lag: index === 1399 ? 70 : 0,
+  };
+}
+
+describe('monitoring pages in Chromium', () => {
+  before(async () => {
+    cluster = await TestCluster.start(
+      [{ company: 'shop.example', key: 'score', value: '5' }],
+      '--mirrors=4',
+      '--regions=2',
+      '--mirror-coverage=0.5',
+    );
+    const child = spawn(
+      FINCHPOST_COMMAND,
+      ['dashboard', '--port=0', '--config', join(cluster.directory, 'admin.json')],
+      { stdio: ['ignore', 'pipe', 'inherit'] },
+    );
+    dashboard = child;
+    process.on('exit', () => child.kill());
+    const [line] = (await once(createInterface(child.stdout), 'line')) as [string];
+    dashboardUrl = line.replace('Dashboard: ', '');
+    browser = await launchPlainChromium();
+  });
+
+  after(async () => {
+    dashboard.kill();
+    await browser.close();
+    await cluster.stop();
+  });
+
+  it('shows signing age, spread, coverage, health and egress of a healthy cluster', async () => {
+    const page = await openPage(dashboardUrl);
+    await waitForText(page, '#health strong', /^4 of 4$/);
+    await waitForText(page, '#signing strong.ok', /^[\d.]+ s$/);
+    await waitForText(page, '#egress strong', /[1-9].* Mbit\/s$/);
+    await waitForText(page, '#origins .badge', /leader/);
+    await waitForText(page, '#spread .number', /^4 0 0 0 0 0$/);
+    assert.deepEqual(await readTexts(page, '#coverage td[class]'), Array(32).fill('1'));
+    assert.deepEqual(await readTexts(page, '#alerts li'), []);
+    assert.deepEqual(pageErrors, []);
+  });
+
+  it('sends no credential, and nothing to another origin or host name', async () => {
+    const { token } = JSON.parse(await readFile(join(cluster.directory, 'admin.json'), 'utf8')) as {
+      token: string;
+    };
+    for (const path of ['', 'dashboard.js', 'snapshot.json']) {
+      const response = await fetch(dashboardUrl + path);
+      assert.equal(response.status, 200);
+      assert.equal(response.headers.get('access-control-allow-origin'), null);
+      assert.match(response.headers.get('content-security-policy') ?? '', /^default-src 'none'/);
+      const body = await response.text();
+      assert.ok(!body.includes(token) && !body.includes('token_hash'));
+    }
+    const request = get(`${dashboardUrl}snapshot.json`, { headers: { host: 'localhost.example' } });
+    const [response] = (await once(request, 'response')) as [IncomingMessage];
+    assert.equal(response.resume().statusCode, 403);
+  });
+
+  it('pages, searches and filters 1,400 mirrors, with the unhealthy first', async () => {
+    const page = await openPage(
+      dashboardUrl,
+      createSnapshot(Array.from({ length: 1400 }, (_, index) => createMirror(index))),
+    );
+    await waitForText(page, '#row-range', /^1–25 of 1,400$/);
+    await waitForText(page, '#mirrors td', /^mirror-1399 lagging/);
+    await waitForText(page, '#spread .number', /^1,399 0 0 0 1 0$/);
+    await page.click('#next-page');
+    await waitForText(page, '#row-range', /^26–50 of 1,400$/);
+    await page.type('#search', 'REGION-7');
+    await waitForText(page, '#row-range', /^1–25 of 175$/);
+    await page.select('#health-filter', 'lagging');
+    await waitForText(page, '#row-range', /^1–1 of 1$/);
+  });
+
+  it("shows markup in a mirror's strings as text", async () => {
+    const markup = '<img src=x><b>bold</b>';
+    const { entry } = createMirror(0);
+    const page = await openPage(
+      dashboardUrl,
+      createSnapshot([{ entry: { ...entry, url: markup, region: markup }, status_reason: markup }]),
+    );
+    await waitForText(page, '#mirrors td', /(<img src=x><b>bold<\/b>.*){3}/);
+    assert.deepEqual(await readTexts(page, 'img, b'), []);
+  });
+
+  it('says that lookups fail once the newest root has expired', async () => {
+    const page = await openPage(dashboardUrl, {
+      ...createSnapshot([]),
+      newest_root: {
+        network_id: 'test',
+        key_epoch: 1,
+        version: 1,
+        age_millis: 300_001,
+        lifetime_millis: 300_000,
+      },
+    });
+    await waitForText(page, '#alerts .critical', /has expired, so every lookup fails/);
+  });
+
+  it("renders a mirror's own status page", async () => {
+    const mirror = cluster.getMirror('honest');
+    const page = await openPage(mirror.url);
+    await waitForText(page, 'body', new RegExp(`${mirror.id}.*version.*shards`, 'is'));
+    assert.deepEqual(pageErrors, []);
+  });
+
+  it('reports an offline mirror and the shards that only it held', async () => {
+    await cluster.setBehavior(cluster.getMirror('honest'), 'offline');
+    const page = await openPage(dashboardUrl);
+    await waitForText(page, '#health', /3 of 4\s*1 unreachable/);
+    await waitForText(page, '#alerts li', /no healthy copy of 8 of its 16 shards/);
+  });
+
+  it('reports that signing has stopped while every origin node is down', async () => {
+    await cluster.killNodes('origin');
+    const page = await openPage(dashboardUrl);
+    await waitForText(page, '#origins .badge', /^unreachable unreachable unreachable$/);
+    await waitForText(page, '#alerts .critical', /Signing has stopped/);
+    assert.equal((await readTexts(page, '#mirrors tbody tr')).length, 4);
+  });
+
+  it('marks the page as out of date when the command has exited', async () => {
+    const page = await openPage(dashboardUrl);
+    dashboard.kill();
+    await waitForText(page, '#alerts .critical', /this page is out of date/);
+  });
+});
