@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +78,34 @@ class MerkleStoreModelTest {
             }
             StoreFixtures.assertCanonicalEntries(storeDirectory, bucketBits, model);
         }
+    }
+
+    @Test
+    void batchesThatAreAppliedInParallelMatchModel() throws VerificationException {
+        random = new Random(1);
+        partitionCount = 1500;
+        maxKeyLength = 1;
+        int bucketBits = 11;
+        NavigableMap<RecordKey, Bytes> model = new TreeMap<>();
+        try (MerkleStore store = MerkleStore.open(directory.resolve("store"), StoreOptions.forMirror(bucketBits))) {
+            for (int commitCount = 0; commitCount < 3; commitCount++) {
+                List<Mutation> mutations = Stream.generate(this::createKey)
+                        .limit(5000)
+                        .<Mutation>map(key -> random.nextInt(4) == 0
+                                ? new Mutation.Delete(key)
+                                : new Mutation.Put(key, createValue()))
+                        .toList();
+                mutations.forEach(mutation -> ReferenceTree.applyMutation(model, mutation));
+                try (WriteTransaction transaction = store.beginTransaction()) {
+                    transaction.applyAll(TreeId.DATA, mutations);
+                    transaction.commit(Durability.BUFFERED);
+                }
+                try (StoreSnapshot snapshot = store.openSnapshot()) {
+                    assertProofsMatch(new Version(snapshot, new ReferenceTree(bucketBits, model)));
+                }
+            }
+        }
+        StoreFixtures.assertCanonicalEntries(directory.resolve("store"), bucketBits, model);
     }
 
     /** Returns the model after a transaction that is usually committed and sometimes abandoned. */
