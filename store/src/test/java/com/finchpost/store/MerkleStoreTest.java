@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.protocol.Limits;
-import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.codec.Hash;
-import com.finchpost.protocol.proof.BucketSection;
 import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
@@ -29,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -219,7 +218,13 @@ class MerkleStoreTest {
     }
 
     @Test
-    void deepestTrieThatSortKeysCanFormFitsInAThreadStack() throws VerificationException {
+    void deepestTrieThatSortKeysCanFormNeedsLittleStack() throws Exception {
+        FutureTask<Void> task = new FutureTask<>(this::editAndProveDeepestTrie, null);
+        Thread.ofPlatform().stackSize(256 << 10).start(task);
+        task.get();
+    }
+
+    private void editAndProveDeepestTrie() {
         List<Mutation.Put> puts = new ArrayList<>();
         for (int length = 1; length <= Limits.MAX_KEY_BYTES; length++) {
             for (int bit = 0; bit <= Byte.SIZE; bit++) {
@@ -234,12 +239,11 @@ class MerkleStoreTest {
             StoreFixtures.commitMutations(
                     store, List.of(new Mutation.Delete(puts.getLast().key()), puts.getLast()));
             try (StoreSnapshot snapshot = store.openSnapshot()) {
-                byte[] section = BucketSection.encode(snapshot.prove(TreeId.DATA, bucketIndex, query.ranges()), query);
-                assertThat(section.length).isGreaterThan(2290 * Hash.BYTES);
-                assertThat(BucketSection.verify(section, query, snapshot.getBucketHash(TreeId.DATA, bucketIndex))
-                                .getFirst()
-                                .findFirstValue())
-                        .contains(VALUE);
+                ProofNode proof = snapshot.prove(TreeId.DATA, bucketIndex, query.ranges());
+                assertThat(proof.listItems())
+                        .hasSizeGreaterThan(2290)
+                        .contains(new ProofNode.ValueLeaf(puts.getLast().key(), VALUE));
+                assertThat(proof.computeHash()).isEqualTo(snapshot.getBucketHash(TreeId.DATA, bucketIndex));
             }
             StoreFixtures.commitMutations(store, List.of(new Mutation.DeletePartition(KEY.partitionHash())));
         }

@@ -28,32 +28,27 @@ final class PageEncoder {
      */
     static Bytes encodePage(TrieNode root, BiConsumer<Hash, Bytes> childPageSink, Consumer<Hash> obsoletePageSink) {
         PageEncoder encoder = new PageEncoder(childPageSink, obsoletePageSink);
-        int rootOffset = encoder.writeNode(root);
+        int rootOffset = TrieFold.foldTrie(root, encoder::writeLeafOrReference, encoder::writeBranch);
         return Bytes.wrap(encoder.writer.writeLong(rootOffset).toByteArray());
     }
 
     /** Like the other write methods, returns the offset of the node. */
-    private int writeNode(TrieNode node) {
-        return switch (node) {
-            case TrieLeaf leaf -> writeLeaf(leaf);
-            case TrieBranch branch -> writeBranch(branch);
-        };
-    }
-
-    private int writeBranch(TrieBranch branch) {
+    private int writeBranch(TrieBranch branch, int leftOffset, int rightOffset) {
         if (branch.isPageRoot()) {
             obsoletePageSink.accept(branch.hash());
         }
-        int leftOffset = writeChild(branch, branch.left());
-        int rightOffset = writeChild(branch, branch.right());
         int offset = writeHeader(PageFormat.BRANCH, branch);
         writer.writeVarint(branch.splitBit()).writeVarint(leftOffset).writeVarint(rightOffset);
         return offset;
     }
 
-    private int writeChild(TrieBranch parent, TrieNode child) {
-        if (!(child instanceof TrieBranch branch) || !PageFormat.startsPage(parent.leafCount(), branch.leafCount())) {
-            return writeNode(child);
+    /** Returns null for a branch that belongs in this page. */
+    private @Nullable Integer writeLeafOrReference(@Nullable TrieBranch parent, TrieNode node) {
+        if (!(node instanceof TrieBranch branch)) {
+            return writeLeaf((TrieLeaf) node);
+        }
+        if (parent == null || !PageFormat.startsPage(parent.leafCount(), branch.leafCount())) {
+            return null;
         }
         if (!branch.isPageRoot()) {
             childPageSink.accept(branch.hash(), encodePage(branch, childPageSink, obsoletePageSink));

@@ -46,11 +46,18 @@ public final class TrieBranch implements TrieNode {
 
     @Override
     public Hash hash() {
-        Hash result = hash;
-        if (result == null) {
-            result = TreeHashes.hashBranch(left().hash(), right().hash());
-            hash = result;
-        }
+        Hash cached = hash;
+        return cached != null
+                ? cached
+                : TrieFold.foldTrie(
+                        this,
+                        (_, node) -> node instanceof TrieBranch branch ? branch.hash : node.hash(),
+                        TrieBranch::cacheHash);
+    }
+
+    private Hash cacheHash(Hash leftHash, Hash rightHash) {
+        Hash result = TreeHashes.hashBranch(leftHash, rightHash);
+        hash = result;
         return result;
     }
 

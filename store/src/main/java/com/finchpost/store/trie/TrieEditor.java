@@ -4,10 +4,13 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeHashes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Edits one bucket's trie in memory by path copying, and tracks the stored pages that become obsolete. Not thread-safe. */
@@ -35,7 +38,9 @@ public final class TrieEditor {
         }
         TrieLeaf closest = TrieSearch.findClosestLeaf(root, leaf.key());
         boolean replaces = closest.key().equals(leaf.key());
-        root = insertLeaf(root, leaf, replaces ? Integer.MAX_VALUE : TriePath.findSplitBit(leaf.key(), closest.key()));
+        int splitBit = replaces ? Integer.MAX_VALUE : TriePath.findSplitBit(leaf.key(), closest.key());
+        root = replaceSubtree(
+                root, leaf.key(), splitBit, subtree -> replaces ? leaf : joinLeaf(subtree, leaf, splitBit));
         return replaces ? closest : null;
     }
 
@@ -48,7 +53,7 @@ public final class TrieEditor {
         if (!closest.key().equals(key)) {
             return null;
         }
-        root = removeSubtree(root, key, Integer.MAX_VALUE);
+        root = replaceSubtree(root, key, Integer.MAX_VALUE, _ -> null);
         return closest;
     }
 
@@ -59,7 +64,7 @@ public final class TrieEditor {
         }
         TrieNode subtree = TrieSearch.findPartition(root, partitionHash);
         if (subtree != null) {
-            root = removeSubtree(root, new RecordKey(partitionHash, Bytes.EMPTY), TriePath.PARTITION_BITS);
+            root = replaceSubtree(root, new RecordKey(partitionHash, Bytes.EMPTY), TriePath.PARTITION_BITS, _ -> null);
             discardSubtree(subtree);
         }
         return subtree;
@@ -73,42 +78,43 @@ public final class TrieEditor {
         return new PageChanges(rootPage, deletedPages, childPages);
     }
 
-    private TrieNode insertLeaf(TrieNode node, TrieLeaf leaf, int splitBit) {
-        if (node instanceof TrieBranch branch && branch.splitBit() < splitBit) {
-            discardBranch(branch);
-            return branch.selectsRight(leaf.key())
-                    ? new TrieBranch(branch.splitBit(), branch.left(), insertLeaf(branch.right(), leaf, splitBit))
-                    : new TrieBranch(branch.splitBit(), insertLeaf(branch.left(), leaf, splitBit), branch.right());
-        }
-        if (splitBit == Integer.MAX_VALUE) {
-            return leaf;
-        }
+    private static TrieBranch joinLeaf(TrieNode subtree, TrieLeaf leaf, int splitBit) {
         return TriePath.getBit(leaf.key(), splitBit)
-                ? new TrieBranch(splitBit, node, leaf)
-                : new TrieBranch(splitBit, leaf, node);
+                ? new TrieBranch(splitBit, subtree, leaf)
+                : new TrieBranch(splitBit, leaf, subtree);
     }
 
-    /** Removes the subtree that the first {@code prefixBits} path bits of {@code key} lead to. */
-    private @Nullable TrieNode removeSubtree(TrieNode node, RecordKey key, int prefixBits) {
-        if (!(node instanceof TrieBranch branch) || branch.splitBit() >= prefixBits) {
-            return null;
-        }
-        discardBranch(branch);
-        if (branch.selectsRight(key)) {
-            TrieNode right = removeSubtree(branch.right(), key, prefixBits);
-            return right == null ? branch.left() : new TrieBranch(branch.splitBit(), branch.left(), right);
-        }
-        TrieNode left = removeSubtree(branch.left(), key, prefixBits);
-        return left == null ? branch.right() : new TrieBranch(branch.splitBit(), left, branch.right());
-    }
-
-    private void discardSubtree(TrieNode node) {
-        if (node instanceof TrieBranch branch) {
+    /** Replaces or removes the subtree that the first {@code prefixBits} path bits of {@code key} lead to. */
+    private @Nullable TrieNode replaceSubtree(
+            TrieNode oldRoot, RecordKey key, int prefixBits, Function<TrieNode, @Nullable TrieNode> replacer) {
+        Deque<TrieBranch> ancestors = new ArrayDeque<>();
+        TrieNode subtree = oldRoot;
+        while (subtree instanceof TrieBranch branch && branch.splitBit() < prefixBits) {
             discardBranch(branch);
-            // A branch that shrank in this transaction may still have pages below it, whatever its size now.
-            if (!branch.isPageRoot() || PageFormat.mayHaveChildPages(branch.leafCount())) {
-                discardSubtree(branch.left());
-                discardSubtree(branch.right());
+            ancestors.push(branch);
+            subtree = branch.selectsRight(key) ? branch.right() : branch.left();
+        }
+        TrieNode node = replacer.apply(subtree);
+        for (TrieBranch branch : ancestors) {
+            if (branch.selectsRight(key)) {
+                node = node == null ? branch.left() : new TrieBranch(branch.splitBit(), branch.left(), node);
+            } else {
+                node = node == null ? branch.right() : new TrieBranch(branch.splitBit(), node, branch.right());
+            }
+        }
+        return node;
+    }
+
+    private void discardSubtree(TrieNode subtree) {
+        Deque<TrieNode> pending = new ArrayDeque<>(List.of(subtree));
+        while (!pending.isEmpty()) {
+            if (pending.pop() instanceof TrieBranch branch) {
+                discardBranch(branch);
+                // A branch that shrank in this transaction may still have pages below it, whatever its size now.
+                if (!branch.isPageRoot() || PageFormat.mayHaveChildPages(branch.leafCount())) {
+                    pending.push(branch.left());
+                    pending.push(branch.right());
+                }
             }
         }
     }

@@ -17,6 +17,7 @@ public final class TrieProver {
     private final TrieNode root;
     private final Function<List<TrieLeaf>, List<Bytes>> valueReader;
     private final NavigableMap<Integer, ProofNode.Leaf> revealedByRank = new TreeMap<>();
+    private int nextRank;
 
     private TrieProver(TrieNode root, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
         this.root = root;
@@ -31,7 +32,8 @@ public final class TrieProver {
         }
         TrieProver prover = new TrieProver(root, valueReader);
         ranges.forEach(prover::revealRange);
-        return prover.pruneSubtree(root, 0);
+        return TrieFold.foldTrie(
+                root, (_, node) -> prover.pruneNode(node), (_, left, right) -> new ProofNode.Branch(left, right));
     }
 
     private void revealRange(KeyRange range) {
@@ -71,15 +73,17 @@ public final class TrieProver {
         revealedByRank.putIfAbsent(rank, new ProofNode.HashLeaf(leaf.key(), leaf.valueHash()));
     }
 
-    private ProofNode pruneSubtree(TrieNode node, int firstRank) {
-        Map.Entry<Integer, ProofNode.Leaf> revealed = revealedByRank.ceilingEntry(firstRank);
-        if (revealed == null || revealed.getKey() >= firstRank + node.leafCount()) {
+    /** Returns null for a branch that has a revealed leaf. Nodes arrive from left to right. */
+    private @Nullable ProofNode pruneNode(TrieNode node) {
+        Map.Entry<Integer, ProofNode.Leaf> revealed = revealedByRank.ceilingEntry(nextRank);
+        if (revealed == null || revealed.getKey() >= nextRank + node.leafCount()) {
+            nextRank += node.leafCount();
             return new ProofNode.Pruned(node.hash());
         }
-        return node instanceof TrieBranch branch
-                ? new ProofNode.Branch(
-                        pruneSubtree(branch.left(), firstRank),
-                        pruneSubtree(branch.right(), firstRank + branch.left().leafCount()))
-                : revealed.getValue();
+        if (node instanceof TrieBranch) {
+            return null;
+        }
+        nextRank++;
+        return revealed.getValue();
     }
 }
