@@ -192,7 +192,7 @@ public final class MerkleStore implements AutoCloseable {
             TopTree directoryHashes = StoredTree.loadTopTree(snapshot, TreeId.DIRECTORY, 0);
             return new State(
                     engine,
-                    new PurgeScheduler(engine, options.purgeInterval()),
+                    PurgeScheduler.start(engine, options.purgeInterval()),
                     new StoreSnapshot(engine, snapshot, dataHashes, directoryHashes));
         } catch (RuntimeException e) {
             engine.close();

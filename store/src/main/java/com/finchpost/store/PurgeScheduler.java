@@ -2,21 +2,20 @@ package com.finchpost.store;
 
 import com.finchpost.store.engine.Engine;
 import com.finchpost.store.engine.SystemEntries;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Bounds how long deleted bytes stay on disk by compacting the whole store periodically. Commits drive the schedule, so
- * a store needs no timer, and a thread only while a purge runs. The schedule survives restarts.
- */
+/** Bounds how long deleted bytes stay on disk by compacting the whole store on a schedule that survives restarts. */
 final class PurgeScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(PurgeScheduler.class);
 
     /** Clearing this share of the store, such as one shard, is worth an early purge. */
     private static final double MIN_CLEARED_SHARE = 1.0 / 32;
 
+    private static final Duration POLL_INTERVAL = Duration.ofMinutes(1);
     private static final Duration RETRY_DELAY = Duration.ofMinutes(10);
 
     private final Engine engine;
@@ -25,7 +24,14 @@ final class PurgeScheduler {
     private long clearedBytes;
     private boolean running;
 
-    PurgeScheduler(Engine engine, Duration interval) {
+    /** The schedule ends when {@code engine} closes. */
+    static PurgeScheduler start(Engine engine, Duration interval) {
+        PurgeScheduler scheduler = new PurgeScheduler(engine, interval);
+        Thread.ofVirtual().name("store-purge-timer").start(scheduler::pollUntilClosed);
+        return scheduler;
+    }
+
+    private PurgeScheduler(Engine engine, Duration interval) {
         this.engine = engine;
         intervalMillis = interval.toMillis();
         Long storedTime = SystemEntries.readPurgeTime(engine);
@@ -47,6 +53,14 @@ final class PurgeScheduler {
             clearedBytes = 0;
             // The compaction blocks in native code, where it would pin a virtual thread's carrier.
             Thread.ofPlatform().daemon().name("store-purge").start(() -> purgeStore(nowMillis));
+        }
+    }
+
+    private void pollUntilClosed() {
+        while (!engine.isClosed()) {
+            startPurgeIfDue(0);
+            Uninterruptibles.sleepUninterruptibly(
+                    Duration.ofMillis(Math.min(intervalMillis, POLL_INTERVAL.toMillis())));
         }
     }
 

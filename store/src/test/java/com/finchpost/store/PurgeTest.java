@@ -29,7 +29,7 @@ class PurgeTest {
     private final Random random = new Random(1);
 
     @Test
-    void deletedAndOverwrittenValuesLeaveTheDiskAfterThePurgeIntervalAcrossRestarts() throws IOException {
+    void deletedAndOverwrittenValuesLeaveTheDiskOfAnIdleStoreAfterThePurgeInterval() throws IOException {
         List<Mutation.Put> removed =
                 List.of(createPut("a", 2000), createPut("b", 100), createPut("c", 2000), createPut("d", 2000));
         Mutation.Put kept = createPut("e", 2000);
@@ -50,9 +50,9 @@ class PurgeTest {
             assertThat(isOnDisk(put.value())).isTrue();
         }
 
-        try (MerkleStore store = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300)))) {
+        try (MerkleStore _ = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300)))) {
             for (Mutation.Put put : removed) {
-                waitUntilPurged(store, put.value());
+                waitUntilPurged(put.value());
             }
         }
         assertThat(isOnDisk(kept.value())).isTrue();
@@ -67,10 +67,10 @@ class PurgeTest {
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 StoreFixtures.commitMutations(store, List.of(unheld, new Mutation.Delete(held.key())));
                 StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(unheld.key())));
-                waitUntilPurged(store, unheld.value());
+                waitUntilPurged(unheld.value());
                 assertThat(snapshot.getValue(TreeId.DATA, held.key())).isEqualTo(held.value());
             }
-            waitUntilPurged(store, held.value());
+            waitUntilPurged(held.value());
         }
     }
 
@@ -99,11 +99,8 @@ class PurgeTest {
         }
     }
 
-    private void waitUntilPurged(MerkleStore store, Bytes value) {
-        await().atMost(TIMEOUT).ignoreException(NoSuchFileException.class).until(() -> {
-            StoreFixtures.commitMutations(store, List.of());
-            return !isOnDisk(value);
-        });
+    private void waitUntilPurged(Bytes value) {
+        await().atMost(TIMEOUT).ignoreException(NoSuchFileException.class).until(() -> !isOnDisk(value));
     }
 
     private boolean isOnDisk(Bytes value) throws IOException {
