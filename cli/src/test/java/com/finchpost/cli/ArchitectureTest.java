@@ -19,6 +19,7 @@ class ArchitectureTest {
 
     @ParameterizedTest
     @CsvSource(textBlock = """
+            checker,   checker
             protocol,  protocol
             files,     protocol
             transport, transport

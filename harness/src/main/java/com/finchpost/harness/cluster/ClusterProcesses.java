@@ -116,7 +116,8 @@ final class ClusterProcesses {
                 .filter(other -> other.process().equals(node.process()))
                 .count();
         return List.of(
-                "-Xms64m",
+                "-Xms96m",
+                mirrorCount == 1 ? "-Xmn32m" : "-XX:+UseG1GC",
                 "-Xmx" + (MIRROR_BASE_HEAP_MEBIBYTES + HEAP_MEBIBYTES_PER_MIRROR * mirrorCount) + "m",
                 "-XX:ActiveProcessorCount=" + Math.min(mirrorCount, Math.min(4, availableProcessors)));
     }

@@ -58,7 +58,7 @@ final class FaultDecorator implements HandlerDecorator {
         FaultyHandler(Route route, Handler honest) {
             this.honest = honest;
             path = route.path();
-            carriesSyncData = route.trafficClass() == TrafficClass.REPAIR || path.equals(PayloadQuery.PATH);
+            carriesSyncData = path.startsWith("/v1/repair/") || path.equals(PayloadQuery.PATH);
         }
 
         @Override
