@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +40,20 @@ class FreshnessTest {
         try (FinchpostClient client = network.configureClient()
                 .clock(clock.stepWall(Duration.ofDays(errorDays)))
                 .build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void slowProofFromTheLastNodeIsAwaitedBeforeTheFallback() throws IOException {
+        freezeMirrorForTenMinutes();
+        mirror.behavior = (path, response) -> WITHHOLDING_TIME
+                .respond(path, response)
+                .thenApplyAsync(delayed -> delayed, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+        network.origin.behavior = (path, response) -> path.equals("/v1/root")
+                ? new CompletableFuture<>()
+                : new CompletableFuture<HttpResponse>().completeOnTimeout(response, 1, TimeUnit.SECONDS);
+        try (FinchpostClient client = network.configureClient().build()) {
             assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
         }
     }

@@ -1,6 +1,5 @@
 package com.finchpost.benchmark.network;
 
-import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadCounter;
 import com.finchpost.harness.load.LoadReport;
@@ -23,12 +22,16 @@ public final class OverloadBenchmark {
     public static BenchmarkResult run(FleetSettings settings)
             throws IOException, InterruptedException, ExecutionException {
         try (Fleet fleet = Fleet.start(settings.createClusterSpec())) {
+            List<ProcessHandle> processes = fleet.cluster.getMirrors().stream()
+                    .flatMap(mirror -> fleet.cluster.findProcess(mirror.id()).stream())
+                    .distinct()
+                    .toList();
             LoadSchedule schedule = settings.startSchedule();
             FutureTask<Boolean> faults = new FutureTask<>(() -> {
                 schedule.waitForMeasuredShare(0.25);
-                setProcessors(fleet, "0");
+                setProcessors(processes, "0");
                 schedule.waitForMeasuredShare(0.75);
-                setProcessors(fleet, ALL_PROCESSORS);
+                setProcessors(processes, ALL_PROCESSORS);
                 return true;
             });
             Thread.startVirtualThread(faults);
@@ -42,21 +45,17 @@ public final class OverloadBenchmark {
         }
     }
 
-    private static void setProcessors(Fleet fleet, String processorList) throws IOException, InterruptedException {
-        List<String> processNames = fleet.cluster.getMirrors().stream()
-                .map(ClusterNode::process)
-                .distinct()
-                .toList();
-        for (String processName : processNames) {
-            String pid = Long.toString(
-                    fleet.cluster.findProcess(processName).orElseThrow().pid());
+    private static void setProcessors(List<ProcessHandle> processes, String processorList)
+            throws IOException, InterruptedException {
+        for (ProcessHandle process : processes) {
+            String pid = Long.toString(process.pid());
             int exitCode = new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", processorList, pid)
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(ProcessBuilder.Redirect.INHERIT)
                     .start()
                     .waitFor();
             if (exitCode != 0) {
-                throw new IOException("taskset exited with code " + exitCode + " for " + processName);
+                throw new IOException("taskset exited with code " + exitCode + " for process " + pid);
             }
         }
     }

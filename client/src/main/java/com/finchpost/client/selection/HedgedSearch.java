@@ -79,6 +79,9 @@ public final class HedgedSearch<R> {
 
     private int completedPassCount;
 
+    /** Updated only between events, so that the attempt which completes the last pass is still required. */
+    private boolean exhausted;
+
     public HedgedSearch(SearchContext context, Purpose purpose, SearchPlan plan, SearchTask<R> task) {
         this.context = context;
         this.selector = context.selector;
@@ -112,7 +115,8 @@ public final class HedgedSearch<R> {
                         }
                     }
                 }
-                if (isExhausted() && attemptsByUrl.values().stream().noneMatch(Attempt::required)) {
+                exhausted = isExhausted();
+                if (exhausted && attemptsByUrl.values().stream().noneMatch(Attempt::required)) {
                     throw failures.toException();
                 }
             }
@@ -147,11 +151,14 @@ public final class HedgedSearch<R> {
             if (!hedges.allowsOrigin(originIsPending)) {
                 origins.postponeRequest(nowMillis);
             } else {
-                origins.takeOrigin(
-                                nowMillis, node -> selector.isHealthy(node) && !attemptsByUrl.containsKey(node.url()))
-                        .ifPresent(this::startAttempt);
+                origins.takeOrigin(nowMillis, this::mayAskOrigin).ifPresent(this::startAttempt);
             }
         }
+    }
+
+    /** A time search asks once despite {@code Retry-After}, because its failure makes the client trust its own clock. */
+    private boolean mayAskOrigin(NodeAddress origin) {
+        return purpose == Purpose.TIME ? !failures.contains(origin) : selector.isHealthy(origin);
     }
 
     private void startHedge(long nowMillis) {
@@ -194,7 +201,7 @@ public final class HedgedSearch<R> {
                         node,
                         hedges.getHedgeCount(),
                         getElapsedMillis(),
-                        !isExhausted(),
+                        !exhausted,
                         context.isConnected(node),
                         thread));
         context.listener.onAttemptStarted(purpose, node);

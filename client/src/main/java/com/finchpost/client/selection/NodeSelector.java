@@ -26,6 +26,7 @@ public final class NodeSelector {
     private static final long MAX_HEDGE_MILLIS = 2_000;
     private static final long REGION_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
     private static final long PROBE_INTERVAL_MILLIS = 10_000;
+    private static final long RACE_LIFETIME_MILLIS = 5_000;
 
     private final @Nullable String configuredRegion;
     private final RacePolicy policy;
@@ -37,6 +38,8 @@ public final class NodeSelector {
     private final PenaltyTable penalties = new PenaltyTable();
     private @Nullable String learnedRegion;
     private long regionExpiryMillis;
+    private List<NodeAddress> racers = List.of();
+    private long raceExpiryMillis;
     private long nextProbeMillis = Long.MIN_VALUE;
     private double latencyMillis = INITIAL_LATENCY_MILLIS;
 
@@ -84,7 +87,7 @@ public final class NodeSelector {
         int width =
                 Math.max(policy.coldWidth() + (preferred.isEmpty() ? 1 : 0), policy.regionWidth() * racedRegionCount);
         return new SearchPlan(
-                new CandidateSequence(this, Integer.MAX_VALUE).takeMirrors(width),
+                selectRacers(width),
                 Math.max(FIRST_HEDGE_SIZE, racedRegionCount),
                 coldResponseMillis,
                 coldResponseMillis);
@@ -107,6 +110,7 @@ public final class NodeSelector {
     /** Makes {@code node} preferred, unless it is an origin node or a demoted mirror. */
     public synchronized void recordSuccess(NodeAddress node) {
         long nowMillis = clock.readMonotonicMillis();
+        racers = List.of();
         penalties.clearBackoff(node.url(), nowMillis);
         if (!directory.isMirror(node) || penalties.isPenalized(node.url(), nowMillis)) {
             return;
@@ -190,6 +194,17 @@ public final class NodeSelector {
             }
         }
         return selected;
+    }
+
+    /** Lookups that start during an undecided race join its mirrors, so that they add no connections. */
+    private List<NodeAddress> selectRacers(int width) {
+        long nowMillis = clock.readMonotonicMillis();
+        racers = racers.stream().filter(this::isHealthy).toList();
+        if (racers.isEmpty() || nowMillis >= raceExpiryMillis) {
+            racers = new CandidateSequence(this, Integer.MAX_VALUE).takeMirrors(width);
+            raceExpiryMillis = nowMillis + RACE_LIFETIME_MILLIS;
+        }
+        return racers;
     }
 
     private boolean isRemote(NodeAddress mirror) {

@@ -4,16 +4,21 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The clients of one generator. A new client replaces a random old one. Confined to the scheduling thread. */
 final class ClientPopulation implements Closeable {
-    private static final int MAX_IDLE_DRAWS = 64;
+    private static final int MAX_DRAWS = 64;
 
-    /** A client, with counters that its lookups update from any thread. */
-    record Member(SimulatedClient client, AtomicInteger pendingCount, AtomicLong highestVersion) {
+    /** A client, with state that its lookups update from any thread. It is {@code warmingUp} during a cold or new lookup. */
+    record Member(
+            SimulatedClient client, AtomicInteger pendingCount, AtomicBoolean warmingUp, AtomicLong highestVersion) {
         boolean isIdle() {
             return pendingCount.get() == 0;
         }
@@ -39,8 +44,7 @@ final class ClientPopulation implements Closeable {
             return new Selection(members.getLast(), ClientClass.NEW);
         }
         return switch (clientClass) {
-            // Busy clients are drawn too: skipping them would hide the clients that wait longest.
-            case WARM -> new Selection(members.get(random.nextInt(members.size())), ClientClass.WARM);
+            case WARM -> selectWarmClient(random);
             case COLD -> disconnectClient(random);
             case NEW -> replaceClient(random);
         };
@@ -54,16 +58,30 @@ final class ClientPopulation implements Closeable {
         }
     }
 
+    /** Draws clients with pending warm lookups too: skipping them would hide the clients that wait longest. */
+    private Selection selectWarmClient(RandomGenerator random) {
+        return new Selection(
+                drawMember(member -> !member.warmingUp().get(), random)
+                        .orElseGet(() -> members.get(random.nextInt(members.size()))),
+                ClientClass.WARM);
+    }
+
+    /** Falls back to a warm client if all are busy, because disconnecting one would fail its pending lookups. */
     private Selection disconnectClient(RandomGenerator random) {
-        for (int draw = 0; draw < MAX_IDLE_DRAWS; draw++) {
-            Member member = members.get(random.nextInt(members.size()));
-            if (member.isIdle()) {
-                member.client().transport().closeConnections();
-                return new Selection(member, ClientClass.COLD);
-            }
+        Optional<Member> idle = drawMember(Member::isIdle, random);
+        if (idle.isEmpty()) {
+            return selectWarmClient(random);
         }
-        // Every client is busy, as in an overload. Disconnecting one would fail its pending lookups.
-        return new Selection(members.get(random.nextInt(members.size())), ClientClass.WARM);
+        idle.get().warmingUp().set(true);
+        idle.get().client().transport().closeConnections();
+        return new Selection(idle.get(), ClientClass.COLD);
+    }
+
+    private Optional<Member> drawMember(Predicate<Member> isEligible, RandomGenerator random) {
+        return Stream.generate(() -> members.get(random.nextInt(members.size())))
+                .limit(MAX_DRAWS)
+                .filter(isEligible)
+                .findFirst();
     }
 
     private Selection replaceClient(RandomGenerator random) throws IOException {
@@ -77,6 +95,7 @@ final class ClientPopulation implements Closeable {
     }
 
     private Member createMember(int index) throws IOException {
-        return new Member(factory.createClient(index, recorder), new AtomicInteger(), new AtomicLong());
+        return new Member(
+                factory.createClient(index, recorder), new AtomicInteger(), new AtomicBoolean(true), new AtomicLong());
     }
 }

@@ -111,6 +111,9 @@ public final class ReadLoad {
                 .orTimeout(scheduledNanos + DEADLINE_NANOS - System.nanoTime(), TimeUnit.NANOSECONDS)
                 .whenComplete((page, _) -> {
                     recordOutcome(lookup, page);
+                    if (selection.clientClass() != ClientClass.WARM) {
+                        member.warmingUp().set(false);
+                    }
                     member.pendingCount().decrementAndGet();
                     finishedLookups.release();
                 });
