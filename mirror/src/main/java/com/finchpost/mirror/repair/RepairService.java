@@ -20,7 +20,6 @@ import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -81,6 +80,7 @@ public final class RepairService implements AutoCloseable {
     private volatile @Nullable ShardRepairer directoryRepairer;
 
     private volatile List<ShardRepairer> shardRepairers = List.of();
+    private volatile Set<Integer> lateShards = Set.of();
     private volatile @Nullable TopTree partialTopTree;
 
     @GuardedBy("this")
@@ -165,6 +165,11 @@ public final class RepairService implements AutoCloseable {
         Ownership previous = ownership;
         ownership = new Ownership(shardCount, shards.stream().boxed().collect(Collectors.toUnmodifiableSet()));
         updateRepairers(previous != null && previous.shardCount() == shardCount ? shardRepairers : List.of());
+    }
+
+    /** Sets the shards whose deltas are late but still expected. Repairing a ready one would fetch its records twice. */
+    public void setLateShards(Set<Integer> shards) {
+        lateShards = Set.copyOf(shards);
     }
 
     /** Does not block. */
@@ -308,8 +313,13 @@ public final class RepairService implements AutoCloseable {
         if (owned != null) {
             opened.retainShards(owned.shardCount(), owned.shards());
         }
-        for (ShardRepairer repairer : Iterables.concat(List.of(directory), shardRepairers)) {
-            if (repairer.repairBuckets()) {
+        if (directory.repairBuckets()) {
+            return Duration.ZERO;
+        }
+        for (ShardRepairer repairer : shardRepairers) {
+            if (repairer.isReady() && lateShards.contains(repairer.getShard())) {
+                repairer.restartGracePeriod();
+            } else if (repairer.repairBuckets()) {
                 return Duration.ZERO;
             }
         }

@@ -98,6 +98,10 @@ final class ShardRepairer {
         return System.nanoTime() - startNanos >= TIME_SLICE.toNanos();
     }
 
+    void restartGracePeriod() {
+        persistentlyDiffering = new int[0];
+    }
+
     private int[] findDifferingBuckets() {
         int firstBucket = shard * getBucketCount();
         return context.writer().findDifferingBuckets(tree, firstBucket, firstBucket + getBucketCount());
@@ -115,7 +119,7 @@ final class ShardRepairer {
     }
 
     private void markComplete() {
-        persistentlyDiffering = new int[0];
+        restartGracePeriod();
         cursors.clear();
         sources.resetWave();
         remainingBucketCount = 0;
