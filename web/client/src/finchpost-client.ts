@@ -19,6 +19,7 @@ import { createPrefixRange, hashPartitionKey, Query, type TreeName } from './pro
 import { parseTrustRoot } from './protocol/trust-root.js';
 import { loadZstdDecoder } from './protocol/zstd.js';
 import { Directory, type NodeEntry } from './selection/directory.js';
+import { LookupSchedule } from './selection/hedge-schedule.js';
 import { NodeSelector } from './selection/node-selector.js';
 import { RetryLimiter } from './selection/retry-limiter.js';
 import {
@@ -82,6 +83,7 @@ export class FinchpostClient {
   readonly #selector: NodeSelector;
   readonly #time: TrustedTime;
   readonly #context: SearchContext;
+  readonly #limiter: RetryLimiter;
   #nextBackgroundMs = -Infinity;
 
   private constructor(
@@ -99,19 +101,18 @@ export class FinchpostClient {
     this.#context = {
       directory: this.#directory,
       selector: this.#selector,
-      limiter: new RetryLimiter(clock),
       clock,
       fetch: (url, init) => (options.fetch ?? fetch)(url, init),
       closeSignal: this.#closeController.signal,
       activeSearches: new Set(),
       onAttemptFailure: options.onAttemptFailure,
     };
-    const timeContext = { ...this.#context, limiter: new RetryLimiter(clock) };
+    this.#limiter = new RetryLimiter(clock);
     const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
     this.#time = new TrustedTime(
       clock,
       sessionHints,
-      (verifier) => new TimeSearch(timeContext, verifier),
+      (verifier) => new TimeSearch(this.#context, verifier),
     );
   }
 
@@ -213,6 +214,7 @@ export class FinchpostClient {
     return new Search(
       this.#context,
       policy,
+      new LookupSchedule(this.#limiter),
       (attempt) => runQueryAttempt(queryContext, attempt),
       signal,
     ).run();

@@ -4,6 +4,7 @@ import { afterEach, beforeEach, it, mock } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
 import { TransportError } from '../src/errors.js';
 import { LookupError, MemoryStateStore, type NodeEntry, VerificationError } from '../src/index.js';
+import { LookupSchedule, TimeSchedule } from '../src/selection/hedge-schedule.js';
 import { NodeSelector } from '../src/selection/node-selector.js';
 import { RetryLimiter } from '../src/selection/retry-limiter.js';
 import { LOOKUP_SEARCH, Search, TIME_SEARCH } from '../src/selection/search.js';
@@ -58,13 +59,13 @@ class SimulatedClient {
     const context = {
       directory: { listNodes: (role: string) => this.nodes.filter((node) => node.role === role) },
       selector: this.selector,
-      limiter: this.limiter,
       clock: readMockClock,
       fetch: () => assert.fail('a simulated attempt sends no request'),
       closeSignal: new AbortController().signal,
       activeSearches: new Set<AbortController>(),
     };
-    const result = new Search(context, policy, async ({ node }) => {
+    const schedule = policy === TIME_SEARCH ? new TimeSchedule() : new LookupSchedule(this.limiter);
+    const result = new Search(context, policy, schedule, async ({ node }) => {
       this.attempts.push({ node, startMs: Date.now() - startedAt });
       const { delayMs, error } = getOutcome(node);
       await new Promise((resolve) => setTimeout(resolve, delayMs));
@@ -185,12 +186,15 @@ it('a mirror that recovers is found while another one stalls', async () => {
 
 it('concurrent slow searches share one retry budget, and only one of them grows', () => {
   const limiter = new RetryLimiter(readMockClock);
-  const searches = [{}, {}, {}] as const;
-  const takeSizes = (hedgeIndex: number) =>
-    searches.map((search) => limiter.takeHedgeSize(search, hedgeIndex));
-  assert.deepEqual([0, 1, 2].flatMap(takeSizes), [2, 2, 2, 6, 4, 0, 2, 1, 1]);
-  limiter.finishSearch(searches[0]);
-  assert.equal(limiter.takeHedgeSize(searches[1], 3), 2);
+  const schedules = [0, 1, 2].map(() => new LookupSchedule(limiter));
+  const takeSizes = (elapsedMs: number, index: number) =>
+    schedules.map((schedule) => schedule.takeHedgeSize({ index, elapsedMs, firstHedgeSize: 2 }));
+  assert.deepEqual(
+    [100, 300, 800, 10_000].flatMap(takeSizes),
+    [2, 2, 2, 6, 4, 0, 1, 0, 0, 2, 0, 0],
+  );
+  schedules.shift()?.close();
+  assert.deepEqual(takeSizes(10_500, 4), [2, 0]);
   mock.timers.tick(4000);
   assert.equal(limiter.takeTokens(6), 2);
 });
@@ -203,4 +207,14 @@ it('a time search asks 32 mirrors and the origin once each', async () => {
   );
   assert.equal(client.attempts.length, 33);
   assert.equal(new Set(client.attempts.map(({ node }) => node)).size, 33);
+});
+
+it('after two busy responses, a search waits and asks its preferred mirror again', async () => {
+  const client = new SimulatedClient(40, 4, 'region-1');
+  const preferred = await client.runSearch(() => SUCCESS);
+  const busy = { delayMs: 30, error: new TransportError('unavailable', 'HTTP status 503', 1000) };
+  const recoveredAt = Date.now() + 600;
+  const winner = await client.runSearch(() => (Date.now() < recoveredAt ? busy : SUCCESS));
+  assert.equal(client.attempts.length, 3);
+  assert.equal(winner, preferred);
 });

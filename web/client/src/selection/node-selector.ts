@@ -13,6 +13,7 @@ const LEARNED_REGION_MS = 24 * HOUR_MS;
 const DEMOTION_MS = 24 * HOUR_MS;
 const INITIAL_BACKOFF_MS = 10_000;
 const MAX_BACKOFF_MS = HOUR_MS;
+const MAX_BUSY_DELAY_MS = 5000;
 const EARLY_ORIGIN_MS = 30_000;
 const RECENT_FLOOR_MS = 10_000;
 /** `fetch` hides its connection pool, so a connection is assumed open for this long after use. */
@@ -23,6 +24,11 @@ export function isForgery(reason: AttemptFailure['reason']): boolean {
   return ['malformed', 'wrong_network', 'bad_signature', 'bad_proof', 'bad_trust_chain'].includes(
     reason,
   );
+}
+
+/** Whether a node is alive and expects to serve again in a moment, as when it sheds load. */
+export function isBusy(retryAfterMs: number): boolean {
+  return retryAfterMs > 0 && retryAfterMs <= MAX_BUSY_DELAY_MS;
 }
 
 interface Penalty {
@@ -124,7 +130,7 @@ export class NodeSelector {
     return penalty.startedAt + penalty.durationMs - this.clock().wallMs;
   }
 
-  recordWinner(node: NodeEntry, responseMs: number): void {
+  recordWinner(node: NodeEntry, responseMs: number, wasSlow: boolean): void {
     const { wallMs } = this.clock();
     if (
       this.getRemainingPenaltyMs(node) > 0 &&
@@ -139,7 +145,11 @@ export class NodeSelector {
     const state = this.#state;
     const sampleMs = this.isConnected(node) ? responseMs : responseMs / NEW_CONNECTION_ROUND_TRIPS;
     state.latencyMs += (sampleMs - state.latencyMs) * LATENCY_SAMPLE_WEIGHT;
-    if (!this.ownRegion) state.learnedRegion = { name: node.region, learnedAt: wallMs };
+    if (!this.ownRegion) {
+      // A slow response may have won only because the nearby candidates were dead: race once more.
+      const isProvisional = wasSlow && state.learnedRegion?.name !== node.region;
+      state.learnedRegion = { name: node.region, learnedAt: isProvisional ? 0 : wallMs };
+    }
     this.#removePreferred(node);
     state.preferred = [{ url: node.url, wonAt: wallMs }, ...state.preferred].slice(
       0,
@@ -148,7 +158,13 @@ export class NodeSelector {
   }
 
   recordFailure(node: NodeEntry, reason: AttemptFailure['reason'], retryAfterMs = 0): void {
+    const preference = this.#state.preferred.find(({ url }) => url === node.url);
     this.#removePreferred(node);
+    if (preference && isBusy(retryAfterMs)) {
+      // Leaving every busy mirror would add handshakes to an overload.
+      this.#state.preferred.push(preference);
+      return;
+    }
     const requestedMs = Math.min(retryAfterMs, MAX_BACKOFF_MS);
     const remainingMs = this.getRemainingPenaltyMs(node);
     let durationMs = DEMOTION_MS;

@@ -4,8 +4,8 @@ import { VerificationError } from '../protocol/verification-error.js';
 import type { DeviceClock } from '../time/clock.js';
 import { CandidateQueue } from './candidate-queue.js';
 import type { Directory, NodeEntry } from './directory.js';
-import { isForgery, type NodeSelector } from './node-selector.js';
-import type { RetryLimiter } from './retry-limiter.js';
+import type { HedgeSchedule } from './hedge-schedule.js';
+import { isBusy, isForgery, type NodeSelector } from './node-selector.js';
 
 const MAX_IN_FLIGHT = 128;
 const LATER_HEDGE_MIN_MS = 500;
@@ -45,7 +45,6 @@ export const TIME_SEARCH: SearchPolicy = {
 export interface SearchContext {
   readonly directory: Pick<Directory, 'listNodes'>;
   readonly selector: NodeSelector;
-  readonly limiter: RetryLimiter;
   readonly clock: DeviceClock;
   readonly fetch: FetchFunction;
   /** Aborted when the client closes. */
@@ -82,6 +81,7 @@ export class Search<T> {
   readonly #startedMs: number;
   #candidates: CandidateQueue;
   #hedgeCount = 0;
+  #firstHedgeSize = 2;
   #mirrorAttemptCount = 0;
   #failedMirrorCount = 0;
   #suspendedCount = 0;
@@ -93,6 +93,7 @@ export class Search<T> {
   constructor(
     private readonly context: SearchContext,
     private readonly policy: SearchPolicy,
+    private readonly schedule: HedgeSchedule,
     private readonly runAttempt: (attempt: Attempt) => Promise<T>,
     callerSignal?: AbortSignal,
   ) {
@@ -125,7 +126,7 @@ export class Search<T> {
       clearTimeout(this.#hedgeTimer);
       clearTimeout(this.#originTimer);
       this.context.activeSearches.delete(this.#controller);
-      this.context.limiter.finishSearch(this);
+      this.schedule.close?.();
       this.context.selector.saveState();
     }
   }
@@ -137,10 +138,15 @@ export class Search<T> {
 
   #startFirstAttempts(): void {
     const { selector } = this.context;
-    const [firstPreferred] = selector.listPreferred(this.#mirrors);
+    const [firstPreferred, backup] = selector.listPreferred(this.#mirrors);
     const isConnected = !!firstPreferred && selector.isConnected(firstPreferred);
     if (firstPreferred && selector.ownRegion) this.#startMirrorAttempts(isConnected ? 1 : 2);
     else this.#startMirrorAttempts(Math.max(3, 2 * this.#candidates.rotatingRegionCount));
+    const hasConnectedBackup = isConnected && !!backup && selector.isConnected(backup);
+    this.#firstHedgeSize = Math.max(
+      hasConnectedBackup ? 1 : 2,
+      this.#candidates.rotatingRegionCount,
+    );
     this.#scheduleHedge(this.#getHedgeDelayMs(isConnected ? 2 : 4));
     this.#scheduleOrigin(this.#mirrors.length === 0 ? 0 : 2000 + Math.random() * 1000);
   }
@@ -165,7 +171,17 @@ export class Search<T> {
       const mirrors = this.#mirrors.filter((node) => this.#canAttempt(node));
       this.#candidates = new CandidateQueue(mirrors, this.context.selector);
     }
-    this.#startMirrorAttempts(this.context.limiter.takeHedgeSize(this, this.#hedgeCount++));
+    const size = this.schedule.takeHedgeSize({
+      index: this.#hedgeCount++,
+      elapsedMs: this.#elapsedMs,
+      firstHedgeSize: this.#firstHedgeSize,
+    });
+    const [preferred] = this.context.selector.listPreferred(this.#mirrors);
+    if (size > 0 && preferred && this.schedule.repeatsPreferred?.(this.#hedgeCount)) {
+      this.addAttempt(preferred);
+    } else {
+      this.#startMirrorAttempts(size);
+    }
     if (this.#hedgeCount === 2 && this.context.selector.hasNeededOrigin) this.#scheduleOrigin(0);
   }
 
@@ -173,17 +189,25 @@ export class Search<T> {
     clearTimeout(this.#originTimer);
     this.#originTimer = setTimeout(() => {
       const [origin] = this.#origins
-        .filter(
-          (node) => this.#canAttempt(node) && !this.context.selector.getRemainingPenaltyMs(node),
-        )
+        .filter((node) => this.#canAttempt(node) && !this.#getOriginDelayMs(node))
         .sort((left, right) => this.#getFailureCount(left) - this.#getFailureCount(right));
       const isOriginPending = [...this.#inFlight].some(
         ([{ role }, { startedMs }]) =>
           role === 'origin' && this.#elapsedMs - startedMs < ORIGIN_HEDGE_MS,
       );
-      if (origin && !isOriginPending && this.#suspendedCount === 0) this.#startAttempt(origin);
+      if (origin && !isOriginPending && this.#suspendedCount === 0 && this.#isOriginAllowed()) {
+        this.#startAttempt(origin);
+      }
       this.#scheduleOrigin(ORIGIN_INTERVAL_MS);
     }, delayMs);
+  }
+
+  #isOriginAllowed(): boolean {
+    return (
+      this.#mirrors.length === 0 ||
+      this.context.selector.hasNeededOrigin ||
+      this.schedule.allowsOrigin()
+    );
   }
 
   #startMirrorAttempts(count: number, failedRegion?: string): void {
@@ -228,7 +252,13 @@ export class Search<T> {
         if (hedgeIndex < progress.hedgeIndex && respondedMs === undefined)
           selector.recordFailure(node, 'timeout');
       }
-      selector.recordWinner(winner, (progress.respondedMs ?? this.#elapsedMs) - progress.startedMs);
+      const responseMs = (progress.respondedMs ?? this.#elapsedMs) - progress.startedMs;
+      const isRegionRace = this.#candidates.rotatingRegionCount > 1;
+      selector.recordWinner(
+        winner,
+        responseMs,
+        isRegionRace && responseMs > this.#getHedgeDelayMs(4),
+      );
     }
     this.#resolve?.(result);
     this.#controller.abort();
@@ -255,16 +285,19 @@ export class Search<T> {
     ) {
       this.#scheduleOrigin(Math.random() * 250);
     }
-    if (count === 1 && !this.#candidates.isEmpty) {
-      this.#startMirrorAttempts(this.context.limiter.takeTokens(1), node.region);
+    if (
+      count === 1 &&
+      !this.#candidates.isEmpty &&
+      this.schedule.takeReplacement(this.#elapsedMs, isBusy(retryAfterMs))
+    ) {
+      this.#startMirrorAttempts(1, node.region);
     }
     this.#failIfExhausted();
   }
 
   #failIfExhausted(): void {
     const isExhausted = (node: NodeEntry) => this.#getFailureCount(node) >= this.policy.passCount;
-    const hasLongRetryAfter = (node: NodeEntry) =>
-      this.context.selector.getRemainingPenaltyMs(node) > RETRY_TIMEOUT_MS;
+    const hasLongRetryAfter = (node: NodeEntry) => this.#getOriginDelayMs(node) > RETRY_TIMEOUT_MS;
     if (
       this.#suspendedCount === 0 &&
       this.#elapsedMs >= this.policy.minDurationMs &&
@@ -279,6 +312,11 @@ export class Search<T> {
   /** Retries go on while the search waits for a stalled node, because another may have recovered. */
   #canAttempt(node: NodeEntry): boolean {
     return !this.#inFlight.has(node) && (this.policy.passCount > 1 || !this.#failures.has(node));
+  }
+
+  /** A time search ignores `Retry-After`, because its failure makes the client trust its own clock. */
+  #getOriginDelayMs(origin: NodeEntry): number {
+    return this.policy.ranksMirrors ? this.context.selector.getRemainingPenaltyMs(origin) : 0;
   }
 
   #getFailureCount(node: NodeEntry): number {

@@ -6,6 +6,7 @@ import { parseSignedRoot, type SignedRoot } from '../protocol/signed-root.js';
 import { MAX_TIME_PROOF_LENGTH, NONCE_LENGTH } from '../protocol/time-proof.js';
 import type { Verifier } from '../protocol/verifier.js';
 import type { NodeEntry } from '../selection/directory.js';
+import { TimeSchedule } from '../selection/hedge-schedule.js';
 import { type Attempt, Search, type SearchContext, TIME_SEARCH } from '../selection/search.js';
 import type { ClockReading } from './clock.js';
 
@@ -24,12 +25,15 @@ export interface TimeSample {
   readonly keyEpoch: bigint;
   readonly timestamp: number;
   readonly reading: ClockReading;
+  /** Present in a fallback. */
+  readonly newestRootTimestamp?: number;
 }
 
 /** Searches for a time proof, and falls back to the newest signed root of the nodes that it asked. */
 export class TimeSearch {
   readonly #askedNodes: NodeEntry[] = [];
   readonly #trust: CandidateTrust;
+  readonly #schedule = new TimeSchedule();
   readonly #search: Search<TimeSample>;
 
   constructor(
@@ -37,7 +41,9 @@ export class TimeSearch {
     verifier: Verifier,
   ) {
     this.#trust = { verifier, chain: [] };
-    this.#search = new Search(context, TIME_SEARCH, (attempt) => this.#fetchProof(attempt));
+    this.#search = new Search(context, TIME_SEARCH, this.#schedule, (attempt) =>
+      this.#fetchProof(attempt),
+    );
   }
 
   /**
@@ -60,15 +66,18 @@ export class TimeSearch {
     if (knownRoot) roots.push(knownRoot);
     if (roots.length === 0) return undefined;
     const { trustRoot, floor } = this.#trust.verifier;
+    const timestamp = Math.max(...[...roots, floor].map((root) => root?.timestamp ?? 0));
     return {
       source: 'device_clock',
       keyEpoch: trustRoot.keyEpoch,
-      timestamp: Math.max(...[...roots, floor].map((root) => root?.timestamp ?? 0)),
+      timestamp,
+      newestRootTimestamp: timestamp,
       reading: this.context.clock(),
     };
   }
 
-  addAttempt(node: NodeEntry): void {
+  addAttempt(node: NodeEntry, isAnswerWaiting: boolean): void {
+    this.#schedule.searchesAlone ||= isAnswerWaiting;
     this.#search.addAttempt(node);
   }
 

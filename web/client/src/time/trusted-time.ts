@@ -10,6 +10,8 @@ const RENEWAL_RETRY_MS = 15_000;
 const PROOF_LIFETIME_MS = 6 * HOUR_MS;
 /** A fallback expires, so that the device clock is not trusted once proofs are available again. */
 const FALLBACK_LIFETIME_MS = 30_000;
+/** More than the lag between honest mirrors when the origin stops. */
+const RESUMED_SIGNING_MS = 5000;
 /** A restored proof is trusted only for a root that looks at most this old by it. */
 const MAX_RESTORED_ROOT_AGE_MS = 15_000;
 
@@ -64,8 +66,8 @@ export class TrustedTime {
   }
 
   /** Extends a running time search to a node that a lookup asks, to share its connection. */
-  followLookup(node: NodeEntry): void {
-    this.#renewal?.search.addAttempt(node);
+  followLookup(node: NodeEntry, isAnswerWaiting = false): void {
+    this.#renewal?.search.addAttempt(node, isAnswerWaiting);
   }
 
   /** Returns the clock by which to judge `node`'s `root`, waiting for a time search if necessary. */
@@ -80,7 +82,7 @@ export class TrustedTime {
         return { clock: () => this.#getUpperBound(sample), source: sample.source };
       }
       const completion = this.#renewSample(verifier, root);
-      this.followLookup(node);
+      this.followLookup(node, true);
       await completion;
     }
   }
@@ -101,6 +103,12 @@ export class TrustedTime {
   #canJudgeRoot(sample: TimeSample, root: SignedRoot, isRenewed: boolean): boolean {
     const ageMs = this.#getUpperBound(sample) - root.timestamp;
     if (sample.source === 'restored_proof') return ageMs >= 0 && ageMs <= MAX_RESTORED_ROOT_AGE_MS;
+    // A root that is newer than any at the start of the fallback shows that proofs are available again.
+    if (
+      sample.newestRootTimestamp !== undefined &&
+      root.timestamp - sample.newestRootTimestamp > RESUMED_SIGNING_MS
+    )
+      return false;
     // A root beyond the bound suggests that both clocks were paused, as in a suspended VM.
     return isRenewed || -ageMs <= MAX_FUTURE_SKEW_MS;
   }

@@ -121,6 +121,21 @@ class FreshnessTest {
     }
 
     @Test
+    void newRootEndsTheFallback() throws IOException {
+        mirror.behavior = WITHHOLDING_TIME;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        try (FinchpostClient client = network.configureClient()
+                .clock(clock.stepWall(Duration.ofDays(400)))
+                .build()) {
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("1 stale");
+            mirror.behavior = FakeNetwork.HONEST;
+            network.timeOffsetMillis = 10_000;
+            network.publishScore(2);
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(2);
+        }
+    }
+
+    @Test
     void offlineDeviceDoesNotEnterTheFallback() throws IOException {
         mirror.behavior = FakeNetwork.REFUSING;
         network.origin.behavior = FakeNetwork.REFUSING;

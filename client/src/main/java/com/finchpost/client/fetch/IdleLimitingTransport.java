@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 
 /**
  * Keeps connections to only a few nodes without a pending request, so that a wide search leaves no sockets or
- * handshakes behind. Nodes that did not respond are closed first, then the least recently used. Thread-safe.
+ * handshakes behind. Nodes whose last request failed are closed first, then the least recently used. Thread-safe.
  */
 public final class IdleLimitingTransport implements HttpTransport {
     private static final int MAX_IDLE_NODES = 3;
@@ -44,8 +44,8 @@ public final class IdleLimitingTransport implements HttpTransport {
     public CompletableFuture<HttpResponse> send(HttpRequest request) {
         Node node = acquireNode(extractBaseUrl(request.url()));
         CompletableFuture<HttpResponse> response = node.transport.send(request);
-        var _ = response.handle((_, failure) -> {
-            releaseNode(node, failure == null);
+        var _ = response.handle((received, failure) -> {
+            releaseNode(node, failure == null && received.status() == 200);
             return node;
         });
         return response;
@@ -78,11 +78,11 @@ public final class IdleLimitingTransport implements HttpTransport {
         return node;
     }
 
-    private synchronized void releaseNode(Node node, boolean responded) {
+    private synchronized void releaseNode(Node node, boolean succeeded) {
         if (--node.pendingCount > 0) {
             return;
         }
-        if (responded) {
+        if (succeeded) {
             idleNodes.addFirst(node);
         } else {
             idleNodes.addLast(node);

@@ -45,6 +45,11 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
     /** Returns whether an origin request that is due may start. */
     abstract boolean allowsOrigin(boolean originIsPending);
 
+    /** Returns whether the hedge just taken asks the first preferred mirror again. */
+    boolean repeatsPreferred() {
+        return false;
+    }
+
     /** Notes that a lookup has its answer, and waits for this search. */
     void recordWaitingAnswer() {}
 

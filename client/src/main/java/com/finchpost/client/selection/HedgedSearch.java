@@ -177,6 +177,9 @@ public final class HedgedSearch<R> {
             completedPassCount++;
             candidates.restartPass();
         }
+        if (size > 0 && hedges.repeatsPreferred()) {
+            selector.listPreferred().stream().limit(1).forEach(candidates::releaseMirror);
+        }
         candidates
                 .takeMirrors(Math.min(size, MAX_IN_FLIGHT - attemptsByUrl.size()))
                 .forEach(this::startAttempt);

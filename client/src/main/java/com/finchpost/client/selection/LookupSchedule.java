@@ -21,6 +21,7 @@ final class LookupSchedule extends HedgeSchedule {
     private static final int CONGESTED_UNANSWERED_COUNT = 4;
 
     private static final int CONGESTED_BUSY_COUNT = 2;
+    private static final int NEW_MIRROR_HEDGE_PERIOD = 5;
 
     private final SearchContext context;
     private boolean holdsPermit;
@@ -62,6 +63,12 @@ final class LookupSchedule extends HedgeSchedule {
             return true;
         }
         return context.retryBudget.withdrawAttempts(1) > 0;
+    }
+
+    /** In an overload, a second request on an open connection succeeds as often as a handshake, and costs far less. */
+    @Override
+    boolean repeatsPreferred() {
+        return busyCount >= CONGESTED_BUSY_COUNT && sweepSize == 1 && getHedgeCount() % NEW_MIRROR_HEDGE_PERIOD != 0;
     }
 
     @Override

@@ -20,6 +20,9 @@ final class TimeBound implements InstantSource {
 
     private static final long FALLBACK_RENEWAL_MILLIS = 15_000;
 
+    /** More than the lag between honest mirrors when the origin stops. */
+    private static final long RESUMED_SIGNING_MILLIS = 5_000;
+
     /** A signed {@code timestampMillis} and the device's clocks at that time or, for a proof, before it. */
     record Sample(long keyEpoch, long timestampMillis, ClockReading reading) {
         long computeUpperBound(ClockReading now) {
@@ -37,6 +40,8 @@ final class TimeBound implements InstantSource {
     private @Nullable Sample proof;
     private @Nullable Sample newestSigned;
     private @Nullable ClockReading fallbackStart;
+    private long newestTimestampMillis;
+    private long fallbackTimestampMillis;
 
     TimeBound(DeviceClock clock) {
         this.clock = clock;
@@ -50,13 +55,16 @@ final class TimeBound implements InstantSource {
     @Override
     public synchronized long millis() {
         ClockReading now = ClockReading.of(clock);
-        // A proof that became invalid after isUsableFor still errs towards rejection, which the wall clock may not.
-        if (proof != null && (isProofValid(now) || fallbackStart == null)) {
+        if (proof != null && isProofValid(now)) {
             return proof.computeUpperBound(now);
         }
-        return newestSigned == null
+        long fallbackMillis = newestSigned == null
                 ? now.wallMillis()
                 : Math.max(now.wallMillis(), newestSigned.advanceMonotonically(now));
+        // If the proof or the fallback has ended since isUsableFor, the later of their times errs towards rejection.
+        return proof != null && fallbackStart == null
+                ? Math.max(fallbackMillis, proof.computeUpperBound(now))
+                : fallbackMillis;
     }
 
     /** Returns whether the freshness of {@code header} can be judged without another time search. */
@@ -85,8 +93,14 @@ final class TimeBound implements InstantSource {
     /** Raises the fallback's lower bound. A newer epoch replaces it, because the older key may have been stolen. */
     synchronized void recordSignedTimestamp(long keyEpoch, long timestampMillis) {
         ClockReading now = ClockReading.of(clock);
+        boolean isNewEpoch = newestSigned == null || keyEpoch > newestSigned.keyEpoch();
+        newestTimestampMillis = isNewEpoch ? timestampMillis : Math.max(newestTimestampMillis, timestampMillis);
+        if (isNewEpoch || timestampMillis - fallbackTimestampMillis > RESUMED_SIGNING_MILLIS) {
+            // The origin is signing again, so it can prove the time.
+            fallbackStart = null;
+        }
         if (newestSigned == null
-                || keyEpoch > newestSigned.keyEpoch()
+                || isNewEpoch
                 || (keyEpoch == newestSigned.keyEpoch() && timestampMillis > newestSigned.advanceMonotonically(now))) {
             newestSigned = new Sample(keyEpoch, timestampMillis, now);
         }
@@ -94,6 +108,7 @@ final class TimeBound implements InstantSource {
 
     synchronized void startFallback() {
         fallbackStart = ClockReading.of(clock);
+        fallbackTimestampMillis = newestTimestampMillis;
     }
 
     private boolean isProofValid(ClockReading now) {
