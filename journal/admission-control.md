@@ -45,3 +45,32 @@ With the final rule, admitted traffic is within 2% of the cap for 1, 4 and 500 a
 Connections, requests in progress and body memory use the dynamic threshold of shared-buffer switches: a
 client may hold up to four times what is free. A cancelled request keeps its permit until its handler ends
 or the request timeout passes; otherwise opening and resetting HTTP/2 streams would start unlimited work.
+
+## Shedding requests was not enough
+
+Two fleet runs showed that the cost of overload is in connections. With saturated uplinks, shed clients
+reconnected so often that mirrors sent 48 Mbit/s against a cap of 40. With saturated processors (seven
+JVMs on two cores), almost nothing was shed and goodput fell to 0.07% of the offered load.
+
+Handshakes now get 5% of a saturated uplink; in the simulation, 5,000 connection attempts a second stay within
+2% of the cap. For CPU, the reproduction was four freshly started mirrors on one core of a busy machine, with
+TLS, no origin to fall back on, and 2,500 lookups/s from `finchpost load read`. One 25 s run each, so only
+large differences mean anything:
+
+| Change, cumulative | Successful lookups/s |
+|---|---|
+| Original: overload measured as time spent on requests in one loop iteration | 36 |
+| Measure timer lateness instead, and limit new connections | 138 |
+| Close client connections late in a very long iteration | 153 (it closed only a few here) |
+| Listen backlog of 128 instead of 4,096 | 249 |
+| Refuse connections before registering them with a loop: no gain, removed | 230 |
+| Backlog row with `-XX:TieredStopAtLevel=1` | 807 |
+
+- The original detector ignored handshakes, tasks and time without a processor, and one short iteration reset it.
+- The wrong guess was that stale requests on established connections used the time. `ss` showed 12 established
+  connections and 1,252 in the backlog: the loop only accepted and refused clients that had already timed out.
+- A new JVM on a saturated core gives about half of its time to the optimizing compiler. That is why the last row
+  is so much better, and why densely packed test mirrors should use that option.
+
+What remains: at 400 lookups/s the same set-up served 162/s, so goodput no longer falls as load rises. But most
+lookups still fail by timeout, not by a quick refusal.

@@ -115,11 +115,14 @@ public final class AdmissionController {
     }
 
     /** Acquires a connection, which the caller releases through {@link #connections}. */
-    public boolean tryAdmitConnection(InetAddress address, int clientSlot, EventLoopDelay loopDelay, long nowNanos) {
+    public boolean tryAdmitConnection(
+            InetAddress address, int clientSlot, boolean usesTls, EventLoopDelay loopDelay, long nowNanos) {
         connectionAttempts.applyDecay(nowNanos);
         connectionAttempts.addDemand(clientSlot, REQUEST_COST_BYTES);
+        boolean infrequentClient = connectionAttempts.computeRank(clientSlot) < INFREQUENT_RANK;
         boolean admitted = mayStayConnected(address)
-                && loopDelay.tryAdmitConnection(connectionAttempts.computeRank(clientSlot) < INFREQUENT_RANK, nowNanos)
+                && (!usesTls || trafficMeter.tryAdmitHandshake(infrequentClient, nowNanos))
+                && loopDelay.tryAdmitConnection(infrequentClient, nowNanos)
                 && connections.tryAcquire(clientSlot, 1);
         (admitted ? acceptedConnectionCount : refusedConnectionCount).increment();
         return admitted;

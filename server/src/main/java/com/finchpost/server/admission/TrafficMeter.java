@@ -23,6 +23,16 @@ public final class TrafficMeter implements ChannelCustomizer {
     /** The backlog, as transmission time at the capped rate, at which the load level is 1. */
     private static final long FULL_LOAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Below the levels at which lookups are shed, so that established connections come first. */
+    private static final double MAX_HANDSHAKE_LOAD = 0.45;
+
+    private static final int HANDSHAKE_BYTES = 4096;
+
+    /** The share of a saturated uplink that handshakes get. Some must succeed, since new peers need one too. */
+    private static final double HANDSHAKE_SHARE = 0.05;
+
+    private static final long HANDSHAKE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final LongAdder sentBytes;
     private final LongAdder receivedBytes;
     private final double nanosPerByte;
@@ -32,10 +42,14 @@ public final class TrafficMeter implements ChannelCustomizer {
     /** When a link of the capped rate would finish transmitting all bytes sent so far. */
     private final AtomicLong backlogEndNanos;
 
+    /** The same for the handshakes admitted under saturation, at their share of the rate. */
+    private final AtomicLong handshakeBacklogEndNanos;
+
     public TrafficMeter(@Nullable Double uplinkMbps, Metrics metrics, LongSupplier nanoTime) {
         this.nanosPerByte = uplinkMbps == null ? 0 : 8_000 / uplinkMbps;
         this.nanoTime = nanoTime;
         backlogEndNanos = new AtomicLong(nanoTime.getAsLong());
+        handshakeBacklogEndNanos = new AtomicLong(nanoTime.getAsLong());
         sentBytes = metrics.counter(
                 "finchpost_network_sent_bytes_total", "Bytes sent on all HTTP connections, TLS included.");
         receivedBytes = metrics.counter(
@@ -54,8 +68,7 @@ public final class TrafficMeter implements ChannelCustomizer {
     public void recordSent(long byteCount) {
         sentBytes.add(byteCount);
         if (nanosPerByte > 0) {
-            long now = nanoTime.getAsLong();
-            backlogEndNanos.updateAndGet(end -> now + Math.max(0, end - now) + (long) (byteCount * nanosPerByte));
+            extendBacklog(backlogEndNanos, (double) byteCount, nanoTime.getAsLong());
         }
     }
 
@@ -75,8 +88,24 @@ public final class TrafficMeter implements ChannelCustomizer {
         return sentBytes() + receivedBytes();
     }
 
+    /** Returns whether the uplink can afford a TLS handshake. Infrequent clients have a larger burst, so they win. */
+    boolean tryAdmitHandshake(boolean infrequentClient, long nowNanos) {
+        if (measureLoad(nowNanos) <= MAX_HANDSHAKE_LOAD) {
+            return true;
+        }
+        if (handshakeBacklogEndNanos.get() - nowNanos > (infrequentClient ? 2 : 1) * HANDSHAKE_BURST_NANOS) {
+            return false;
+        }
+        extendBacklog(handshakeBacklogEndNanos, HANDSHAKE_BYTES / HANDSHAKE_SHARE, nowNanos);
+        return true;
+    }
+
     double measureLoad(long nowNanos) {
         return (double) getBacklogNanos(nowNanos) / FULL_LOAD_NANOS;
+    }
+
+    private void extendBacklog(AtomicLong endNanos, double byteCount, long nowNanos) {
+        endNanos.updateAndGet(end -> nowNanos + Math.max(0, end - nowNanos) + (long) (byteCount * nanosPerByte));
     }
 
     private long getBacklogNanos(long nowNanos) {

@@ -33,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class Listener {
     private static final AttributeKey<Connection> CONNECTION = AttributeKey.valueOf(Connection.class.getName());
 
-    /** At Netty's default of 16, an overloaded loop accepts only connections whose clients gave up in the backlog. */
-    private static final int MAX_ACCEPTS_PER_ITERATION = 256;
+    /**
+     * Short, and emptied in each iteration: an overloaded loop would otherwise accept only connections whose clients
+     * have timed out. The kernel drops the excess at no cost to the loop.
+     */
+    private static final int BACKLOG = 128;
 
     private final EventLoops eventLoops;
     private final ChannelCustomizer customizer;
@@ -59,7 +62,8 @@ public final class Listener {
                 .channel(EpollServerSocketChannel.class)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG))
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 // One read of at most 64 KiB per iteration, so that no connection delays the others for long.
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
                 .childHandler(new ChannelInitializer<SocketChannel>() {
@@ -108,7 +112,11 @@ public final class Listener {
         InetSocketAddress peer = channel.remoteAddress();
         int clientSlot = dispatcher.admission.computeClientSlot(peer.getAddress());
         if (!dispatcher.admission.tryAdmitConnection(
-                peer.getAddress(), clientSlot, EventLoopDelay.of(channel.eventLoop()), System.nanoTime())) {
+                peer.getAddress(),
+                clientSlot,
+                tls != null,
+                EventLoopDelay.of(channel.eventLoop()),
+                System.nanoTime())) {
             channel.close();
             return;
         }

@@ -7,6 +7,7 @@ import com.finchpost.server.Metrics;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
@@ -35,6 +36,8 @@ class AdmissionControllerTest {
         final int clientCount;
         final double requestsPerSecond;
         final int responseBytes;
+        int handshakeBytes;
+        long handshakeCount;
         long offeredCount;
         long admittedCount;
 
@@ -51,7 +54,9 @@ class AdmissionControllerTest {
         }
 
         double uplinkShare() {
-            return admittedCount * responseBytes / UPLINK_BYTES_PER_SECOND / SECONDS;
+            return (admittedCount * responseBytes + handshakeCount * handshakeBytes)
+                    / UPLINK_BYTES_PER_SECOND
+                    / SECONDS;
         }
     }
 
@@ -93,6 +98,21 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void handshakeFloodStaysWithinTheCapAndLeavesColdClientsServed() throws IOException {
+        Source flooder = new Source(TrafficClass.CLIENT, 0, 1, 5000, 10_000);
+        Source coldClients = new Source(TrafficClass.CLIENT, 1, 300, 15, 10_000);
+        Source warmClients = new Source(TrafficClass.CLIENT, 1, 300, 120, 10_000);
+        flooder.handshakeBytes = 3000;
+        coldClients.handshakeBytes = 3000;
+        simulateTraffic(flooder, coldClients, warmClients);
+        assertThat(List.of(coldClients, warmClients))
+                .extracting(Source::admittedRatio)
+                .containsOnly(1.0);
+        assertThat(flooder.uplinkShare() + coldClients.uplinkShare() + warmClients.uplinkShare())
+                .isCloseTo(1, withinPercentage(2));
+    }
+
+    @Test
     void floodSpreadOverClassesLeavesOtherClientsServed() throws IOException {
         Source clients = new Source(TrafficClass.CLIENT, 1, 300, 134, 10_000);
         simulateTraffic(
@@ -125,6 +145,7 @@ class AdmissionControllerTest {
                 MonthlyTraffic.open(directory.resolve("traffic"), null, meter::totalBytes, Clock.systemUTC());
         AdmissionController controller =
                 new AdmissionController(ServerConfig.Limits.DEFAULT, meter, monthly, metrics, () -> nowNanos);
+        EventLoopDelay idleLoop = new EventLoopDelay(probe -> {}, () -> nowNanos);
         SplittableRandom random = new SplittableRandom(1);
         for (int step = 0; step < SECONDS * STEPS_PER_SECOND; step++) {
             nowNanos += 1_000_000_000 / STEPS_PER_SECOND;
@@ -134,6 +155,15 @@ class AdmissionControllerTest {
                 }
                 int slot = source.firstSlot + random.nextInt(source.clientCount);
                 source.offeredCount++;
+                if (source.handshakeBytes > 0) {
+                    if (!controller.tryAdmitConnection(
+                            InetAddress.getLoopbackAddress(), slot, true, idleLoop, nowNanos)) {
+                        continue;
+                    }
+                    source.handshakeCount++;
+                    meter.recordSent(source.handshakeBytes);
+                    controller.connections().release(slot, 1);
+                }
                 if (controller.admitRequest(source.trafficClass, slot, 0, nowNanos) == null) {
                     source.admittedCount++;
                     meter.recordSent(source.responseBytes);
