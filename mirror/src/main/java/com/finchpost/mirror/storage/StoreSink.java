@@ -80,6 +80,11 @@ public final class StoreSink implements VersionSink {
         return ownership.getOwnedShards();
     }
 
+    @Override
+    public void setLateShards(Set<Integer> shards) {
+        repair.setLateShards(shards);
+    }
+
     /** Answers {@code GET /v1/manifest}, from which a restored origin learns of versions whose roots were never released. */
     public Response serveManifest(Request request) {
         VersionManifest manifest = appliedManifest;

@@ -217,6 +217,7 @@ public final class Synchronizer implements AutoCloseable {
         upstreams.forEach(Upstream::renewPollBudget);
         gapResolver.resolveGaps(upstreams, now);
         status = buildStatus(upstreams, starvedTopics);
+        sink.setLateShards(Set.copyOf(status.starvedShards()));
     }
 
     private List<Upstream> listUpstreams() {

@@ -27,4 +27,7 @@ public interface VersionSink {
     SignedRoot getActiveRoot();
 
     Set<Integer> getOwnedShards();
+
+    /** Names the shards whose deltas are overdue but still expected, so that repair does not fetch the same records. */
+    void setLateShards(Set<Integer> shards);
 }

@@ -40,6 +40,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     final List<Long> resynchronizedVersions = new CopyOnWriteArrayList<>();
     volatile HandlerDecorator fault = HandlerDecorator.NONE;
     volatile long appliedVersion;
+    volatile Set<Integer> lateShards = Set.of();
 
     private final List<Mutation> edits = new CopyOnWriteArrayList<>();
     private volatile SignedRoot root;
@@ -134,6 +135,11 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     @Override
     public Set<Integer> getOwnedShards() {
         return Set.copyOf(entry.shards());
+    }
+
+    @Override
+    public void setLateShards(Set<Integer> shards) {
+        lateShards = shards;
     }
 
     @Override

@@ -121,7 +121,10 @@ class SynchronizerTest {
                         > subject.listEditVersions(1).getLast() + 5);
         assertThat(subject.getActiveRoot().getVersion())
                 .isGreaterThan(subject.listEditVersions(1).getLast());
+        await().atMost(TIMEOUT).until(() -> subject.lateShards.contains(1));
         relay.fault = HandlerDecorator.NONE;
+
+        await().atMost(TIMEOUT).until(() -> subject.lateShards.isEmpty());
 
         awaitNewVersions(1, List.of(subject));
         subject.assertEditsAreExact();
