@@ -103,14 +103,40 @@ class CorruptionTest {
     }
 
     @Test
-    void missingTableFileFailsOpeningUntilTheStoreIsDestroyed() throws IOException {
-        writeRecords(records);
-        Files.delete(compactAndListFiles(Column.VALUES).getFirst());
+    void anyMissingOrDamagedFileIsHarmlessOrReportedAsCorruption() throws IOException {
+        Map<RecordKey, Bytes> expected = Map.ofEntries(records.firstEntry());
+        writeRecords(expected);
+        compactAndListFiles(Column.VALUES);
+        for (Path file : StoreFixtures.listFiles(getStoreDirectory())) {
+            assertHarmlessOrCorrupt(file, null, expected);
+            byte[] content = Files.readAllBytes(file);
+            for (int offset = 0; offset < content.length; offset += Math.ceilDiv(content.length, 4)) {
+                content[offset] ^= 8;
+                assertHarmlessOrCorrupt(file, content, expected);
+                content[offset] ^= 8;
+            }
+        }
+    }
 
-        assertThatThrownBy(() -> MerkleStore.open(getStoreDirectory(), OPTIONS))
-                .isInstanceOf(StoreCorruptionException.class);
-        MerkleStore.destroy(getStoreDirectory());
-        assertThat(StoreFixtures.listFiles(directory)).isEmpty();
+    /** Opens a copy of the store in which {@code damagedFile} has {@code content}, or is missing if that is null. */
+    private void assertHarmlessOrCorrupt(Path damagedFile, byte[] content, Map<RecordKey, Bytes> expected)
+            throws IOException {
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        for (Path file : StoreFixtures.listFiles(getStoreDirectory())) {
+            if (!file.equals(damagedFile)) {
+                Files.copy(file, copy.resolve(file.getFileName()));
+            } else if (content != null) {
+                Files.write(copy.resolve(file.getFileName()), content);
+            }
+        }
+        try (MerkleStore store = MerkleStore.open(copy, OPTIONS)) {
+            assertThat(StoreFixtures.readAllRecords(store))
+                    .as(damagedFile.toString())
+                    .isEqualTo(expected);
+        } catch (StoreException e) {
+            assertThat(e).as(damagedFile.toString()).isInstanceOf(StoreCorruptionException.class);
+        }
+        MerkleStore.destroy(copy);
     }
 
     /** Returns the records that survived discarding, after checking that the rest can be written back and compacted. */

@@ -217,9 +217,19 @@ public final class Engine implements AutoCloseable {
         return corruptionDetected;
     }
 
-    private StoreException translateException(RocksDBException cause) {
+    /** RocksDB reports some missing files, such as the manifest that CURRENT names, as mere I/O errors. */
+    private static boolean indicatesCorruption(RocksDBException cause) {
         Status status = cause.getStatus();
-        if (status == null || status.getCode() != Status.Code.Corruption) {
+        return status != null
+                && switch (status.getCode()) {
+                    case Corruption, NotFound -> true;
+                    case IOError -> String.valueOf(cause.getMessage()).contains("No such file or directory");
+                    default -> false;
+                };
+    }
+
+    private StoreException translateException(RocksDBException cause) {
+        if (!indicatesCorruption(cause)) {
             return new StoreException("Store " + directory + " failed: " + cause.getMessage(), cause);
         }
         corruptionDetected = true;
