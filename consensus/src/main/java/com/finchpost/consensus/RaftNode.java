@@ -28,6 +28,14 @@ import org.slf4j.LoggerFactory;
 /** Assembles a node, dispatches its peers' calls and stops it after a fatal error. */
 final class RaftNode implements ReplicatedLog {
     private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+    /** gRPC reports its start-up on standard error. The field keeps the logger, and so its level, from being collected. */
+    private static final java.util.logging.Logger GRPC_LOG =
+            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
+
+    static {
+        GRPC_LOG.setLevel(java.util.logging.Level.WARNING);
+    }
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final int POLLS_PER_PING = 10;
     private static final byte[] NO_CONTENT = {};

@@ -72,18 +72,16 @@ final class VersionPublisher implements AutoCloseable {
         signedVersions.advanceTo(version.root().getVersion());
     }
 
-    /** Waits briefly for a version, and releases due roots. A node that is not {@code caughtUp} releases none. */
+    /** Waits briefly for a version, and releases due roots. */
     void publishNext(boolean caughtUp) throws InterruptedException {
         QueuedVersion next = queue.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
         try {
             if (caughtUp) {
                 // Without a next version, as after the loss of the quorum, acknowledged writes still become visible.
                 releaseRoots(next == null ? rootDelayNanos + slackNanos : rootDelayNanos - slackNanos);
-            } else if (next != null) {
-                delayedRoots.clear();
             }
             if (next != null) {
-                publishVersion(next.version(), next.snapshot());
+                publishVersion(next.version(), next.snapshot(), caughtUp);
             }
         } catch (VerificationException e) {
             throw new IllegalStateException(
@@ -118,13 +116,22 @@ final class VersionPublisher implements AutoCloseable {
         replica.close();
     }
 
-    private void publishVersion(SealedVersion version, StoreSnapshot snapshot) throws VerificationException {
-        replica.publish(version.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot);
-        if (!version.control().equals(publishedControl)) {
-            publishControl(version.control());
+    /**
+     * A replayed version goes to the feed, so that mirrors find no gap after a restart of all nodes. It stays out of the
+     * replica, where a client could activate it by supplying its root.
+     */
+    private void publishVersion(SealedVersion version, StoreSnapshot snapshot, boolean caughtUp)
+            throws VerificationException {
+        try (snapshot) {
+            if (!version.control().equals(publishedControl)) {
+                publishControl(version.control());
+            }
+            if (caughtUp) {
+                replica.publish(version.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
+                delayedRoots.add(new DelayedRoot(version.root(), version.signer(), System.nanoTime()));
+            }
         }
         feed.offerVersion(version.manifest(), version.summary(), version.deltas());
-        delayedRoots.add(new DelayedRoot(version.root(), version.signer(), System.nanoTime()));
     }
 
     private void publishControl(ControlState control) throws VerificationException {

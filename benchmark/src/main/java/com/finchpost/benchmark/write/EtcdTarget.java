@@ -68,10 +68,10 @@ final class EtcdTarget implements WriteTarget {
         List<String> urls =
                 ports.stream().map(port -> "http://127.0.0.1:" + port).toList();
         String members = IntStream.range(0, NODE_COUNT)
-                .mapToObj(index -> "node" + index + "=" + urls.get(NODE_COUNT + index))
+                .mapToObj(index -> "etcd-" + index + "=" + urls.get(NODE_COUNT + index))
                 .collect(Collectors.joining(","));
         for (int index = 0; index < NODE_COUNT; index++) {
-            String name = "node" + index;
+            String name = "etcd-" + index;
             ProcessBuilder builder = new ProcessBuilder(
                     "etcd",
                     "--name=" + name,

@@ -45,7 +45,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
             names = "--load",
             paramLabel = "LOAD",
             description = "The origin's load, as writers x transactions per request x edits per transaction.")
-    private String originLoad = "48x1x1000";
+    private String originLoad = "48x1000x1";
 
     @Option(
             names = "--etcd-load",
@@ -53,7 +53,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
             arity = "0..*",
             paramLabel = "LOAD",
             description = "Loads for etcd, which must be on the PATH. The best one counts. No value skips etcd.")
-    private List<String> etcdLoads = List.of("4x1x5000");
+    private List<String> etcdLoads = List.of("1000x1x1", "4x1x5000");
 
     @Option(names = "--seed", description = "Selects the generated records and edits.")
     private long seed = 1;

@@ -11,6 +11,7 @@ import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.store.Durability;
 import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
@@ -44,7 +45,11 @@ public record StateStore(MerkleStore records, TreeLayout layout) implements Auto
         checkComplete(directory);
         TreeLayout layout = JsonFiles.readFile(directory.resolve(LAYOUT_FILE), LayoutFile.class)
                 .layout();
-        return new StateStore(MerkleStore.open(directory, StoreOptions.forOrigin(layout.bucketBits())), layout);
+        try {
+            return new StateStore(MerkleStore.open(directory, StoreOptions.forOrigin(layout.bucketBits())), layout);
+        } catch (StoreException e) {
+            throw new IOException("the store is damaged or in use by another process: " + e.getMessage(), e);
+        }
     }
 
     /** Opens the result of a bulk import. {@link #writeInitialState} must follow. */

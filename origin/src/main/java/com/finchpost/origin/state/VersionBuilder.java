@@ -29,6 +29,9 @@ import java.util.stream.Stream;
  * always holds a whole version, and a restart replays the entries since. Not thread-safe.
  */
 final class VersionBuilder implements AutoCloseable {
+    /** The log is what makes a version durable. Syncing the store only bounds the replay after a power loss. */
+    private static final long SYNC_INTERVAL_MILLIS = 10_000;
+
     private final StateStore store;
     private final ClusterSecret secret;
     private final List<List<Mutation>> mutationsByShard;
@@ -113,6 +116,7 @@ final class VersionBuilder implements AutoCloseable {
                         .toList(),
                 signer.key());
 
+        boolean syncDue = timestampMillis / SYNC_INTERVAL_MILLIS != head.timestampMillis() / SYNC_INTERVAL_MILLIS;
         head = new StateHead(
                 StateHead.FORMAT,
                 position,
@@ -121,8 +125,7 @@ final class VersionBuilder implements AutoCloseable {
                 manifest.computeHash(),
                 head.outcomes().expireOutcomes(transaction, timestampMillis));
         head.write(transaction);
-        // The log is already fsynced, and replaying it reproduces this commit.
-        transaction.commit(Durability.BUFFERED);
+        transaction.commit(syncDue ? Durability.SYNC : Durability.BUFFERED);
 
         transaction = store.records().beginTransaction();
         mutationsByShard.forEach(List::clear);

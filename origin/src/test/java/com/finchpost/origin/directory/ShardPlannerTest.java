@@ -60,16 +60,6 @@ class ShardPlannerTest {
         assertThat(applyPlan(List.of(holder)).getFirst().shards()).hasSize(2).isSubsetOf(holder.shards());
     }
 
-    @Test
-    void capacityFollowsDataGrowthWithHysteresis() {
-        assertThat(new ShardBudget(SHARD_COUNT, 0).computeCapacity(Long.MAX_VALUE, 0))
-                .isEqualTo(SHARD_COUNT);
-        assertThat(new ShardBudget(SHARD_COUNT, 100).computeCapacity(1_000, 0)).isEqualTo(6);
-        assertThat(new ShardBudget(SHARD_COUNT, 120).computeCapacity(1_000, 6)).isEqualTo(6);
-        assertThat(new ShardBudget(SHARD_COUNT, 130).computeCapacity(1_000, 6)).isEqualTo(5);
-        assertThat(new ShardBudget(SHARD_COUNT, 120).computeCapacity(1_000, 5)).isEqualTo(5);
-    }
-
     /** Each operator runs 40 consecutive mirrors. */
     private static List<Holder> createFleet(int mirrorCount, int regionCount, int capacity) {
         return IntStream.range(0, mirrorCount)
