@@ -1,0 +1,63 @@
+# Sealing versions, and the write path
+
+## Problem
+
+Several nodes must sign, and a version may have only one root. An acknowledgement must wait for both the majority's fsync and the
+signature, within 2 s. And the throughput target is twice etcd's, although each edit also updates a Merkle tree.
+
+## Who signs
+
+| Option | Cost |
+|---|---|
+| The leader computes a root, commits it, and then signs | A second replication round per version, and followers cannot acknowledge without asking |
+| The log carries a seal with a timestamp, and every node signs as it applies it | Every node must be deterministic |
+
+We built the second. Ed25519 signatures are deterministic, so no signature is ever replicated or stored. The store commits only at
+seals, so a disk always holds a whole version. Against a node that is not deterministic after all, each seal carries the leader's
+latest manifest hash; the root's 2 s delay gives that check time to stop the node before the root is released.
+
+## The version interval
+
+An acknowledgement waits for the next seal, so its latency is spread evenly over one interval. At 1 s we measured a median of
+554 ms and a p99 of 1,005 ms. Waiting for the root's release as well would make a write visible even if every node died right after
+acknowledging it, but would take about 3 s; we kept the 2 s target. Sealing on demand would cut the latency, but every version costs
+every mirror a manifest and an announcement, and nobody who edits a review needs 50 ms.
+
+The interval does not limit throughput, because a version is also sealed at 16 MiB: 23,100 edits/s at 1 s and 26,000 at 250 ms
+(one run each, of 800,000 and 400,000 edits, the first while its stacks were sampled).
+
+## Throughput
+
+Three nodes on one quiet 32-core machine, 200,000 records, one edit per transaction, single runs. Current figures are in
+[docs/performance/origin.md](../docs/performance/origin.md).
+
+| State | Edits/s | Apply thread, from 40 to 45 stack samples |
+|---|---|---|
+| First version | 23,100 | 18% building the write batch, 18% writing it, 13% reads, 5% idle, the rest tries, hashing and encoding |
+| Buckets edited, hashed and encoded in parallel; outcomes looked up in parallel; write batch allocated once | 45,500 | not sampled |
+| The same, with 1,000 edits per transaction | 39,800 | 31% writing the batch, 20% building it, 13% idle, 11% reads |
+
+The three changes of the second row were measured only together. Sampling stops the JVM briefly, so the first and third rows are
+somewhat low. We expected the outcome table to be a main cost, and large transactions to be much faster; the third row shows that they
+are not.
+
+What remains is one atomic RocksDB write per version, which is single-threaded and takes half of the apply thread. Overlapping it with
+the next version's work could therefore at most double the rate, which would match etcd with large transactions and not reach twice
+that. Going further means several concurrent writes per version, and so giving up the atomic commit that recovery relies on. We
+stopped: the rate is 15 times the largest burst that the design asks for, and a small mirror's link is full long before.
+
+Raising `MALLOC_ARENA_MAX` from 2 to 64 gave 35,200 edits/s, and adding transparent huge pages gave 23,900. The host was contended
+during both runs, so they show nothing, and neither setting was adopted.
+
+## Faults found on the way
+
+- **A revoked credential could still write.** The receiving node checked its own copy of the credentials, and a follower had not yet
+  applied the revocation. Entries now name their credential, and the state machine checks it.
+- **No root was ever served at 20 versions a second.** The 2 s delay outlasted the replica's window of 32 versions. A root is now
+  released after 24 versions at the latest.
+- **Applied writes were answered with 429.** A benchmark of 401,500 transactions counted 629,500 acknowledgements. Admission control
+  was shedding large responses after the handler had run, and 429 promises that nothing was applied. Write responses are never shed.
+- **A removed leader could not shut down.** Ratis's asynchronous submit blocks until its executor takes the request, which is never if
+  the server closes first. It now runs on another thread, under the append timeout.
+- **Recovery from a power loss replayed minutes of log,** because the store was synced only at log compaction. It is now also synced
+  every 10 s.
