@@ -306,6 +306,16 @@ paths:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/repair/directory:
+    post:
+      operationId: getDirectoryRecords
+      tags: [origin, mirror]
+      summary: The directory's records, with proofs (repair.md)
+      requestBody: {$ref: '#/components/requestBodies/Repair'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/status:
     get:
       operationId: getStatus

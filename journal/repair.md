@@ -53,10 +53,17 @@ records in one pass while each version edits it on both sides of the cursor.
 - **Recovery from bit rot held the writer's lock** while it read every file, which on a large store would
   have stopped versions for as long. Found by reading, not measured. Versions are now published unstored
   during recovery, and their buckets are repaired afterwards.
+- **Recursion over the deepest legal trie (2,552 levels) passed its test, then overflowed the stack in a later
+  run** of the same traversal; frame sizes depend on what the JIT has compiled. A source could also have sent such a
+  proof on purpose. Every traversal is now iterative.
 - **The first fleet run measured the machine.** At a load average of 80 to 130 on 32 cores, repair took 35 s
   at the median and moved 1.20 times the zstd floor, against 1.06 in a later, smaller run; probably because a shed
   request has already sent its fingerprints. It also exposed a collapse of lookups; see
   [partial-mirrors.md](partial-mirrors.md).
+- A second overloaded run (100 mirrors, load average 100) missed two targets: 35 s to the last first answer, and
+  2.9% from the origin. Peers shed the top tree with the bulk traffic, and one timeout of each holder opened the
+  way to the origin. The top tree and directory now rank above lookups, busy sources are retried with backoff,
+  and failed ones get 8 s before the origin is asked. These three were not measured separately.
 
 ## Seeding
 

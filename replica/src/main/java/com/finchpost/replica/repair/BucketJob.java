@@ -107,12 +107,16 @@ public final class BucketJob implements RepairJob {
     /** Adds to {@code finished} the buckets that are repaired up to their end. */
     private void repairRanges(RepairClient client, RepairTarget target, List<LocalRange> ranges, Set<Integer> finished)
             throws RepairException, VerificationException, InterruptedException {
-        for (int leafCount : MATCH_LEAF_COUNTS) {
-            compareSubtrees(client, ranges, leafCount);
+        if (tree == TreeId.DATA) {
+            for (int leafCount : MATCH_LEAF_COUNTS) {
+                compareSubtrees(client, ranges, leafCount);
+            }
         }
         ranges.forEach(range -> range.splitUnmatched(1));
         byte[] block = client.sendRequest(
-                RepairMethod.RECORDS, RangeRequest.writeAll(client, tree, ranges), RangeProof.MAX_RESPONSE_BYTES);
+                tree == TreeId.DATA ? RepairMethod.RECORDS : RepairMethod.DIRECTORY,
+                RangeRequest.writeAll(client, ranges),
+                RangeProof.MAX_RESPONSE_BYTES);
         ByteReader response = new ByteReader(CompressedBlock.decode(block, RangeProof.MAX_RESPONSE_BYTES));
 
         Map<Integer, RangeProofReader.Patch> patches = new LinkedHashMap<>();
@@ -161,7 +165,7 @@ public final class BucketJob implements RepairJob {
             return;
         }
         compared.forEach(range -> range.splitUnmatched(leafCount));
-        ByteWriter request = RangeRequest.writeAll(client, tree, compared);
+        ByteWriter request = RangeRequest.writeAll(client, compared);
         BitSet matches =
                 BitSet.valueOf(client.sendRequest(RepairMethod.MATCHES, request, request.size() / Fingerprinter.BYTES));
         int firstBit = 0;

@@ -13,11 +13,14 @@ import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,18 +64,32 @@ final class RangeProofReader {
             return null;
         }
         RangeProofReader proof = new RangeProofReader(reader, range);
-        Hash actual = tag == RangeProof.EMPTY_BUCKET ? TreeHashes.EMPTY_BUCKET : proof.readNode(tag, 0);
+        Hash actual = tag == RangeProof.EMPTY_BUCKET ? TreeHashes.EMPTY_BUCKET : proof.readTrie(tag);
         proof.checkProof(actual.equals(range.getTargetHash()), "does not match the bucket hash");
         proof.checkProof(proof.position != Position.BEFORE_INTERVAL, "is completely pruned");
         return proof.createPatch();
     }
 
-    private Hash readNode(int tag, int depth) throws VerificationException {
-        if (tag != RangeProof.BRANCH) {
-            return readItem(tag);
+    /** Does not recurse, because the source chooses the depth. */
+    private Hash readTrie(int firstTag) throws VerificationException {
+        // One element per unfinished branch: its left child's hash, once that has been read.
+        Deque<Optional<Hash>> leftHashes = new ArrayDeque<>();
+        for (int tag = firstTag; ; tag = reader.readU8()) {
+            if (tag == RangeProof.BRANCH) {
+                checkProof(leftHashes.size() < RangeProof.MAX_DEPTH, "is deeper than the longest key path");
+                leftHashes.push(Optional.empty());
+                continue;
+            }
+            Hash hash = readItem(tag);
+            while (!leftHashes.isEmpty() && leftHashes.getFirst().isPresent()) {
+                hash = TreeHashes.hashBranch(leftHashes.pop().orElseThrow(), hash);
+            }
+            if (leftHashes.isEmpty()) {
+                return hash;
+            }
+            leftHashes.pop();
+            leftHashes.push(Optional.of(hash));
         }
-        checkProof(depth < RangeProof.MAX_DEPTH, "is deeper than the longest key path");
-        return TreeHashes.hashBranch(readNode(reader.readU8(), depth + 1), readNode(reader.readU8(), depth + 1));
     }
 
     private Hash readItem(int tag) throws VerificationException {

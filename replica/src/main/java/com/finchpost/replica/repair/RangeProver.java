@@ -40,26 +40,27 @@ final class RangeProver {
         if (root == null) {
             writer.writeU8(RangeProof.EMPTY_BUCKET);
         } else {
-            new RangeProver(writer, snapshot, request, fingerprinter, root).writeNode(root, 0);
+            new RangeProver(writer, snapshot, request, fingerprinter, root).writeTrie(root);
         }
     }
 
-    private void writeNode(TrieNode node, int firstRank) {
+    private void writeTrie(TrieNode root) {
+        Subtrees.visitNodes(root, this::writeNode);
+    }
+
+    /** Returns whether the children of {@code node} follow. */
+    private boolean writeNode(TrieNode node, int firstRank) {
         int lastRank = firstRank + node.leafCount() - 1;
         if (responseFull || lastRank < startRank - 1 || firstRank > endRank) {
             writer.writeU8(RangeProof.PRUNED).writeHash(node.hash());
-            return;
+            return false;
         }
         boolean inInterval = firstRank >= startRank && lastRank < endRank;
         if (inInterval && tryWriteReference(node)) {
-            return;
+            return false;
         }
         switch (node) {
-            case TrieBranch branch -> {
-                writer.writeU8(RangeProof.BRANCH);
-                writeNode(branch.left(), firstRank);
-                writeNode(branch.right(), firstRank + branch.left().leafCount());
-            }
+            case TrieBranch _ -> writer.writeU8(RangeProof.BRANCH);
             case TrieLeaf leaf
             when inInterval -> {
                 leaf.key()
@@ -70,6 +71,7 @@ final class RangeProver {
             case TrieLeaf leaf ->
                 leaf.key().write(writer.writeU8(RangeProof.NEIGHBOR)).writeHash(leaf.valueHash());
         }
+        return node instanceof TrieBranch;
     }
 
     private boolean tryWriteReference(TrieNode node) {

@@ -25,10 +25,9 @@ record RangeRequest(
     static final int MAX_RANGES = 256;
     static final int MAX_LOCAL_RECORDS = 4096;
 
-    static ByteWriter writeAll(RepairClient client, TreeId tree, List<LocalRange> ranges) {
+    static ByteWriter writeAll(RepairClient client, List<LocalRange> ranges) {
         Fingerprinter fingerprinter = client.getFingerprinter();
-        ByteWriter writer =
-                client.startRequest().writeVarint(tree == TreeId.DATA ? 0 : 1).writeVarint(ranges.size());
+        ByteWriter writer = client.startRequest().writeVarint(ranges.size());
         for (LocalRange range : ranges) {
             fingerprinter.writeFingerprint(writer.writeVarint(range.getBucketIndex()), range.getTargetHash());
             range.getInterval().write(writer);
@@ -38,8 +37,8 @@ record RangeRequest(
         return writer;
     }
 
-    static List<RangeRequest> readAll(ByteReader reader) throws VerificationException {
-        TreeId tree = reader.readVarint(1) == 0 ? TreeId.DATA : TreeId.DIRECTORY;
+    static List<RangeRequest> readAll(TreeId tree, ByteReader reader) throws VerificationException {
+
         List<RangeRequest> requests = new ArrayList<>();
         for (int remaining = reader.readVarint(MAX_RANGES); remaining > 0; remaining--) {
             int bucketIndex = reader.readVarint((1 << Limits.MAX_BUCKET_BITS) - 1);

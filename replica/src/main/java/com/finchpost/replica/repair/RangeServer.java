@@ -7,7 +7,6 @@ import com.finchpost.replica.Replica;
 import com.finchpost.server.HttpException;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreSnapshot;
-import com.finchpost.store.trie.TrieBranch;
 import com.finchpost.store.trie.TrieNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.BitSet;
@@ -82,14 +81,13 @@ final class RangeServer {
         }
     }
 
-    private void markMatches(TrieNode node, RangeRequest request, BitSet matches, int firstBit) {
-        Integer index = request.subtreeIndexes().get(fingerprinter.computeFingerprint(node.hash()));
-        if (index != null) {
-            matches.set(firstBit + index);
-        } else if (node instanceof TrieBranch branch && visitedNodeCount < MAX_VISITED_NODES) {
-            visitedNodeCount += 2;
-            markMatches(branch.left(), request, matches, firstBit);
-            markMatches(branch.right(), request, matches, firstBit);
-        }
+    private void markMatches(TrieNode subtree, RangeRequest request, BitSet matches, int firstBit) {
+        Subtrees.visitNodes(subtree, (node, _) -> {
+            Integer index = request.subtreeIndexes().get(fingerprinter.computeFingerprint(node.hash()));
+            if (index != null) {
+                matches.set(firstBit + index);
+            }
+            return ++visitedNodeCount < MAX_VISITED_NODES && index == null;
+        });
     }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.Handler;
@@ -12,7 +13,6 @@ import com.finchpost.server.HttpException;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.Response;
 import com.finchpost.server.Router;
-import com.finchpost.server.TrafficClass;
 import com.finchpost.store.TopTree;
 import java.time.Duration;
 import java.util.Optional;
@@ -44,7 +44,7 @@ public final class RepairEndpoints {
         for (RepairMethod method : RepairMethod.values()) {
             router.post(
                     method.getPath(),
-                    TrafficClass.REPAIR,
+                    method.getTrafficClass(),
                     RepairMethod.MAX_REQUEST_BYTES,
                     Handler.blocking(executor, request -> handleRequest(method, new ByteReader(request.body()))));
         }
@@ -60,8 +60,12 @@ public final class RepairEndpoints {
                     TopTree topTree = awaitTopTree(reader.readLong(), reader.readHash());
                     yield respondWithPermit(() -> TopTreeDiff.answerRequest(reader, fingerprinter, topTree));
                 }
-                case MATCHES -> respondWithPermit(() -> ranges.answerMatches(RangeRequest.readAll(reader)));
-                case RECORDS -> respondWithPermit(() -> ranges.answerRecords(RangeRequest.readAll(reader)));
+                case MATCHES ->
+                    respondWithPermit(() -> ranges.answerMatches(RangeRequest.readAll(TreeId.DATA, reader)));
+                case RECORDS ->
+                    respondWithPermit(() -> ranges.answerRecords(RangeRequest.readAll(TreeId.DATA, reader)));
+                case DIRECTORY ->
+                    respondWithPermit(() -> ranges.answerRecords(RangeRequest.readAll(TreeId.DIRECTORY, reader)));
             };
         } catch (VerificationException e) {
             throw new HttpException(400, e.getMessage());

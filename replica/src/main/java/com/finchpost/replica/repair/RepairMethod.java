@@ -1,18 +1,29 @@
 package com.finchpost.replica.repair;
 
+import com.finchpost.server.TrafficClass;
+
 /** The requests of the repair protocol. Each body starts with the format byte and the fingerprint salt. */
 enum RepairMethod {
-    TOP_TREE("/v1/repair/top-tree"),
-    MATCHES("/v1/repair/matches"),
-    RECORDS("/v1/repair/records");
+    // A returning mirror needs these two before it can relieve overloaded peers, so they are shed after lookups.
+    TOP_TREE("/v1/repair/top-tree", TrafficClass.FORWARDED),
+    DIRECTORY("/v1/repair/directory", TrafficClass.FORWARDED),
+
+    MATCHES("/v1/repair/matches", TrafficClass.REPAIR),
+    RECORDS("/v1/repair/records", TrafficClass.REPAIR);
 
     static final int FORMAT = 1;
     static final int MAX_REQUEST_BYTES = 256 * 1024;
 
     private final String path;
+    private final TrafficClass trafficClass;
 
-    RepairMethod(String path) {
+    RepairMethod(String path, TrafficClass trafficClass) {
         this.path = path;
+        this.trafficClass = trafficClass;
+    }
+
+    TrafficClass getTrafficClass() {
+        return trafficClass;
     }
 
     String getPath() {

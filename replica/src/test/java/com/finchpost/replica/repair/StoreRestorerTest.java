@@ -92,6 +92,8 @@ class StoreRestorerTest extends OriginTestBase {
         restoreVersion(origin.sealVersion(records), origin);
         RecordKey deepest = new RecordKey(SCORE_KEY.partitionHash(), Bytes.wrap(new byte[Limits.MAX_KEY_BYTES]));
         restoreVersion(origin.sealVersion(List.of(TestOrigin.createPut(deepest, "new"))), origin);
+
+        assertThat(origin.getServer().lookUpValue(deepest)).isEqualTo("new@2");
     }
 
     @ParameterizedTest
