@@ -70,7 +70,7 @@ final class DiskScenarios {
         run.injector.startNodes(killed);
     }
 
-    /** Makes writes fail with EFBIG, on a minority or on every node. The smallest limit also covers the term file. */
+    /** Makes writes fail with EFBIG, on a minority or on every node.  */
     static void limitFileSize(ScenarioRun run) throws IOException, InterruptedException {
         List<String> nodes = selectMinorityOrAll(run);
         for (String node : nodes) {
@@ -81,6 +81,22 @@ final class DiskScenarios {
             run.injector.limitFileSize(node, "unlimited");
         }
         run.superviseNodes(nodes);
+    }
+
+    /** Stops all log traffic first, so that the first write to fail, part of the way through, is that of the term file. */
+    static void failWritesDuringElection(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> origins = run.declareFaulty(run.injector.listOrigins());
+        run.injector.getLinks().partitionNodes(origins, origins);
+        run.sleepSeconds(3, 4);
+        for (String origin : origins) {
+            run.injector.limitFileSize(origin, Integer.toString(run.random.nextInt(24, 57)));
+        }
+        run.injector.getLinks().healLinks(true);
+        holdDiskFault(run, origins);
+        for (String origin : origins) {
+            run.injector.limitFileSize(origin, "unlimited");
+        }
+        run.superviseNodes(origins);
     }
 
     /** Makes writes fail with ENOSPC. Nodes that exit are restarted once while the disk is still full. */

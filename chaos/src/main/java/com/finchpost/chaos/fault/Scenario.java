@@ -27,6 +27,7 @@ public enum Scenario {
             run -> DiskScenarios.loseDisk(run, DiskScenarios.DiskLoss.TORN_TAIL, run.random.nextBoolean())),
     CHECKPOINT_CRASH(Kind.ORIGIN, DiskScenarios::interruptCheckpoint),
     FILE_SIZE_LIMIT(Kind.ORIGIN, DiskScenarios::limitFileSize),
+    ELECTION_WRITE_ERROR(Kind.ORIGIN, DiskScenarios::failWritesDuringElection),
     FULL_DISK(Kind.LOOP_DISK, DiskScenarios::fillDisk),
     POWER_LOSS(Kind.LOOP_DISK, DiskScenarios::cutPower),
     POWER_LOSS_OVERRIDE(Kind.LOOP_DISK, DiskScenarios::cutPowerAndOverrideGate),
