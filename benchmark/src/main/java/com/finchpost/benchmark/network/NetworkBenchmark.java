@@ -46,8 +46,13 @@ public final class NetworkBenchmark {
 
     private static LoadReport measureCentralApi(FleetSettings settings) throws IOException, InterruptedException {
         try (CentralApi api = new CentralApi(settings.dataset(), settings.regionCount())) {
-            return new LoadReport(
-                    List.of(ReadLoad.run(settings.dataset(), settings.traffic(), settings.startSchedule(), api, 0)));
+            // The earlier runs have already compiled the client's transport.
+            return new LoadReport(List.of(ReadLoad.run(
+                    settings.dataset(),
+                    settings.traffic(),
+                    LoadSchedule.startNow(settings.warmupSeconds() / 3, settings.durationSeconds()),
+                    api,
+                    0)));
         }
     }
 

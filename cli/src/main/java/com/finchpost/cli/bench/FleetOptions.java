@@ -23,7 +23,7 @@ final class FleetOptions {
     private int originCount = 5;
 
     @Option(names = "--mirrors", description = "Mirrors, offline ones included.")
-    private int mirrorCount = 240;
+    private int mirrorCount = 160;
 
     @Option(names = "--regions", description = "Regions, with round trips of 30 ms inside and 150 ms between them.")
     private int regionCount = 8;
@@ -38,16 +38,16 @@ final class FleetOptions {
     private @Nullable Long seed;
 
     @Option(names = "--rate", description = "Lookups per second.")
-    private double rate = 2000;
+    private double rate = 1000;
 
-    @Option(names = "--clients", description = "Simulated clients.")
+    @Option(names = "--clients", description = "The most simulated clients.")
     private int clientCount = 2000;
 
     @Option(names = "--edit-rate", description = "Edits per second.")
     private int editRate = 300;
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured time in which the load rises.")
-    private int warmupSeconds = 30;
+    private int warmupSeconds = 60;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time.")
     private int durationSeconds = 30;

@@ -21,7 +21,7 @@ final class LoadOptions {
     private @Nullable Long startSecond;
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured time in which the load rises.")
-    private int warmupSeconds = 30;
+    private int warmupSeconds = 60;
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time after the warm-up.")
     private int durationSeconds = 60;

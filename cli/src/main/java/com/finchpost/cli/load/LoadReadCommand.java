@@ -28,7 +28,7 @@ final class LoadReadCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Lookups per second.")
     private double rate = 1000;
 
-    @Option(names = "--clients", description = "Simulated clients. Each keeps about three sockets open.")
+    @Option(names = "--clients", description = "The most simulated clients. Each keeps about three sockets open.")
     private int clientCount = 1000;
 
     @Option(names = "--region", description = "Tell new clients their region. By default they find it by racing.")

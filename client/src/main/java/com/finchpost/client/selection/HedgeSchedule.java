@@ -25,19 +25,15 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
         return hedgeCount;
     }
 
-    /**
-     * Returns the size of the hedge that is due, and schedules the next.
-     *
-     * @param unansweredCount the recent attempts that wait on an established connection
-     */
-    final int takeHedge(long nowMillis, long unansweredCount) {
+    /** Returns the size of the hedge that is due, and schedules the next. */
+    final int takeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
         hedgeCount++;
         long minIntervalMillis = hedgeCount >= EARLY_HEDGE_COUNT ? MIN_LATE_INTERVAL_MILLIS : 0;
         dueMillis = nowMillis + Math.max(plan.coldResponseMillis(), minIntervalMillis);
-        return sizeHedge(nowMillis, unansweredCount);
+        return sizeHedge(nowMillis, unanswered);
     }
 
-    abstract int sizeHedge(long nowMillis, long unansweredCount);
+    abstract int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered);
 
     /** Returns whether another mirror is asked at once, after a mirror's {@code failure}. */
     abstract boolean takeReplacement(long nowMillis, AttemptException failure);

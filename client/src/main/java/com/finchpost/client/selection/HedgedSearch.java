@@ -1,18 +1,13 @@
 package com.finchpost.client.selection;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.client.selection.AttemptListener.Purpose;
+import com.finchpost.client.selection.PendingAttempts.Attempt;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Asks more and more nodes until one gives an acceptable response, on the schedule in docs/client.md.
@@ -21,8 +16,8 @@ import java.util.stream.Stream;
  * calls {@link #run}, which it may do once.
  */
 public final class HedgedSearch<R> {
-    /** For this time, an unanswered request on an established connection is taken as a sign of congestion. */
-    private static final long CONGESTION_WINDOW_MILLIS = 2_000;
+    /** How often a race between regions checks for its first completed handshake. */
+    private static final long REGION_POLL_MILLIS = 20;
 
     private static final int MAX_IN_FLIGHT = 128;
 
@@ -41,15 +36,6 @@ public final class HedgedSearch<R> {
 
     /** The accepted response, and the node that sent it. */
     public record Winner<R>(NodeAddress node, R response) {}
-
-    /** The search does not fail while a {@code required} attempt is in flight. Others only fill that wait. */
-    private record Attempt(
-            NodeAddress node,
-            int hedgeNumber,
-            long startMillis,
-            boolean required,
-            boolean wasConnected,
-            Thread thread) {}
 
     private sealed interface Event<R> {}
 
@@ -70,7 +56,7 @@ public final class HedgedSearch<R> {
     private final HedgeSchedule hedges;
     private final OriginSchedule origins;
     private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
-    private final Map<String, Attempt> attemptsByUrl = new HashMap<>();
+    private final PendingAttempts pending;
     private final FailureSummary failures = new FailureSummary();
     private final long startNanos = System.nanoTime();
     private boolean racingRegions;
@@ -89,6 +75,7 @@ public final class HedgedSearch<R> {
         this.plan = plan;
         this.task = task;
         extent = Extent.of(purpose);
+        pending = new PendingAttempts(context);
         candidates = new CandidateSequence(selector, extent.mirrorCount());
         origins = new OriginSchedule(selector.getDirectory().getOrigins());
         racingRegions = selector.getRegion() == null;
@@ -101,27 +88,29 @@ public final class HedgedSearch<R> {
             startFirstAttempts();
             while (true) {
                 long waitMillis = Math.min(hedges.getDueMillis(), origins.getDueMillis()) - getElapsedMillis();
-                switch (events.poll(waitMillis, TimeUnit.MILLISECONDS)) {
+                switch (events.poll(
+                        racingRegions ? Math.min(waitMillis, REGION_POLL_MILLIS) : waitMillis, TimeUnit.MILLISECONDS)) {
                     case null -> startDueAttempts();
                     case Suggested<R> suggested -> handleSuggestion(suggested);
                     case Failed<R> failed -> {
-                        if (isInFlight(failed.node(), failed.thread())) {
-                            handleFailure(failed.node(), failed.failure());
+                        if (pending.containsAttempt(failed.node(), failed.thread())) {
+                            handleFailure(pending.removeAttempt(failed.node()).node(), failed.failure());
                         }
                     }
                     case Responded<R> responded -> {
-                        if (isInFlight(responded.node(), responded.thread()) && handleResponse(responded)) {
+                        if (pending.containsAttempt(responded.node(), responded.thread())
+                                && handleResponse(responded)) {
                             return new Winner<>(responded.node(), responded.response());
                         }
                     }
                 }
                 exhausted = isExhausted();
-                if (exhausted && attemptsByUrl.values().stream().noneMatch(Attempt::required)) {
+                if (exhausted && pending.stream().noneMatch(Attempt::required)) {
                     throw failures.toException();
                 }
             }
         } finally {
-            attemptsByUrl.values().forEach(attempt -> attempt.thread().interrupt());
+            var _ = pending.cancelAttempts(_ -> true);
         }
     }
 
@@ -142,13 +131,15 @@ public final class HedgedSearch<R> {
 
     private void startDueAttempts() {
         long nowMillis = getElapsedMillis();
+        if (racingRegions) {
+            pending.findNewlyConnected()
+                    .ifPresent(first -> endRegionRace(first.node(), nowMillis - first.startMillis()));
+        }
         if (nowMillis >= hedges.getDueMillis()) {
             startHedge(nowMillis);
         }
         if (nowMillis >= origins.getDueMillis()) {
-            boolean originIsPending = streamRecentAttempts(nowMillis)
-                    .anyMatch(node -> !selector.getDirectory().isMirror(node));
-            if (!hedges.allowsOrigin(originIsPending)) {
+            if (!hedges.allowsOrigin(pending.hasRecentOriginAttempt(nowMillis))) {
                 origins.postponeRequest(nowMillis);
             } else {
                 origins.takeOrigin(nowMillis, this::mayAskOrigin).ifPresent(this::startAttempt);
@@ -162,10 +153,9 @@ public final class HedgedSearch<R> {
     }
 
     private void startHedge(long nowMillis) {
-        int size = hedges.takeHedge(
-                nowMillis,
-                streamRecentAttempts(nowMillis).filter(context::isConnected).count());
-        if (hedges.getHedgeCount() >= HedgeSchedule.EARLY_HEDGE_COUNT) {
+        PendingAttempts.Unanswered unanswered = pending.countUnanswered(nowMillis);
+        int size = hedges.takeHedge(nowMillis, unanswered);
+        if (hedges.getHedgeCount() >= HedgeSchedule.EARLY_HEDGE_COUNT && unanswered.newConnectionCount() == 0) {
             candidates.includeOtherRegions();
         }
         // A concurrent lookup may have found a working mirror.
@@ -181,32 +171,18 @@ public final class HedgedSearch<R> {
             selector.listPreferred().stream().limit(1).forEach(candidates::releaseMirror);
         }
         candidates
-                .takeMirrors(Math.min(size, MAX_IN_FLIGHT - attemptsByUrl.size()))
+                .takeMirrors(Math.min(size, MAX_IN_FLIGHT - pending.getCount()))
                 .forEach(this::startAttempt);
     }
 
-    /** Returns the nodes whose pending attempts may indicate congestion.  */
-    private Stream<NodeAddress> streamRecentAttempts(long nowMillis) {
-        return attemptsByUrl.values().stream()
-                .filter(attempt -> nowMillis - attempt.startMillis() < CONGESTION_WINDOW_MILLIS)
-                .map(Attempt::node);
-    }
-
     private void startAttempt(NodeAddress node) {
-        if (attemptsByUrl.containsKey(node.url())) {
+        if (pending.containsNode(node)) {
             return;
         }
         Duration timeout = completedPassCount == 0 || extent.passCount() == 1 ? FIRST_PASS_TIMEOUT : LATER_PASS_TIMEOUT;
         Thread thread = Thread.ofVirtual().unstarted(() -> runAttempt(node, timeout));
-        attemptsByUrl.put(
-                node.url(),
-                new Attempt(
-                        node,
-                        hedges.getHedgeCount(),
-                        getElapsedMillis(),
-                        !exhausted,
-                        context.isConnected(node),
-                        thread));
+        pending.addAttempt(new Attempt(
+                node, hedges.getHedgeCount(), getElapsedMillis(), !exhausted, context.isConnected(node), thread));
         context.listener.onAttemptStarted(purpose, node);
         thread.start();
     }
@@ -225,22 +201,11 @@ public final class HedgedSearch<R> {
         }
     }
 
-    /** Returns false for the late report of a cancelled attempt. */
-    private boolean isInFlight(NodeAddress node, Thread thread) {
-        Attempt attempt = attemptsByUrl.get(node.url());
-        return attempt != null && attempt.thread().equals(thread);
-    }
-
     /** Returns whether the response was accepted. */
     private boolean handleResponse(Responded<R> responded) throws IOException, InterruptedException {
         NodeAddress node = responded.node();
-        Attempt attempt = requireNonNull(attemptsByUrl.remove(node.url()));
-        if (purpose == Purpose.LOOKUP
-                && racingRegions
-                && selector.getDirectory().isMirror(node)) {
-            selector.learnRegion(node.region(), responded.responseTime().toMillis() > plan.firstHedgeMillis());
-        }
-        endRegionRace(node);
+        Attempt attempt = pending.removeAttempt(node);
+        endRegionRace(node, responded.responseTime().toMillis());
         long pauseStartNanos = System.nanoTime();
         boolean accepted;
         try {
@@ -260,7 +225,7 @@ public final class HedgedSearch<R> {
     }
 
     private void handleFailure(NodeAddress node, AttemptException failure) {
-        attemptsByUrl.remove(node.url());
+
         failures.addFailure(node, failure);
         context.listener.onAttemptFailed(purpose, node, failure);
         boolean isMirror = selector.getDirectory().isMirror(node);
@@ -271,7 +236,7 @@ public final class HedgedSearch<R> {
         if (isMirror && completedPassCount == 0 && hedges.takeReplacement(getElapsedMillis(), failure)) {
             candidates.takeReplacement(node).forEach(this::startAttempt);
         }
-        if (attemptsByUrl.isEmpty() && candidates.isExhausted()) {
+        if (pending.getCount() == 0 && candidates.isExhausted()) {
             origins.advanceFirstRequest(getElapsedMillis());
         }
     }
@@ -280,7 +245,7 @@ public final class HedgedSearch<R> {
         NodeAddress node = suggested.node();
         if (suggested.hasResponded()) {
             hedges.recordWaitingAnswer();
-            endRegionRace(node);
+            endRegionRace(node, getElapsedMillis());
         }
         if (!failures.contains(node)) {
             candidates.markTaken(node);
@@ -289,19 +254,17 @@ public final class HedgedSearch<R> {
     }
 
     /** Cancels the attempts in regions farther than that of the first responder, before they cost a handshake. */
-    private void endRegionRace(NodeAddress responder) {
+    private void endRegionRace(NodeAddress responder, long responseMillis) {
         if (!racingRegions || !selector.getDirectory().isMirror(responder)) {
             return;
         }
         racingRegions = false;
-
-        for (Attempt attempt : List.copyOf(attemptsByUrl.values())) {
-            if (!attempt.node().region().equals(responder.region())) {
-                attemptsByUrl.remove(attempt.node().url());
-                candidates.releaseMirror(attempt.node());
-                attempt.thread().interrupt();
-            }
+        if (purpose == Purpose.LOOKUP) {
+            selector.learnRegion(responder.region(), responseMillis > plan.firstHedgeMillis());
         }
+        pending.cancelAttempts(node ->
+                        selector.getDirectory().isMirror(node) && !node.region().equals(responder.region()))
+                .forEach(candidates::releaseMirror);
     }
 
     private void recordWinner(Attempt winner, Duration responseTime) {
@@ -312,12 +275,10 @@ public final class HedgedSearch<R> {
         context.recordWinner(winner.node());
         selector.recordSuccess(winner.node());
         selector.recordLatency(responseTime, winner.wasConnected());
-        for (Attempt loser : attemptsByUrl.values()) {
-            if (loser.hedgeNumber() < winner.hedgeNumber()) {
-                selector.recordFailure(
-                        loser.node(), AttemptException.ofUnavailable("slower than a hedge", Duration.ZERO));
-            }
-        }
+        pending.stream()
+                .filter(loser -> loser.hedgeNumber() < winner.hedgeNumber())
+                .forEach(loser -> selector.recordFailure(
+                        loser.node(), AttemptException.ofUnavailable("slower than a hedge", Duration.ZERO)));
     }
 
     private boolean isExhausted() {

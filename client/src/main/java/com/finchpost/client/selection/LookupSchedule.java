@@ -17,7 +17,7 @@ final class LookupSchedule extends HedgeSchedule {
 
     private static final int MAX_UNBUDGETED_REPLACEMENTS = 32;
 
-    /** More than the preferred mirrors, whose connections may have died together. */
+    /** More than the preferred mirrors, whose connections may have died together. A new connection counts twice. */
     private static final int CONGESTED_UNANSWERED_COUNT = 4;
 
     private static final int CONGESTED_BUSY_COUNT = 2;
@@ -36,12 +36,16 @@ final class LookupSchedule extends HedgeSchedule {
     }
 
     @Override
-    int sizeHedge(long nowMillis, long unansweredCount) {
-        if (unansweredCount >= CONGESTED_UNANSWERED_COUNT) {
+    int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
+        if (unanswered.count() + unanswered.newConnectionCount() >= CONGESTED_UNANSWERED_COUNT) {
             return 0;
         }
         if (getHedgeCount() <= EARLY_HEDGE_COUNT) {
-            int size = getHedgeCount() == 1 ? plan.firstHedgeSize() : SECOND_HEDGE_SIZE;
+            // The wide second hedge is for a regional blackout, which one completed handshake rules out.
+            int secondSize = unanswered.newConnectionCount() > 0 ? 1 : SECOND_HEDGE_SIZE;
+            int size = getHedgeCount() == 1
+                    ? Math.max(plan.firstHedgeSize(), context.selector.countRacedRegions())
+                    : secondSize;
             return busyCount >= CONGESTED_BUSY_COUNT ? 0 : context.retryBudget.withdrawAttempts(size);
         }
         if (!tryAcquirePermit()) {

@@ -83,14 +83,10 @@ public final class NodeSelector {
                     computeHedgeDelay(2),
                     coldResponseMillis);
         }
-        int racedRegionCount = regionKnown ? 0 : directory.getRegions().size();
-        int width =
-                Math.max(policy.coldWidth() + (preferred.isEmpty() ? 1 : 0), policy.regionWidth() * racedRegionCount);
-        return new SearchPlan(
-                selectRacers(width),
-                Math.max(FIRST_HEDGE_SIZE, racedRegionCount),
-                coldResponseMillis,
-                coldResponseMillis);
+
+        int width = Math.max(
+                policy.coldWidth() + (preferred.isEmpty() ? 1 : 0), policy.regionWidth() * countRacedRegions());
+        return new SearchPlan(selectRacers(width), FIRST_HEDGE_SIZE, coldResponseMillis, coldResponseMillis);
     }
 
     /** Returns a mirror of the own region to probe, if the client is using another region and a probe is due. */
@@ -170,6 +166,11 @@ public final class NodeSelector {
             learnedRegion = region;
             regionExpiryMillis = clock.readMonotonicMillis() + (provisional ? 0 : REGION_LIFETIME_MILLIS);
         }
+    }
+
+    /** Returns the number of regions, or 0 once the own region is known. */
+    int countRacedRegions() {
+        return getRegion() == null ? directory.getRegions().size() : 0;
     }
 
     synchronized List<NodeAddress> listPreferred() {

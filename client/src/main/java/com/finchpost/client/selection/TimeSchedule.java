@@ -17,7 +17,7 @@ final class TimeSchedule extends HedgeSchedule {
     }
 
     @Override
-    int sizeHedge(long nowMillis, long unansweredCount) {
+    int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
         searchesAlone = answerIsWaiting || nowMillis >= MAX_FOLLOWING_MILLIS;
         if (!searchesAlone) {
             return 0;

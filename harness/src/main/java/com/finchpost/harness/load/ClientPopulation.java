@@ -37,9 +37,9 @@ final class ClientPopulation implements Closeable {
         this.recorder = recorder;
     }
 
-    /** Returns a client of {@code clientClass}, or a new one while there are fewer than {@code targetSize}. */
-    Selection selectClient(ClientClass clientClass, int targetSize, RandomGenerator random) throws IOException {
-        if (members.size() < targetSize) {
+    /** Returns a client of {@code clientClass}. New clients enlarge the population until it has {@code maxSize}. */
+    Selection selectClient(ClientClass clientClass, int maxSize, RandomGenerator random) throws IOException {
+        if (members.isEmpty() || (clientClass == ClientClass.NEW && members.size() < maxSize)) {
             members.add(createMember(members.size()));
             return new Selection(members.getLast(), ClientClass.NEW);
         }

@@ -20,6 +20,10 @@ public final class ReadLoad {
     private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
     private static final double RAMP_SHARE_OF_WARMUP = 0.7;
     private static final double INITIAL_RATE_SHARE = 0.01;
+
+    /** Builds the population. Much more would overload the fleet with handshakes before the measurement. */
+    private static final double RAMP_NEW_SHARE = 0.03;
+
     private static final int MIN_RAMP_CONCURRENCY = 16;
     private static final double MAX_RAMP_WAIT_SECONDS = 0.25;
 
@@ -71,16 +75,16 @@ public final class ReadLoad {
         int lookupCount = 0;
         for (double offsetSeconds = 0; offsetSeconds < schedule.getTotalSeconds(); ) {
             double rampSeconds = RAMP_SHARE_OF_WARMUP * schedule.warmupSeconds();
-            double progress = offsetSeconds >= rampSeconds ? 1 : Math.pow(offsetSeconds / rampSeconds, 2);
+            double progress = offsetSeconds >= rampSeconds ? 1 : offsetSeconds / rampSeconds;
             long scheduledNanos = startNanos + (long) (offsetSeconds * 1e9);
             LoadSchedule.waitUntil(scheduledNanos);
-            int populationSize = Math.max(1, (int) (progress * traffic.clientCount()));
+
             double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
             // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
             if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
                 startLookup(
-                        population.selectClient(drawClientClass(), populationSize, random),
+                        population.selectClient(drawClientClass(progress < 1), traffic.clientCount(), random),
                         scheduledNanos,
                         schedule.startSecond() + (long) offsetSeconds);
                 lookupCount++;
@@ -90,7 +94,10 @@ public final class ReadLoad {
         return lookupCount;
     }
 
-    private ClientClass drawClientClass() {
+    private ClientClass drawClientClass(boolean isRamp) {
+        if (isRamp && random.nextDouble() < RAMP_NEW_SHARE) {
+            return ClientClass.NEW;
+        }
         double draw = random.nextDouble();
         if (draw < traffic.newShare()) {
             return ClientClass.NEW;
