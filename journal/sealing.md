@@ -61,3 +61,7 @@ during both runs, so they show nothing, and neither setting was adopted.
   the server closes first. It now runs on another thread, under the append timeout.
 - **Recovery from a power loss replayed minutes of log,** because the store was synced only at log compaction. It is now also synced
   every 10 s.
+- **A failed write of the Raft term left a node unable to start.** Ratis renames the partial file into place. Treating the node as an
+  old disk was not enough, because disks fill together and the vote gate covers one at a time. It now skips a million terms, so it
+  cannot have voted in the one that it resumes at. We also guessed that Ratis ignores a failed write of the membership, and wrote a
+  guard; the test showed that Ratis stops by itself, and the guard went.

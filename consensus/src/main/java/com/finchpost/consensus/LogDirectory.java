@@ -4,7 +4,6 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -110,14 +109,14 @@ final class LogDirectory implements AutoCloseable {
 
     /** Holds the last applied membership entry. */
     Path getMembershipFile(UUID historyId) {
-        return getSegmentDirectory(historyId).resolve("raft-meta.conf");
+        return getSegmentDirectory(historyId).resolve(MetadataFiles.MEMBERSHIP_FILE_NAME);
     }
 
     /** Creates Ratis's storage durably. Ratis itself fsyncs no directory, and rejects one without a term file. */
     void createRatisStorage(UUID historyId) throws IOException {
-        Path termFile = getSegmentDirectory(historyId).resolve("raft-meta");
-        if (!Files.exists(termFile)) {
-            DurableFiles.writeFile(termFile, "term=0\nvotedFor=\n".getBytes(StandardCharsets.UTF_8));
+        Path segmentDirectory = getSegmentDirectory(historyId);
+        if (!Files.exists(segmentDirectory.resolve(MetadataFiles.TERM_FILE_NAME))) {
+            MetadataFiles.writeTermFile(segmentDirectory, 0);
         }
     }
 

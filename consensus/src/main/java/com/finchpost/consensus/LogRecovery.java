@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
@@ -28,7 +29,8 @@ final class LogRecovery {
      * @param complete closed, and holding exactly the entries that its name states
      * @param conflicting has an entry of another term at the applied index
      */
-    private record Segment(Path file, long firstIndex, long lastIndex, boolean complete, boolean conflicting) {
+    private record Segment(
+            Path file, long firstIndex, long lastIndex, long lastTerm, boolean complete, boolean conflicting) {
         boolean precedes(Segment next) {
             return complete && lastIndex + 1 == next.firstIndex;
         }
@@ -38,6 +40,9 @@ final class LogRecovery {
 
     static void recoverSegments(Path directory, LogPosition applied) throws IOException {
         List<Segment> segments = readSegments(directory, applied);
+        MetadataFiles.repairTermFile(
+                directory, segments.stream().mapToLong(Segment::lastTerm).reduce(applied.term(), Math::max));
+        MetadataFiles.discardPartialMembershipFile(directory);
         List<Segment> retained = selectRun(segments, applied);
         for (Segment segment : segments) {
             if (!retained.contains(segment)) {
@@ -84,6 +89,7 @@ final class LogRecovery {
                 continue;
             }
             AtomicBoolean conflicting = new AtomicBoolean();
+            AtomicLong lastTerm = new AtomicLong();
             int entryCount = LogSegment.readSegmentFile(
                     file.toFile(),
                     segmentPath.getStartEnd(),
@@ -91,6 +97,7 @@ final class LogRecovery {
                     RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN,
                     null,
                     entry -> {
+                        lastTerm.set(entry.getTerm());
                         if (entry.getIndex() == applied.index() && entry.getTerm() != applied.term()) {
                             conflicting.set(true);
                         }
@@ -98,7 +105,12 @@ final class LogRecovery {
             long firstIndex = named.firstIndex();
             long lastIndex = firstIndex + entryCount - 1;
             segments.add(new Segment(
-                    file, firstIndex, lastIndex, Objects.equals(named.lastIndex(), lastIndex), conflicting.get()));
+                    file,
+                    firstIndex,
+                    lastIndex,
+                    lastTerm.get(),
+                    Objects.equals(named.lastIndex(), lastIndex),
+                    conflicting.get()));
         }
         return segments;
     }

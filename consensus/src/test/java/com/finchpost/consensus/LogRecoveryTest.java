@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.ratis.server.RaftServerConfigKeys;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,29 @@ class LogRecoveryTest {
     @CsvSource({"3, 7", "4, 5"})
     void logThatACheckpointSupersedesIsDeleted(long term, long index) throws IOException {
         assertThat(recoverAndList(new LogPosition(term, index))).isEmpty();
+    }
+
+    @Test
+    void termFileCutAtAnyByteIsReplacedByAHigherTermWithoutAVote() throws IOException {
+        Path termFile = directory.resolve(MetadataFiles.TERM_FILE_NAME);
+        String complete = Files.readString(termFile).replaceFirst("votedFor=.*", "votedFor=candidate");
+        for (int length = 0; length <= complete.length(); length++) {
+            Files.writeString(termFile, complete.substring(0, length));
+            LogRecovery.recoverSegments(directory, LogPosition.INITIAL);
+            assertThat(termFile)
+                    .hasContent(
+                            length == complete.length()
+                                    ? complete
+                                    : "term=" + (3 + MetadataFiles.SKIPPED_TERM_COUNT) + "\nvotedFor=\n");
+        }
+    }
+
+    /** Only a real power loss at the right moment would reveal either setting. */
+    @Test
+    void ratisCountsAnEntryOnlyAfterASuccessfulFsync() {
+        var properties = RatisSettings.createProperties(root, 1);
+        assertThat(RaftServerConfigKeys.Log.unsafeFlushEnabled(properties)).isFalse();
+        assertThat(RaftServerConfigKeys.Log.asyncFlushEnabled(properties)).isFalse();
     }
 
     @Test
