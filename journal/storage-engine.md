@@ -33,7 +33,7 @@ extra 66 µs is 1% of a core. RocksDB stays.
 ## Reading a page
 
 The first guess was that decompression dominated an uncached full page. With compression off it still took
-about 200 µs, and the profile showed 21 point reads, each walking the two-level index. One iterator seek
+about 200 µs, and the profile showed 20 point reads, each walking the two-level index. One iterator seek
 replaced them, with a prefix filter on the partition so that it skips levels without that company.
 
 | Change | Any first page, µs | Full page, µs | Machine |
