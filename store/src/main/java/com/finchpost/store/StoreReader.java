@@ -52,11 +52,6 @@ public interface StoreReader {
         return leaf == null ? null : readValue(tree, leaf);
     }
 
-    default boolean hasPartition(TreeId tree, Hash partitionHash) {
-        TrieNode root = getTrie(tree, partitionHash.getBucketIndex(getBucketBits(tree)));
-        return root != null && TrieSearch.findPartition(root, partitionHash) != null;
-    }
-
     /** Returns the smallest key whose partition hash is at least {@code fromPartitionHash}. */
     default @Nullable RecordKey findFirstKey(TreeId tree, Hash fromPartitionHash) {
         int bucketBits = getBucketBits(tree);

@@ -134,8 +134,6 @@ class MerkleStoreModelTest {
                 RecordKey firstKey = model.ceilingKey(new RecordKey(probe.partitionHash(), Bytes.EMPTY));
                 assertThat(transaction.findFirstKey(TreeId.DATA, probe.partitionHash()))
                         .isEqualTo(firstKey);
-                assertThat(transaction.hasPartition(TreeId.DATA, probe.partitionHash()))
-                        .isEqualTo(firstKey != null && firstKey.partitionHash().equals(probe.partitionHash()));
             }
             assertThat(transaction.computeChangedBuckets(TreeId.DATA))
                     .isEqualTo(findChangedBuckets(
