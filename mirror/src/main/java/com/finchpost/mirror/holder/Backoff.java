@@ -4,18 +4,18 @@ import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** An exponential delay with jitter. Not thread-safe. */
-final class Backoff {
+public final class Backoff {
     private static final int MAX_DOUBLINGS = 6;
 
     private int delayCount;
     private long endNanos = System.nanoTime();
 
-    boolean isActive() {
+    public boolean isActive() {
         return System.nanoTime() - endNanos < 0;
     }
 
     /** Starts a delay of {@code initial}, doubled for each earlier call. Calls during a delay count once. */
-    void startNextDelay(Duration initial, Duration maximum) {
+    public void startNextDelay(Duration initial, Duration maximum) {
         if (!isActive()) {
             delayCount++;
         }
@@ -39,7 +39,7 @@ final class Backoff {
     }
 
     /** Returns the next delay to its initial length. An active delay continues. */
-    void resetDelay() {
+    public void resetDelay() {
         delayCount = 0;
     }
 }

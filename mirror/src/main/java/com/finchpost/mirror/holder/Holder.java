@@ -77,6 +77,11 @@ public final class Holder {
         return overdueRequestCount > 0;
     }
 
+    /** Returns whether the node had a recent version when it was last probed. */
+    public synchronized boolean hasVersion() {
+        return readyShards != null;
+    }
+
     public synchronized boolean acceptsLookups() {
         return !lookupPenalty.isActive();
     }

@@ -10,6 +10,7 @@ import com.finchpost.replica.Replica;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
@@ -35,6 +36,8 @@ public final class HolderTable implements AutoCloseable {
     public static final int WARM_HOLDER_COUNT = 3;
 
     private static final int MIN_REGIONAL_HOLDERS = 2;
+    private static final int PREDECESSOR_COUNT = 8;
+    private static final int MAX_PROBED_PREDECESSORS = 32;
 
     // A search covers the first candidates and a window that moves through the rest while no holder is usable. That
     // bounds the connections of a fleet in which nobody is ready yet, and still finds a single honest holder.
@@ -98,14 +101,12 @@ public final class HolderTable implements AutoCloseable {
     public List<Holder> listOrigins() {
         return sortByLatency(
                 peers.getOrigins().stream().map(this::probeIfDue).toList(),
-                origin -> origin.getReadyShards() != null && origin.acceptsLookups() && isResponsive(origin));
+                origin -> origin.hasVersion() && origin.acceptsLookups() && isResponsive(origin));
     }
 
     /** Returns the origin nodes that had a recent version when last probed, in the order of {@link #listOrigins}. */
     public List<Holder> listReadyOrigins() {
-        return listOrigins().stream()
-                .filter(origin -> origin.getReadyShards() != null)
-                .toList();
+        return listOrigins().stream().filter(Holder::hasVersion).toList();
     }
 
     /** Returns whether {@code holder} has a warm connection and no overdue request. */
@@ -125,12 +126,32 @@ public final class HolderTable implements AutoCloseable {
 
     /** Returns how many online holders of {@code shard} precede this mirror in an order that all mirrors share. */
     public int getSeedingRank(int shard) {
-        DirectoryEntry ownEntry = peers.getOwnEntry();
-        double ownCost = ownEntry == null ? Double.MAX_VALUE : HolderRanking.computeCost(shard, ownEntry);
-        HolderRanking.Candidates candidates = ranking.getCandidates(shard);
-        return (int) Stream.concat(candidates.regional().stream(), candidates.remote().stream())
-                .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE
-                        && HolderRanking.computeCost(shard, entry) < ownCost)
+        return ranking.getCandidates(shard).predecessors().size();
+    }
+
+    /** Returns the reachable holders that most closely precede this mirror in that order, ready or not. */
+    public Selection selectPredecessors(int shard) {
+        Selection selection = new Selection(new ArrayList<>(), new ArrayList<>());
+        for (DirectoryEntry entry :
+                Iterables.limit(ranking.getCandidates(shard).predecessors(), MAX_PROBED_PREDECESSORS)) {
+            Holder holder = probeIfDue(entry);
+            if (!holder.isProbed()) {
+                selection.unprobed().add(holder);
+            } else if (holder.isReachable() && holder.acceptsRepair()) {
+                selection.usable().add(holder);
+            }
+            if (selection.usable().size() + selection.unprobed().size() == PREDECESSOR_COUNT) {
+                break;
+            }
+        }
+        return selection;
+    }
+
+    /** Counts the mirrors that answered their last probe but had no recent version. */
+    public long countMirrorsWithoutVersion() {
+        return peers.getMirrors().stream()
+                .map(entry -> holdersByUrl.get(entry.url()))
+                .filter(holder -> holder != null && holder.isReachable() && !holder.hasVersion())
                 .count();
     }
 

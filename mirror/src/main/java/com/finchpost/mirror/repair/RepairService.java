@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,16 +58,14 @@ public final class RepairService implements AutoCloseable {
     /** Well within the time for which sources keep a version. */
     private static final Duration RESYNCHRONIZATION_TIMEOUT = Duration.ofSeconds(10);
 
-    /** A bucket hash on a 250 Mbit/s share of the origin's uplink. */
-    private static final Duration HASH_TRANSFER_TIME = Duration.ofNanos(1000);
-
     private final Replica replica;
     private final Path storeDirectory;
     private final HolderTable holders;
     private final RepairRunner runner;
-    private final SourceSelector topTreeSources;
+
     private final Duration scrubPeriod;
 
+    private final AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread;
 
@@ -81,7 +80,10 @@ public final class RepairService implements AutoCloseable {
 
     private volatile List<ShardRepairer> shardRepairers = List.of();
     private volatile Set<Integer> lateShards = Set.of();
+
+    // Kept between the attempts of one resynchronisation.
     private volatile @Nullable TopTree partialTopTree;
+    private volatile @Nullable TopTreeSources topTreeSources;
 
     @GuardedBy("this")
     private boolean closed;
@@ -105,7 +107,7 @@ public final class RepairService implements AutoCloseable {
         this.holders = holders;
         this.scrubPeriod = scrubPeriod;
         runner = new RepairRunner(transport, metrics);
-        topTreeSources = new SourceSelector(holders);
+
         thread = Thread.ofVirtual().name("repair").unstarted(this::runRepairLoop);
 
         metrics.gauge(
@@ -128,10 +130,14 @@ public final class RepairService implements AutoCloseable {
                 header,
                 Objects.requireNonNullElse(
                         partialTopTree, latest != null ? latest.topTree() : opened.getStoredTree(TreeId.DATA)));
+        TopTreeSources sources =
+                Objects.requireNonNullElse(topTreeSources, new TopTreeSources(holders, header.bucketBits()));
+        topTreeSources = sources;
         try {
-            completeJob(topTreeJob, header, deadlineNanos);
+            completeJob(topTreeJob, sources, header, deadlineNanos);
             completeJob(
                     new FixedVersionTarget(opened.getStore(), header, topTreeJob.getTopTree()).createDirectoryJob(),
+                    sources,
                     header,
                     deadlineNanos);
         } catch (StoreException e) {
@@ -141,7 +147,7 @@ public final class RepairService implements AutoCloseable {
             partialTopTree = topTreeJob.getTopTree();
         }
         partialTopTree = null;
-        topTreeSources.resetWave();
+        topTreeSources = null;
         synchronized (this) {
             opened.restartAtVersion(header, topTreeJob.getTopTree());
             directoryRepairer = new ShardRepairer(TreeId.DIRECTORY, 0, 1, createContext());
@@ -240,10 +246,10 @@ public final class RepairService implements AutoCloseable {
     }
 
     private ShardRepairer.Context createContext() {
-        return new ShardRepairer.Context(requireNonNull(writer), holders, runner);
+        return new ShardRepairer.Context(requireNonNull(writer), holders, runner, lastProgressNanos);
     }
 
-    /** Gives each owned shard a repairer. The order is random, so that new mirrors complete different shards first. */
+    /** Gives each owned shard a repairer. All mirrors repair in the same order, so that they can feed each other. */
     @GuardedBy("this")
     private void updateRepairers(List<ShardRepairer> reusable) {
         Ownership owned = ownership;
@@ -252,7 +258,7 @@ public final class RepairService implements AutoCloseable {
         }
         List<Integer> added = new ArrayList<>(owned.shards());
         added.removeAll(Lists.transform(reusable, ShardRepairer::getShard));
-        Collections.shuffle(added);
+        Collections.sort(added);
         shardRepairers = Stream.concat(
                         reusable.stream().filter(repairer -> owned.shards().contains(repairer.getShard())),
                         added.stream()
@@ -262,13 +268,10 @@ public final class RepairService implements AutoCloseable {
         wakeups.release();
     }
 
-    private void completeJob(RepairJob job, VersionHeader header, long deadlineNanos)
+    private void completeJob(RepairJob job, TopTreeSources sources, VersionHeader header, long deadlineNanos)
             throws IOException, InterruptedException {
-        Duration transferTime = HASH_TRANSFER_TIME.multipliedBy(1L << header.bucketBits());
-        while (!runner.runJob(
-                job,
-                () -> topTreeSources.acquireSource(HolderTable.ANY_SHARD, transferTime),
-                RESYNCHRONIZATION_TIMEOUT)) {
+
+        while (!runner.runJob(job, sources, RESYNCHRONIZATION_TIMEOUT)) {
             if (System.nanoTime() - deadlineNanos > 0) {
                 throw new IOException("No source supplied the top tree and directory of version " + header.version()
                         + " within " + RESYNCHRONIZATION_TIMEOUT.toSeconds() + " s");
@@ -316,11 +319,15 @@ public final class RepairService implements AutoCloseable {
         if (directory.repairBuckets()) {
             return Duration.ZERO;
         }
+        boolean awaitingSource = false;
         for (ShardRepairer repairer : shardRepairers) {
             if (repairer.isReady() && lateShards.contains(repairer.getShard())) {
                 repairer.restartGracePeriod();
-            } else if (repairer.repairBuckets()) {
-                return Duration.ZERO;
+            } else if (repairer.isReady() || !awaitingSource) {
+                if (repairer.repairBuckets()) {
+                    return Duration.ZERO;
+                }
+                awaitingSource |= repairer.isSourceImminent();
             }
         }
         scrubber.scrubDueBuckets(SCRUB_TIME_SLICE);

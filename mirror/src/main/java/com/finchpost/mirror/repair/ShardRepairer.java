@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
 final class ShardRepairer {
@@ -19,9 +20,6 @@ final class ShardRepairer {
     /** Bounds how long other shards, corruption reports and ownership changes wait. */
     private static final Duration TIME_SLICE = Duration.ofSeconds(2);
 
-    /** An average bucket, compressed, on a 40 Mbit/s link. */
-    private static final Duration BUCKET_TRANSFER_TIME = Duration.ofMillis(8);
-
     /** A shard stays ready while at most one bucket in this many awaits repair. */
     private static final int READY_TOLERANCE = 100;
 
@@ -29,7 +27,7 @@ final class ShardRepairer {
     private final int shard;
     private final int shardCount;
     private final Context context;
-    private final SourceSelector sources;
+    private final ShardSources sources;
     private final Map<Integer, RecordKey> cursors = new ConcurrentHashMap<>();
 
     /** The buckets that have differed in every comparison since {@link #differingSinceNanos}. */
@@ -40,14 +38,14 @@ final class ShardRepairer {
     private volatile int remainingBucketCount;
 
     /** What all repairers of a mirror share. */
-    record Context(StoreWriter writer, HolderTable holders, RepairRunner runner) {}
+    record Context(StoreWriter writer, HolderTable holders, RepairRunner runner, AtomicLong lastProgressNanos) {}
 
     ShardRepairer(TreeId tree, int shard, int shardCount, Context context) {
         this.tree = tree;
         this.shard = shard;
         this.shardCount = shardCount;
         this.context = context;
-        this.sources = new SourceSelector(context.holders());
+        this.sources = new ShardSources(context.holders(), context.lastProgressNanos());
         remainingBucketCount = findDifferingBuckets().length;
         ready = remainingBucketCount == 0;
     }
@@ -58,6 +56,10 @@ final class ShardRepairer {
 
     boolean isReady() {
         return ready;
+    }
+
+    boolean isSourceImminent() {
+        return sources.isSourceImminent();
     }
 
     int getRemainingBucketCount() {
@@ -86,8 +88,7 @@ final class ShardRepairer {
         RepairSource.Selector selector = () -> {
             holders.updateRanking();
             return sources.acquireSource(
-                    tree == TreeId.DATA ? holders.getShard(shard, shardCount) : HolderTable.ANY_SHARD,
-                    BUCKET_TRANSFER_TIME.multipliedBy(differing.length));
+                    tree == TreeId.DATA ? holders.getShard(shard, shardCount) : HolderTable.ANY_SHARD);
         };
         long startNanos = System.nanoTime();
         if (context.runner()
@@ -121,7 +122,7 @@ final class ShardRepairer {
     private void markComplete() {
         restartGracePeriod();
         cursors.clear();
-        sources.resetWave();
+        sources.finishRepair();
         remainingBucketCount = 0;
         ready = true;
     }

@@ -30,6 +30,9 @@ public final class BucketJob implements RepairJob {
     /** A comparison of fewer subtrees costs more bytes than it saves. */
     private static final int MIN_COMPARED_SUBTREES = 3;
 
+    /** A source that lacks some buckets still counts as useful if it supplies this much of the others. */
+    private static final int MIN_PARTIAL_RESPONSE_BYTES = RangeProof.TARGET_RESPONSE_BYTES / 4;
+
     private final TreeId tree;
     private final Supplier<RepairTarget> targets;
     private final Map<Integer, RecordKey> cursors;
@@ -150,7 +153,7 @@ public final class BucketJob implements RepairJob {
                 }
             });
         }
-        if (patches.size() < answeredCount) {
+        if (patches.size() < answeredCount && response.getPosition() < MIN_PARTIAL_RESPONSE_BYTES) {
             throw new RepairException(
                     PeerOutcome.UNAVAILABLE, "source has " + patches.size() + " of " + answeredCount + " buckets");
         }

@@ -4,9 +4,9 @@ import com.finchpost.server.TrafficClass;
 
 /** The requests of the repair protocol. Each body starts with the format byte and the fingerprint salt. */
 enum RepairMethod {
-    // A returning mirror needs these two before it can relieve overloaded peers, so they are shed after lookups.
-    TOP_TREE("/v1/repair/top-tree", TrafficClass.FORWARDED),
-    DIRECTORY("/v1/repair/directory", TrafficClass.FORWARDED),
+    // A returning mirror needs these two before it can relieve overloaded peers, so they rank with lookups.
+    TOP_TREE("/v1/repair/top-tree", TrafficClass.CLIENT),
+    DIRECTORY("/v1/repair/directory", TrafficClass.CLIENT),
 
     MATCHES("/v1/repair/matches", TrafficClass.REPAIR),
     RECORDS("/v1/repair/records", TrafficClass.REPAIR);
