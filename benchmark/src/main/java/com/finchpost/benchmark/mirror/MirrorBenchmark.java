@@ -250,6 +250,8 @@ public final class MirrorBenchmark {
     }
 
     private Run measureRun(Workload workload, MeasuredServer server) throws IOException {
+        // Reloads the popular answers that edits invalidated while the other servers were measured.
+        runWorkload(workload, server, Duration.ofSeconds(1));
         core.pinProcess(server.process());
         Duration cpuBefore = server.readCpuTime();
         Totals totals = runWorkload(workload, server, settings.runDuration());
