@@ -140,6 +140,42 @@ class UnguardedRatisTest {
         }
     }
 
+    @Test
+    void nodeThatForgotItsVoteVotesAgainInThatTermOnlyWithoutTheGate() throws Exception {
+        try (UnguardedGroup group = new UnguardedGroup(root, "leader", "candidate", "follower");
+                VoteGate gate = new VoteGate(null)) {
+            RatisServer follower = group.startServer("follower");
+            gate.setFloor(new Watermark(5, LogPosition.INITIAL));
+            RaftHandler guarded = follower.createGuardedHandler(gate);
+            var sameTerm = group.createVoteRequest(5, LogPosition.INITIAL);
+            var nextTerm = group.createVoteRequest(6, LogPosition.INITIAL);
+
+            assertThat(guarded.requestVote(sameTerm).getServerReply().getSuccess())
+                    .isFalse();
+            assertThat(follower.requestVote(sameTerm).getServerReply().getSuccess())
+                    .isTrue();
+            assertThat(guarded.requestVote(nextTerm).getServerReply().getSuccess())
+                    .isTrue();
+        }
+    }
+
+    /** A transport that carried no vote sees a real leader as it would see one that a stalled election promoted. */
+    @Test
+    void leaderWithoutCountedVotesStopsBeforeItSendsEntries() throws Exception {
+        try (UnguardedGroup group = new UnguardedGroup(root, "a", "b", "c")) {
+            group.startServer("a");
+            group.startServer("b");
+            RatisServer leader = group.awaitLeader();
+            CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+            RatisTransport transport =
+                    new RatisTransport(group, new DirectorySync(root), new PreVoteTieBreaker(), fatalError::complete);
+
+            assertThatThrownBy(() -> transport.newLogAppender(leader.getDivision(), null, null))
+                    .hasMessageContaining("without a majority of votes");
+            assertThat(fatalError).isDone();
+        }
+    }
+
     /** The first follower could lose its disk and pass the gate between the two acknowledgements. */
     @Test
     void expiredAcknowledgementDoesNotCompleteAMajority() throws Exception {
