@@ -36,6 +36,7 @@ final class MetadataFiles {
     /**
      * Replaces a partial term file. Disks fill together, so several nodes can lose their votes at once, which is more than
      * {@link VoteGate} covers. The node therefore skips every term that it may have voted in, at the cost of one election.
+     * A second loss before any entry is logged can lead to the same term again, and then only the gate prevents a second vote.
      */
     static void repairTermFile(Path directory, long lastLoggedTerm) throws IOException {
         String content = new String(Files.readAllBytes(directory.resolve(TERM_FILE_NAME)), UTF_8);
