@@ -1,0 +1,58 @@
+# CPU per lookup
+
+## Problem
+
+The targets were twice nginx's requests per core and 0.7 of bare Netty's. They assumed that nearly every lookup
+hits the cache, and that Netty is about twice as fast as nginx. Neither holds on the reference traffic;
+[docs/performance/mirror.md](../docs/performance/mirror.md) has the figures.
+
+## Profiles
+
+async-profiler on a busy machine, as shares of the process's CPU time:
+
+| | Constant 6 KB body | `popular`, 99% hits | `zipf`, 75% hits | `zipf`, 64% hits, compacting |
+|---|---|---|---|---|
+| Event loop in total | 88% | 77% | 38% | 20% |
+| ... lookup handler | | 10% | 5% | 2% |
+| Reading the proof from the store | | 8% | 27% | 17% |
+| Compressing the section | | 6% | 18% | 14% |
+| Applying edits | | 3% | 2% | 2% |
+| Compaction | | | 2% | 23% |
+| Optimizing compiler | 8% | 1% | 2% | 12% |
+| System calls, in any of the above | 50% | 26% | 16% | 9% |
+
+## Changes
+
+A gain of a few percent is below the noise of these machines, so each change's own gain is its share in the
+profile before it.
+
+| Change | Own gain |
+|---|---|
+| No certificate compression, which Netty repeats in each handshake | 4% of a cold lookup |
+| One flush for the session ticket, HTTP/2 settings and first response | At most 10% of a cold lookup; not resolved in a timing |
+| Reuse converted headers, and keep `content-length` out of the HPACK table | About 1% of a cached lookup; not resolved in a timing |
+
+Together, in three alternating runs of each commit with 200,000 records (minimum / median / maximum): cold
+lookups rose from 1,383 / 1,488 / 1,561 to 1,407 / 1,686 / 2,088 a second. Popular lookups went from
+9.5 / 12.1 / 13.3 to 11.6 / 13.1 / 16.9 thousand, which is within the noise. These runs predate the warm-up fix below.
+
+## Not done
+
+- **X25519 instead of the hybrid post-quantum key exchange.** The hybrid is 20% of a cold lookup, of which X25519 is
+  about a third. Lookups reveal browsing, and a mirror sees 13 handshakes a second, so it stays. The benchmark's
+  client offers only X25519, because nginx here has nothing else.
+- **A lower compression level.** It trades uplink, which is scarce, for CPU, which is not.
+- **Reusing a section's compressed values** when only another company in its bucket changed, by keeping the pruned
+  hashes in raw zstd blocks. It would help at 1M records, where edits sweep the buckets in minutes. At 60M, most
+  misses should be of answers that were never cached.
+- **A second cache level in a file**, to use the page cache as nginx does. It competes with shards for an 8 GiB
+  disk, and it is another place from which takedowns must be erased. `cache_bytes` buys the same with memory.
+
+## Measurement errors
+
+- A sleeping client made the server's core pay for waking it, 20% of its time. The client now busy-polls.
+- With a fixed 14 s warm-up the popular workload gave 12,000 to 13,000 lookups/s, once rising from 10,000 to 26,000
+  over three runs. A one-processor JVM has one optimizing compiler thread. Warm-up now uses several, in short
+  runs, until they are nearly idle.
+- Edits invalidate the mirror's cache while the peers take their turn, so its runs started with a backlog of
+  misses. Each run now follows an unmeasured second.
