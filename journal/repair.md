@@ -72,3 +72,30 @@ Filling an empty disk uses the same steps, with no fingerprints. With 1M records
 written for a store of 0.78 GB. Ingesting sorted table files would remove most of that half. It was not
 built: one core already fills a 40 Mbit/s link, and ingested files cannot be merged with the deltas that
 arrive for the same buckets, so it would be a second path.
+
+## Seeding a whole fleet
+
+The first design let holders ask the origin in timed waves of two, capped at eight waves, and used only *ready*
+mirrors as sources. With 1,400 mirrors started at once the cap put almost everyone in the last wave. The origin
+sent nearly every top tree (over 16 GB), then divided its uplink among all mirrors; after 110 s, 1% were ready
+and their peers' uplinks were idle. Without the cap, whole-shard copies still need log2(holders) transfer times.
+
+Sources already answered per bucket, so a pipeline needed no protocol change: ask a predecessor that is still
+seeding, and treat "unavailable" as "not yet". `experiments/seeding/run-fleet` starts 48 full mirrors (20% offline,
+10% of the rest faulty) with 10 Mbit/s uplinks and 31 MB to fetch. Times include about 25 s of start-up; one copy
+at the uplink rate takes 25 s. One run each unless two are shown.
+
+| Sources | Load average | Seconds | Copies from the origin |
+|---|---|---|---|
+| Timed waves | 25 | 67 | 3.0 |
+| Any of eight predecessors | 25 | 97, 97 | 2.7, 2.0 |
+| Two predecessors, more only while starved | 130 | 103 | not recorded |
+| **The same, and the heads' uplinks are left to their successors** | 135 | 102 | 2.0 |
+
+So the pipeline is **slower** on this small fleet, whose 2 MB shards become ready within seconds anyway. It is
+kept because the origin's share no longer depends on a timer's guess of the transfer time. It flows at about
+half the uplink rate (a third with eight predecessors, where eight successors fetched the same buckets from three
+heads). Why it is not closer to the full rate is unexplained. A variant that widened past every idle predecessor
+did not help: all mirrors widened at the start, stayed level with each other, and so never narrowed again.
+
+Leases at the source were rejected: requesters are anonymous, so anyone could hold them all.

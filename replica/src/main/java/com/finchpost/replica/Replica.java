@@ -13,21 +13,17 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +41,7 @@ public final class Replica implements AutoCloseable {
     public static final int WINDOW_SIZE = 32;
 
     private final InstantSource clock;
-    private final List<Consumer<SignedRoot>> rootListeners = new CopyOnWriteArrayList<>();
+
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
 
     /** Verified roots whose versions are not published yet. */
@@ -92,7 +88,7 @@ public final class Replica implements AutoCloseable {
                 topTree.rootHash(),
                 header.version(),
                 header.dataRoot());
-        SignedRoot activated;
+
         synchronized (this) {
             if (closed) {
                 snapshot.close();
@@ -114,9 +110,9 @@ public final class Replica implements AutoCloseable {
                 }
             }
             addSnapshot(snapshot, snapshots.size() < WINDOW_SIZE ? -1 : WINDOW_SIZE - 1);
-            activated = setVersions(window);
+            setVersions(window);
         }
-        notifyChange(activated);
+        notifyWaiters();
     }
 
     /** Replaces the newest snapshot after a store write between versions, and takes ownership of {@code snapshot}. */
@@ -135,7 +131,7 @@ public final class Replica implements AutoCloseable {
     public void activate(SignedRoot root) throws VerificationException {
         TrustHistory verifiedBy = trustHistory;
         verifiedBy.verifyRoot(root);
-        SignedRoot activated;
+
         synchronized (this) {
             if (verifiedBy.roots().size() != trustHistory.roots().size()) {
                 trustHistory.verifyRoot(root);
@@ -147,13 +143,13 @@ public final class Replica implements AutoCloseable {
                 }
                 return;
             }
-            activated = setVersions(versions.stream()
+            setVersions(versions.stream()
                     .map(version -> version.root() == null && version.header().equals(root.header())
                             ? version.withRoot(root)
                             : version)
                     .toList());
         }
-        notifyChange(activated);
+        notifyWaiters();
     }
 
     /** Appends the next key epoch; ignores a known one. A recovery discards the versions of earlier epochs. */
@@ -262,11 +258,6 @@ public final class Replica implements AutoCloseable {
                 .whenComplete((_, _) -> waiters.remove(waiter));
     }
 
-    /** Calls {@code listener} with each root that becomes active, on any thread and in any order. It must not block. */
-    public void addRootListener(Consumer<SignedRoot> listener) {
-        rootListeners.add(listener);
-    }
-
     public void setCorruptionListener(CorruptionListener listener) {
         corruptionListener = listener;
     }
@@ -306,23 +297,17 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    /** Returns the active root if it changed. */
-    @CanIgnoreReturnValue
     @GuardedBy("this")
-    private @Nullable SignedRoot setVersions(List<PublishedVersion> window) {
-        SignedRoot previous = getActiveRoot();
+    private void setVersions(List<PublishedVersion> window) {
+
         versions = List.copyOf(window);
         active = window.stream()
                 .filter(version -> version.root() != null)
                 .findFirst()
                 .orElse(null);
-        return Objects.equals(previous, getActiveRoot()) ? null : getActiveRoot();
     }
 
-    private void notifyChange(@Nullable SignedRoot activated) {
-        if (activated != null) {
-            rootListeners.forEach(listener -> listener.accept(activated));
-        }
+    private void notifyWaiters() {
         for (Waiter waiter : waiters) {
             if (waiter.condition().getAsBoolean()) {
                 waiter.result().complete(true);

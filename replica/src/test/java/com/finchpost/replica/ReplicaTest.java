@@ -17,7 +17,6 @@ import com.finchpost.replica.testing.TestServer;
 import com.finchpost.transport.HttpResponse;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,14 +44,12 @@ class ReplicaTest extends OriginTestBase {
     void rootThatPrecedesItsVersionIsActivatedOnPublication() throws Exception {
         SignedRoot root = origin.sealVersion(List.of());
         Replica replica = createReplica(InstantSource.system());
-        List<SignedRoot> notified = new ArrayList<>();
-        replica.addRootListener(notified::add);
 
         replica.activate(root);
-        assertThat(notified).isEmpty();
+        assertThat(replica.getActiveRoot()).isNull();
         publishLatest(replica);
 
-        assertThat(notified).containsExactly(root);
+        assertThat(replica.getActiveRoot()).isEqualTo(root);
     }
 
     @Test

@@ -27,6 +27,9 @@ public final class Holder {
     private static final Duration FAILURE_PENALTY = Duration.ofSeconds(5);
     private static final Duration MAX_PENALTY = Duration.ofMinutes(10);
 
+    /** Short, because honest holders also lack a bucket state whenever a delta is late. */
+    private static final Duration MAX_LAGGING_PENALTY = Duration.ofSeconds(2);
+
     private static final int RELIABLE_SUCCESS_COUNT = 2;
 
     /** Long enough that a node which fails only sometimes keeps doubling its penalty. */
@@ -188,7 +191,7 @@ public final class Holder {
         if (outcome == PeerOutcome.FAILED || outcome == PeerOutcome.UNAVAILABLE || slow) {
             probeDelay.limitDelay(MIN_PROBE_INTERVAL);
         }
-        applyPenalty(lookupPenalty, outcome);
+        applyPenalty(lookupPenalty, outcome, MAX_LAGGING_PENALTY);
     }
 
     private synchronized void recordRepairOutcome(PeerOutcome outcome) {
@@ -198,12 +201,12 @@ public final class Holder {
             repairPenalty.resetDelay();
             repairDelay.resetDelay();
         } else if (outcome != PeerOutcome.BUSY) {
-            applyPenalty(repairPenalty, outcome);
+            applyPenalty(repairPenalty, outcome, MAX_PENALTY);
         } else if (consecutiveBusyRepairCount < MAX_CONSECUTIVE_BUSY_REPAIRS) {
             // A request that is shed has already sent its fingerprints, so retries are not free.
             repairDelay.startNextDelay(BUSY_PENALTY, MAX_BUSY_REPAIR_DELAY);
         } else {
-            applyPenalty(repairPenalty, PeerOutcome.FAILED);
+            applyPenalty(repairPenalty, PeerOutcome.FAILED, MAX_PENALTY);
         }
     }
 
@@ -211,11 +214,11 @@ public final class Holder {
         return ready == null ? Set.of() : ready.shards();
     }
 
-    private void applyPenalty(Backoff penalty, PeerOutcome outcome) {
+    private void applyPenalty(Backoff penalty, PeerOutcome outcome, Duration maxUnavailablePenalty) {
         switch (outcome) {
             case VERIFIED -> {}
             case BUSY -> penalty.startDelay(BUSY_PENALTY);
-            case UNAVAILABLE -> penalty.startNextDelay(UNAVAILABLE_PENALTY, MAX_PENALTY);
+            case UNAVAILABLE -> penalty.startNextDelay(UNAVAILABLE_PENALTY, maxUnavailablePenalty);
             case FAILED -> penalty.startNextDelay(FAILURE_PENALTY, MAX_PENALTY);
             case INVALID -> {
                 lookupPenalty.startDelay(MAX_PENALTY);

@@ -8,16 +8,11 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
-import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.ReadyShards;
 import com.finchpost.replica.Replica;
-import com.finchpost.replica.repair.FixedVersionTarget;
-import com.finchpost.replica.repair.RepairJob;
 import com.finchpost.replica.repair.RepairRunner;
-import com.finchpost.replica.repair.TopTreeJob;
 import com.finchpost.server.Metrics;
 import com.finchpost.store.StoreCorruptionException;
-import com.finchpost.store.StoreException;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.Lists;
@@ -55,14 +50,12 @@ public final class RepairService implements AutoCloseable {
     /** Limits the records that are fetched in vain while the disk is full. */
     private static final Duration FAILURE_INTERVAL = Duration.ofSeconds(10);
 
-    /** Well within the time for which sources keep a version. */
-    private static final Duration RESYNCHRONIZATION_TIMEOUT = Duration.ofSeconds(10);
-
     private final Replica replica;
     private final Path storeDirectory;
     private final HolderTable holders;
     private final RepairRunner runner;
 
+    private final Resynchronizer resynchronizer;
     private final Duration scrubPeriod;
 
     private final AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
@@ -80,10 +73,6 @@ public final class RepairService implements AutoCloseable {
 
     private volatile List<ShardRepairer> shardRepairers = List.of();
     private volatile Set<Integer> lateShards = Set.of();
-
-    // Kept between the attempts of one resynchronisation.
-    private volatile @Nullable TopTree partialTopTree;
-    private volatile @Nullable TopTreeSources topTreeSources;
 
     @GuardedBy("this")
     private boolean closed;
@@ -107,6 +96,7 @@ public final class RepairService implements AutoCloseable {
         this.holders = holders;
         this.scrubPeriod = scrubPeriod;
         runner = new RepairRunner(transport, metrics);
+        resynchronizer = new Resynchronizer(replica, holders, runner);
 
         thread = Thread.ofVirtual().name("repair").unstarted(this::runRepairLoop);
 
@@ -123,37 +113,14 @@ public final class RepairService implements AutoCloseable {
      * @throws IOException if no source supplied the version in time; a call with a newer header keeps the progress
      */
     public TopTree resynchronize(VersionHeader header) throws IOException, InterruptedException {
-        long deadlineNanos = System.nanoTime() + RESYNCHRONIZATION_TIMEOUT.toNanos();
         StoreWriter opened = openWriter(header.bucketBits());
-        PublishedVersion latest = replica.getLatest();
-        TopTreeJob topTreeJob = new TopTreeJob(
-                header,
-                Objects.requireNonNullElse(
-                        partialTopTree, latest != null ? latest.topTree() : opened.getStoredTree(TreeId.DATA)));
-        TopTreeSources sources =
-                Objects.requireNonNullElse(topTreeSources, new TopTreeSources(holders, header.bucketBits()));
-        topTreeSources = sources;
-        try {
-            completeJob(topTreeJob, sources, header, deadlineNanos);
-            completeJob(
-                    new FixedVersionTarget(opened.getStore(), header, topTreeJob.getTopTree()).createDirectoryJob(),
-                    sources,
-                    header,
-                    deadlineNanos);
-        } catch (StoreException e) {
-            opened.reportStoreFailure();
-            throw new IOException("Cannot store the directory: " + e.getMessage(), e);
-        } finally {
-            partialTopTree = topTreeJob.getTopTree();
-        }
-        partialTopTree = null;
-        topTreeSources = null;
+        TopTree topTree = resynchronizer.fetchVersion(header, opened);
         synchronized (this) {
-            opened.restartAtVersion(header, topTreeJob.getTopTree());
+            opened.restartAtVersion(header, topTree);
             directoryRepairer = new ShardRepairer(TreeId.DIRECTORY, 0, 1, createContext());
             updateRepairers(List.of());
         }
-        return topTreeJob.getTopTree();
+        return topTree;
     }
 
     /**
@@ -233,7 +200,7 @@ public final class RepairService implements AutoCloseable {
 
     private synchronized StoreWriter openWriter(int bucketBits) throws IOException {
         if (closed) {
-            throw new IOException("Repair service is closed");
+            throw new IOException("repair service is closed");
         }
         StoreWriter opened = writer;
         if (opened == null) {
@@ -266,18 +233,6 @@ public final class RepairService implements AutoCloseable {
                                         new ShardRepairer(TreeId.DATA, shard, owned.shardCount(), createContext())))
                 .toList();
         wakeups.release();
-    }
-
-    private void completeJob(RepairJob job, TopTreeSources sources, VersionHeader header, long deadlineNanos)
-            throws IOException, InterruptedException {
-
-        while (!runner.runJob(job, sources, RESYNCHRONIZATION_TIMEOUT)) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException("No source supplied the top tree and directory of version " + header.version()
-                        + " within " + RESYNCHRONIZATION_TIMEOUT.toSeconds() + " s");
-            }
-            Thread.sleep(RETRY_INTERVAL);
-        }
     }
 
     private void runRepairLoop() {

@@ -1,7 +1,5 @@
 package com.finchpost.mirror.repair;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.mirror.holder.Backoff;
 import com.finchpost.mirror.holder.Holder;
 import com.finchpost.mirror.holder.HolderTable;
@@ -24,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  * in use almost from the start.
  */
 final class ShardSources {
-    /** How many holders at the head of the pipeline the origin feeds. */
-    private static final int HEAD_COUNT = 2;
+    /**
+     * How many predecessors feed each holder, and how many holders the origin feeds. If the first were larger, the heads'
+     * uplinks would be divided among successors that all need the same buckets.
+     */
+    private static final int PIPELINE_WIDTH = 2;
+
+    /** A holder that receives nothing adds one predecessor per interval, until one of them supplies data. */
+    private static final Duration WIDENING_INTERVAL = Duration.ofSeconds(2);
+
+    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
     /** Exceeds a first penalty, so mirrors that have the data but timed out are retried before the origin is asked. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
@@ -34,14 +40,17 @@ final class ShardSources {
     private static final Duration STALL_TIMEOUT_PER_RANK = Duration.ofMillis(500);
 
     private static final int MAX_STALL_RANK = 100;
-    private static final Duration MIN_POLL_DELAY = Duration.ofMillis(250);
-    private static final Duration MAX_POLL_DELAY = Duration.ofSeconds(2);
+    private static final Duration MIN_POLL_DELAY = Duration.ofMillis(100);
+    private static final Duration MAX_POLL_DELAY = Duration.ofSeconds(1);
 
     private final HolderTable holders;
     private final AtomicLong lastProgressNanos;
 
     // All guarded by this.
-    private final Map<Holder, Backoff> pollDelays = new HashMap<>();
+    private final Map<String, Backoff> pollDelaysByUrl = new HashMap<>();
+    private int width = PIPELINE_WIDTH;
+    private long widthChangedNanos;
+    private long pipelineProgressNanos;
     private boolean holderWasReady;
     private @Nullable Long stalledSinceNanos;
 
@@ -53,7 +62,7 @@ final class ShardSources {
 
     /** Returns whether a source is expected soon, so that polling for other shards would only waste requests. */
     synchronized boolean isSourceImminent() {
-        return stalledSinceNanos != null && System.nanoTime() - stalledSinceNanos < STALL_TIMEOUT.toNanos() / 2;
+        return stalledSinceNanos != null && isRecent(stalledSinceNanos);
     }
 
     /** Reserves a source for {@code shard} of the holder table. */
@@ -61,15 +70,24 @@ final class ShardSources {
         HolderTable.Selection ready =
                 holders.selectHolders(shard, RepairRunner.MAX_PARALLEL_STEPS, Holder::acceptsRepair);
         holderWasReady |= !ready.usable().isEmpty();
-        RepairSource source = RepairSources.acquireReadyMirror(holders, shard, ready);
-        if (source != null) {
-            return new RepairSource(source.url(), source.release().andThen(this::recordOutcome));
-        }
-        if (!ready.unprobed().isEmpty() && stalledSinceNanos == null && pollDelays.isEmpty()) {
+        if (!ready.unprobed().isEmpty()
+                && ready.usable().isEmpty()
+                && stalledSinceNanos == null
+                && pollDelaysByUrl.isEmpty()) {
             return null;
         }
+        boolean hasEnoughReady = ready.usable().size() + ready.unprobed().size() == RepairRunner.MAX_PARALLEL_STEPS;
+        RepairSource source = hasEnoughReady ? acquireReadyHolder(shard, ready) : null;
+        if (source != null) {
+            return source;
+        }
         HolderTable.Selection predecessors = holders.selectPredecessors(shard);
+        boolean isHead = predecessors.usable().size() + predecessors.unprobed().size() < PIPELINE_WIDTH;
         source = acquirePredecessor(predecessors.usable());
+        // While a pipeline flows, the few ready holders are its heads, whose uplinks their successors need.
+        if (source == null && (isHead || !isRecent(pipelineProgressNanos))) {
+            source = acquireReadyHolder(shard, ready);
+        }
         if (source != null || !ready.usable().isEmpty()) {
             return source;
         }
@@ -77,7 +95,7 @@ final class ShardSources {
         if (stalledSinceNanos == null) {
             stalledSinceNanos = System.nanoTime();
         }
-        boolean isHead = predecessors.usable().size() + predecessors.unprobed().size() < HEAD_COUNT;
+
         Duration timeout = STALL_TIMEOUT.plus(
                 STALL_TIMEOUT_PER_RANK.multipliedBy(Math.min(holders.getSeedingRank(shard), MAX_STALL_RANK)));
         long stalledNanos =
@@ -90,34 +108,60 @@ final class ShardSources {
     /** Ends a repair, so that the next one waits for mirrors again before it asks the origin. */
     synchronized void finishRepair() {
         stalledSinceNanos = null;
-        pollDelays.clear();
+        pollDelaysByUrl.clear();
+    }
+
+    private @Nullable RepairSource acquireReadyHolder(int shard, HolderTable.Selection ready) {
+        RepairSource source = RepairSources.acquireReadyMirror(holders, shard, ready);
+        return source == null
+                ? null
+                : new RepairSource(source.url(), source.release().andThen(this::recordOutcome));
     }
 
     private @Nullable RepairSource acquirePredecessor(List<Holder> predecessors) {
-        List<Holder> due = predecessors.stream()
-                .filter(holder -> holder.hasVersion()
-                        && !pollDelays
-                                .computeIfAbsent(holder, _ -> new Backoff())
-                                .isActive())
-                .toList();
-        RepairSource source = RepairSources.acquireLeastLoaded(due);
+        if (pollDelaysByUrl.isEmpty()) {
+            setWidth(PIPELINE_WIDTH);
+            pipelineProgressNanos = System.nanoTime();
+        } else if (System.nanoTime() - widthChangedNanos > WIDENING_INTERVAL.toNanos()) {
+            setWidth(Math.min(width + 1, predecessors.size()));
+        }
+        RepairSource source = RepairSources.acquireLeastLoaded(predecessors.stream()
+                .limit(width)
+                .filter(holder -> !getPollDelay(holder.getUrl()).isActive() && holder.hasVersion())
+                .toList());
         if (source == null) {
             return null;
         }
-        Backoff pollDelay = requireNonNull(
-                pollDelays.get(Iterables.find(due, holder -> holder.getUrl().equals(source.url()))));
+        int distance = Iterables.indexOf(predecessors, holder -> holder.getUrl().equals(source.url())) + 1;
         return new RepairSource(source.url(), outcome -> {
             // A predecessor has not claimed to be ready, so lacking the buckets is no fault.
             source.release().accept(outcome == PeerOutcome.UNAVAILABLE ? PeerOutcome.VERIFIED : outcome);
-            synchronized (this) {
-                if (outcome == PeerOutcome.UNAVAILABLE) {
-                    pollDelay.startNextDelay(MIN_POLL_DELAY, MAX_POLL_DELAY);
-                } else {
-                    pollDelay.resetDelay();
-                }
-            }
-            recordOutcome(outcome);
+            recordPollOutcome(source.url(), distance, outcome);
         });
+    }
+
+    private synchronized void recordPollOutcome(String url, int distance, PeerOutcome outcome) {
+        if (outcome == PeerOutcome.UNAVAILABLE) {
+            getPollDelay(url).startNextDelay(MIN_POLL_DELAY, MAX_POLL_DELAY);
+        } else if (outcome == PeerOutcome.VERIFIED) {
+            getPollDelay(url).resetDelay();
+            setWidth(Math.min(width, distance));
+            pipelineProgressNanos = System.nanoTime();
+        }
+        recordOutcome(outcome);
+    }
+
+    private Backoff getPollDelay(String url) {
+        return pollDelaysByUrl.computeIfAbsent(url, _ -> new Backoff());
+    }
+
+    private void setWidth(int predecessorCount) {
+        width = Math.max(PIPELINE_WIDTH, predecessorCount);
+        widthChangedNanos = System.nanoTime();
+    }
+
+    private static boolean isRecent(long nanoTime) {
+        return System.nanoTime() - nanoTime < IDLE_TIMEOUT.toNanos();
     }
 
     private synchronized void recordOutcome(PeerOutcome outcome) {

@@ -82,7 +82,7 @@ public final class RepairRunner {
             }
         } catch (ExecutionException e) {
             Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
-            throw new IllegalStateException("Repair step failed", e);
+            throw new IllegalStateException("repair step failed", e);
         } finally {
             workers.shutdownNow();
             workers.close();

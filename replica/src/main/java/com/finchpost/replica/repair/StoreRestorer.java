@@ -64,7 +64,7 @@ public final class StoreRestorer {
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             for (TreeId tree : TreeId.values()) {
                 if (!snapshot.getTopTree(tree).rootHash().equals(header.getRoot(tree))) {
-                    throw new IOException("Store is corrupt: its " + tree + " tree differs from version "
+                    throw new IOException("store is corrupt: its " + tree + " tree differs from version "
                             + header.version() + " after repair");
                 }
             }
@@ -102,7 +102,7 @@ public final class StoreRestorer {
             idleUrls.addAll(retryUrls);
             retryUrls.clear();
             if (idleUrls.isEmpty()) {
-                throw new IOException("None of " + sourceUrls.size() + " sources supplied " + partName + " of version "
+                throw new IOException("none of " + sourceUrls.size() + " sources supplied " + partName + " of version "
                         + header.version());
             }
             Thread.sleep(RETRY_DELAY);

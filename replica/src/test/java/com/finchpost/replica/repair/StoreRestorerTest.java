@@ -106,7 +106,7 @@ class StoreRestorerTest extends OriginTestBase {
         faulty.getServer().setFault(fault);
 
         assertThatThrownBy(() -> restoreVersion(root, faulty))
-                .hasMessageContaining("None of 1 sources supplied the top tree");
+                .hasMessageContaining("none of 1 sources supplied the top tree");
         restoreVersion(root, faulty, origin);
     }
 
