@@ -36,7 +36,8 @@ import java.util.stream.IntStream;
 public final class HonestMirrorBenchmark {
     private static final int REGION_COUNT = 8;
     private static final Dataset DATASET = new Dataset(1, 1000);
-    private static final List<Behavior> LIES = List.of(Behavior.TAMPER, Behavior.OMIT, Behavior.FORGE_ABSENCE);
+    private static final List<Behavior> FORGING_BEHAVIORS =
+            List.of(Behavior.TAMPER, Behavior.OMIT, Behavior.FORGE_ABSENCE);
 
     private final Fleet fleet;
 
@@ -59,7 +60,9 @@ public final class HonestMirrorBenchmark {
         int otherCount = mirrorCount - 1;
         for (int index = 0; index < otherCount; index++) {
             counts.merge(
-                    index < lyingShare * otherCount ? LIES.get(index % LIES.size()) : Behavior.OFFLINE,
+                    index < lyingShare * otherCount
+                            ? FORGING_BEHAVIORS.get(index % FORGING_BEHAVIORS.size())
+                            : Behavior.OFFLINE,
                     1,
                     Integer::sum);
         }

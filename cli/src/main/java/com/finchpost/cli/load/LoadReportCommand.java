@@ -29,6 +29,12 @@ final class LoadReportCommand implements Callable<Integer> {
     @Option(names = "--timeline", paramLabel = "FILE", description = "Write one JSON line per second to this file.")
     private @Nullable Path timelineFile;
 
+    @Option(names = "--from", paramLabel = "UNIX_SECONDS", description = "The first second to report.")
+    private long fromSecond;
+
+    @Option(names = "--to", paramLabel = "UNIX_SECONDS", description = "The first second to leave out.")
+    private long toSecond = Long.MAX_VALUE;
+
     @Parameters(
             arity = "1..*",
             paramLabel = "FILE",
@@ -41,7 +47,11 @@ final class LoadReportCommand implements Callable<Integer> {
         for (Path file : resultFiles) {
             results.add(LoadResult.readFile(file));
         }
-        LoadReport report = new LoadReport(results);
+        LoadReport report = new LoadReport(results, fromSecond, toSecond);
+        if (report.countWrongAnswers() > 0
+                && results.stream().allMatch(result -> result.edits().isEmpty())) {
+            spec.commandLine().getErr().println("No writer's result was given, so every edited page counts as wrong.");
+        }
         spec.commandLine().getOut().println(report.summarize().format(json));
         report.listFailureCauses()
                 .forEach(cause -> spec.commandLine().getErr().println(TerminalText.escapeControls(cause)));

@@ -13,10 +13,12 @@ final class CandidateSequence {
     /** The candidates drawn from the own region before others are, and the period of own-region draws afterwards. */
     private static final int OWN_REGION_COUNT = 6;
 
+    private static final int NEARBY_COUNT_IN_BLACKOUT = 3;
+
     private final NodeSelector selector;
     private final int maxMirrorCount;
     private final Set<String> takenUrls = new HashSet<>();
-    private boolean widened;
+    private int lastNearbyNumber = OWN_REGION_COUNT;
     private int nextRegionIndex;
 
     CandidateSequence(NodeSelector selector, int maxMirrorCount) {
@@ -60,11 +62,11 @@ final class CandidateSequence {
     }
 
     void includeOtherRegions() {
-        widened = true;
+        lastNearbyNumber = NEARBY_COUNT_IN_BLACKOUT;
     }
 
-    boolean isFirstPreferredRemaining() {
-        return selector.listPreferred().stream().limit(1).anyMatch(this::isRemaining);
+    boolean hasRemainingPreferred() {
+        return selector.listPreferred().stream().anyMatch(this::isRemaining);
     }
 
     boolean isExhausted() {
@@ -101,7 +103,10 @@ final class CandidateSequence {
             return drawHealthy(directory.getMirrorsIn(regions.get(nextRegionIndex++ % regions.size())));
         }
         int candidateNumber = takenUrls.size() + 1;
-        if ((!widened && candidateNumber < OWN_REGION_COUNT) || candidateNumber % OWN_REGION_COUNT == 0) {
+        boolean hasFailedOver = selector.listPreferred().stream()
+                .limit(1)
+                .anyMatch(first -> !first.region().equals(region));
+        if ((!hasFailedOver && candidateNumber <= lastNearbyNumber) || candidateNumber % OWN_REGION_COUNT == 0) {
             return drawHealthy(directory.getMirrorsIn(region));
         }
         return NodeSelector.drawByWeight(

@@ -33,6 +33,11 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
         return sizeHedge(nowMillis, unanswered);
     }
 
+    /** Returns whether several mirrors have been asked before the hedge just taken, and none has completed a handshake. */
+    final boolean suspectsBlackout(PendingAttempts.Unanswered unanswered) {
+        return (hedgeCount > 1 || plan.firstNodes().size() > 1) && unanswered.newConnectionCount() == 0;
+    }
+
     abstract int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered);
 
     /** Returns whether another mirror is asked at once, after a mirror's {@code failure}. */
@@ -46,8 +51,15 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
         return false;
     }
 
-    /** Notes that a lookup has its answer, and waits for this search. */
-    void recordWaitingAnswer() {}
+    /** Notes that a lookup has an answer, and returns whether it is the first. */
+    boolean recordFirstAnswer() {
+        return false;
+    }
+
+    /** Returns whether the search should end without having asked every node. */
+    boolean isAbandoned(long nowMillis) {
+        return false;
+    }
 
     @Override
     public void close() {}

@@ -57,10 +57,10 @@ public final class HedgedSearch<R> {
     private final OriginSchedule origins;
     private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
     private final PendingAttempts pending;
-    private final FailureSummary failures = new FailureSummary();
+    private FailureSummary failures = new FailureSummary();
     private final long startNanos = System.nanoTime();
     private boolean racingRegions;
-    private boolean followedWinner;
+    private int followCount;
     private long pausedNanos;
 
     private int completedPassCount;
@@ -77,7 +77,7 @@ public final class HedgedSearch<R> {
         extent = Extent.of(purpose);
         pending = new PendingAttempts(context);
         candidates = new CandidateSequence(selector, extent.mirrorCount());
-        origins = new OriginSchedule(selector.getDirectory().getOrigins());
+        origins = new OriginSchedule(selector.getDirectory().getOrigins(), plan);
         racingRegions = selector.getRegion() == null;
         hedges = purpose == Purpose.LOOKUP ? new LookupSchedule(context, plan) : new TimeSchedule(plan);
     }
@@ -103,6 +103,9 @@ public final class HedgedSearch<R> {
                             return new Winner<>(responded.node(), responded.response());
                         }
                     }
+                }
+                if (pending.getCount() == 0 && hedges.isAbandoned(getElapsedMillis())) {
+                    throw new IOException("the search was abandoned, because no lookup had an answer");
                 }
                 exhausted = isExhausted();
                 if (exhausted && pending.stream().noneMatch(Attempt::required)) {
@@ -155,17 +158,22 @@ public final class HedgedSearch<R> {
     private void startHedge(long nowMillis) {
         PendingAttempts.Unanswered unanswered = pending.countUnanswered(nowMillis);
         int size = hedges.takeHedge(nowMillis, unanswered);
-        if (hedges.getHedgeCount() >= HedgeSchedule.EARLY_HEDGE_COUNT && unanswered.newConnectionCount() == 0) {
+        if (hedges.suspectsBlackout(unanswered)) {
             candidates.includeOtherRegions();
         }
         // A concurrent lookup may have found a working mirror.
-        if (size == 0 && purpose == Purpose.LOOKUP && !followedWinner && candidates.isFirstPreferredRemaining()) {
-            followedWinner = true;
+        if (size == 0
+                && purpose == Purpose.LOOKUP
+                && followCount < NodeSelector.PREFERRED_COUNT
+                && candidates.hasRemainingPreferred()) {
+            followCount++;
             size = 1;
         }
         if (candidates.isExhausted()) {
             completedPassCount++;
-            candidates.restartPass();
+            if (purpose == Purpose.LOOKUP) {
+                candidates.restartPass();
+            }
         }
         if (size > 0 && hedges.repeatsPreferred()) {
             selector.listPreferred().stream().limit(1).forEach(candidates::releaseMirror);
@@ -243,8 +251,11 @@ public final class HedgedSearch<R> {
 
     private void handleSuggestion(Suggested<R> suggested) {
         NodeAddress node = suggested.node();
-        if (suggested.hasResponded()) {
-            hedges.recordWaitingAnswer();
+        if (suggested.hasResponded() && hedges.recordFirstAnswer()) {
+            // The device may have been offline until now, so earlier failures do not count towards the fallback.
+            failures = new FailureSummary();
+            completedPassCount = 0;
+            candidates.restartPass();
             endRegionRace(node, getElapsedMillis());
         }
         if (!failures.contains(node)) {
@@ -276,7 +287,11 @@ public final class HedgedSearch<R> {
         selector.recordSuccess(winner.node());
         selector.recordLatency(responseTime, winner.wasConnected());
         pending.stream()
-                .filter(loser -> loser.hedgeNumber() < winner.hedgeNumber())
+                .filter(loser -> loser.hedgeNumber() < winner.hedgeNumber()
+                        || (loser.hedgeNumber() == winner.hedgeNumber()
+                                && loser.wasConnected()
+                                && !winner.wasConnected()
+                                && winner.hedgeNumber() > 0))
                 .forEach(loser -> selector.recordFailure(
                         loser.node(), AttemptException.ofUnavailable("slower than a hedge", Duration.ZERO)));
     }

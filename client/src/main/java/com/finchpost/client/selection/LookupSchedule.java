@@ -5,7 +5,7 @@ package com.finchpost.client.selection;
  * the client's retry budget or its one permit (journal/failover.md).
  */
 final class LookupSchedule extends HedgeSchedule {
-    private static final int SECOND_HEDGE_SIZE = 6;
+    private static final int BLACKOUT_HEDGE_SIZE = 6;
 
     /** From this time, hedges double until they cover every mirror. */
     private static final long SWEEP_START_MILLIS = 10_000;
@@ -17,7 +17,7 @@ final class LookupSchedule extends HedgeSchedule {
 
     private static final int MAX_UNBUDGETED_REPLACEMENTS = 32;
 
-    /** More than the preferred mirrors, whose connections may have died together. A new connection counts twice. */
+    /** A new connection counts twice, and one is necessary, because the old ones may have died together. */
     private static final int CONGESTED_UNANSWERED_COUNT = 4;
 
     private static final int CONGESTED_BUSY_COUNT = 2;
@@ -25,6 +25,7 @@ final class LookupSchedule extends HedgeSchedule {
 
     private final SearchContext context;
     private boolean holdsPermit;
+    private boolean sentBlackoutHedge;
     private int busyCount;
     private int unbudgetedCount;
     private int sweepSize = 1;
@@ -37,16 +38,14 @@ final class LookupSchedule extends HedgeSchedule {
 
     @Override
     int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
-        if (unanswered.count() + unanswered.newConnectionCount() >= CONGESTED_UNANSWERED_COUNT) {
+        if (unanswered.newConnectionCount() > 0
+                && unanswered.count() + unanswered.newConnectionCount() >= CONGESTED_UNANSWERED_COUNT) {
             return 0;
         }
         if (getHedgeCount() <= EARLY_HEDGE_COUNT) {
-            // The wide second hedge is for a regional blackout, which one completed handshake rules out.
-            int secondSize = unanswered.newConnectionCount() > 0 ? 1 : SECOND_HEDGE_SIZE;
-            int size = getHedgeCount() == 1
-                    ? Math.max(plan.firstHedgeSize(), context.selector.countRacedRegions())
-                    : secondSize;
-            return busyCount >= CONGESTED_BUSY_COUNT ? 0 : context.retryBudget.withdrawAttempts(size);
+            return busyCount >= CONGESTED_BUSY_COUNT
+                    ? 0
+                    : context.retryBudget.withdrawAttempts(sizeEarlyHedge(unanswered));
         }
         if (!tryAcquirePermit()) {
             return context.retryBudget.withdrawAttempts(1);
@@ -85,6 +84,17 @@ final class LookupSchedule extends HedgeSchedule {
         if (holdsPermit) {
             context.searchPermit.release();
         }
+    }
+
+    private int sizeEarlyHedge(PendingAttempts.Unanswered unanswered) {
+        int size = getHedgeCount() == 1
+                ? Math.max(plan.firstHedgeSize(), context.selector.countRacedRegions())
+                : (unanswered.newConnectionCount() > 0 ? 1 : 2);
+        if (!sentBlackoutHedge && suspectsBlackout(unanswered)) {
+            sentBlackoutHedge = true;
+            return Math.max(size, BLACKOUT_HEDGE_SIZE);
+        }
+        return size;
     }
 
     private boolean tryAcquirePermit() {

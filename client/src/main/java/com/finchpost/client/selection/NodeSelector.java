@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one client has learned about the nodes: its region, preferred mirrors, latency and penalties. Thread-safe. */
 public final class NodeSelector {
-    private static final int PREFERRED_COUNT = 3;
+    static final int PREFERRED_COUNT = 3;
     private static final int FIRST_HEDGE_SIZE = 2;
     private static final double INITIAL_LATENCY_MILLIS = 45;
     private static final double LATENCY_SAMPLE_WEIGHT = 0.25;
@@ -79,7 +79,7 @@ public final class NodeSelector {
                     preferred.size() > 1 && isConnected.test(preferred.get(1).url());
             return new SearchPlan(
                     List.of(preferred.getFirst()),
-                    hasConnectedBackup ? 1 : FIRST_HEDGE_SIZE,
+                    hasConnectedBackup && !isRemote(preferred.getFirst()) ? 1 : FIRST_HEDGE_SIZE,
                     computeHedgeDelay(2),
                     coldResponseMillis);
         }

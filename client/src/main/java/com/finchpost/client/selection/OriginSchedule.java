@@ -9,7 +9,9 @@ import java.util.function.Predicate;
 /** When one search may ask which origin node. Times are milliseconds since the search started. Not thread-safe. */
 final class OriginSchedule {
     private static final long MIN_DELAY_MILLIS = 2_000;
-    private static final long MAX_DELAY_MILLIS = 3_000;
+    private static final long MAX_DELAY_MILLIS = 4_000;
+    private static final long DELAY_JITTER_MILLIS = 1_000;
+    private static final int COLD_RESPONSES_BEFORE_ORIGIN = 6;
     private static final long MAX_JITTER_MILLIS = 250;
     private static final long INTERVAL_MILLIS = 500;
 
@@ -18,10 +20,12 @@ final class OriginSchedule {
     private int turnCount;
     private long dueMillis;
 
-    OriginSchedule(List<NodeAddress> origins) {
+    OriginSchedule(List<NodeAddress> origins, SearchPlan plan) {
         this.origins = origins;
         firstIndex = ThreadLocalRandom.current().nextInt(Math.max(1, origins.size()));
-        dueMillis = ThreadLocalRandom.current().nextLong(MIN_DELAY_MILLIS, MAX_DELAY_MILLIS);
+        dueMillis =
+                Math.clamp(COLD_RESPONSES_BEFORE_ORIGIN * plan.coldResponseMillis(), MIN_DELAY_MILLIS, MAX_DELAY_MILLIS)
+                        + ThreadLocalRandom.current().nextLong(DELAY_JITTER_MILLIS);
     }
 
     long getDueMillis() {

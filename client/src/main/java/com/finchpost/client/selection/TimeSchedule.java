@@ -1,15 +1,14 @@
 package com.finchpost.client.selection;
 
 /**
- * The schedule of a time search. The search follows the lookup to each node, so it needs attempts of its own only once
- * an answer waits for it, or the lookup has probably ended.
+ * The schedule of a time search. Until a lookup has an answer, the search only follows the lookups to their nodes, so
+ * it is limited by their retry budget and opens no connection of its own.
  */
 final class TimeSchedule extends HedgeSchedule {
     private static final long MAX_FOLLOWING_MILLIS = 10_000;
     private static final int MAX_HEDGE_SIZE = 16;
 
-    private boolean answerIsWaiting;
-    private boolean searchesAlone;
+    private boolean hasAnswer;
     private int hedgeSize = 1;
 
     TimeSchedule(SearchPlan plan) {
@@ -18,8 +17,7 @@ final class TimeSchedule extends HedgeSchedule {
 
     @Override
     int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
-        searchesAlone = answerIsWaiting || nowMillis >= MAX_FOLLOWING_MILLIS;
-        if (!searchesAlone) {
+        if (!hasAnswer) {
             return 0;
         }
         hedgeSize = Math.min(2 * hedgeSize, MAX_HEDGE_SIZE);
@@ -28,16 +26,23 @@ final class TimeSchedule extends HedgeSchedule {
 
     @Override
     boolean takeReplacement(long nowMillis, AttemptException failure) {
-        return answerIsWaiting && !failure.isBusy();
+        return hasAnswer && !failure.isBusy();
     }
 
     @Override
     boolean allowsOrigin(boolean originIsPending) {
-        return answerIsWaiting || searchesAlone;
+        return hasAnswer;
     }
 
     @Override
-    void recordWaitingAnswer() {
-        answerIsWaiting = true;
+    boolean recordFirstAnswer() {
+        boolean isFirst = !hasAnswer;
+        hasAnswer = true;
+        return isFirst;
+    }
+
+    @Override
+    boolean isAbandoned(long nowMillis) {
+        return !hasAnswer && nowMillis >= MAX_FOLLOWING_MILLIS;
     }
 }

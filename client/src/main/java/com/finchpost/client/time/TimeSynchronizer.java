@@ -6,6 +6,7 @@ import com.finchpost.client.selection.AttemptListener.Purpose;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.client.selection.HedgedSearch;
 import com.finchpost.client.selection.SearchContext;
+import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.client.selection.SearchPlan;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -77,6 +78,11 @@ public final class TimeSynchronizer {
     /** Blocks until the freshness of the authentic {@code root} from {@code node} can be judged, and returns the clock. */
     public InstantSource awaitClock(NodeAddress node, SignedRoot root) throws AttemptException, InterruptedException {
         observeRoot(root);
+        synchronized (this) {
+            if (running != null) {
+                running.search.suggestNode(node, true);
+            }
+        }
         for (int searchCount = 0; !bound.isUsableFor(root.header()); searchCount++) {
             if (searchCount == MAX_SEARCHES_PER_ANSWER) {
                 throw AttemptException.ofUnavailable(
@@ -112,7 +118,6 @@ public final class TimeSynchronizer {
         private final HedgedSearch<TimeBound.Sample> search;
         private final Set<NodeAddress> askedNodes = ConcurrentHashMap.newKeySet();
         private final CountDownLatch ended = new CountDownLatch(1);
-        private volatile boolean answerIsWaiting;
 
         Synchronization(SearchPlan plan) {
             search = new HedgedSearch<>(context, Purpose.TIME, plan, this::fetchSample);
@@ -133,7 +138,7 @@ public final class TimeSynchronizer {
         }
 
         void awaitEnd(NodeAddress responder) throws InterruptedException {
-            answerIsWaiting = true;
+
             search.suggestNode(responder, true);
             ended.await();
         }
@@ -141,12 +146,11 @@ public final class TimeSynchronizer {
         private void synchronizeTime() throws InterruptedException {
             try {
                 bound.recordProof(search.run().response());
+            } catch (SearchFailedException _) {
+                sampleRoots();
+                bound.startFallback();
             } catch (IOException _) {
-                boolean hadAnswer = answerIsWaiting;
-                // A search that reached no node at all shows only that the device is offline.
-                if (sampleRoots() || hadAnswer) {
-                    bound.startFallback();
-                }
+                // No node answered any lookup, which shows only that the device is offline.
             }
         }
 
@@ -160,8 +164,7 @@ public final class TimeSynchronizer {
             return new TimeBound.Sample(time.keyEpoch(), time.timestampMillis(), sendTime);
         }
 
-        /** Returns whether any node showed an authentic root. */
-        private boolean sampleRoots() throws InterruptedException {
+        private void sampleRoots() throws InterruptedException {
             List<Callable<SignedRoot>> requests = askedNodes.stream()
                     .<Callable<SignedRoot>>map(node -> () -> fetcher.fetchRoot(node, ROOT_TIMEOUT))
                     .toList();
@@ -171,7 +174,6 @@ public final class TimeSynchronizer {
                         .map(Future::resultNow)
                         .toList();
                 roots.forEach(TimeSynchronizer.this::observeRoot);
-                return !roots.isEmpty();
             }
         }
     }

@@ -30,11 +30,18 @@ public final class LoadReport {
     private final NavigableMap<Long, List<IntervalStatistics.Stored>> seconds;
     private final List<WrittenEdit> edits;
     private final IntervalStatistics total;
+    private final long countedWrongAnswers;
+    private final long toSecond;
     private final Map<String, Long> failureCounts = new HashMap<>();
     private final AnswerChecker.Verdict verdict;
 
     /** Checks the answers. {@code results} must include every writer that the network has had since its import. */
     public LoadReport(List<LoadResult> results) {
+        this(results, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    /** Reports only the seconds from {@code fromSecond} to before {@code toSecond}, but checks every answer. */
+    public LoadReport(List<LoadResult> results, long fromSecond, long toSecond) {
         List<Dataset> datasets =
                 results.stream().map(LoadResult::dataset).distinct().toList();
         checkArgument(datasets.size() == 1, "the results must have one dataset, but have %s", datasets);
@@ -44,6 +51,9 @@ public final class LoadReport {
         edits = results.stream().flatMap(result -> result.edits().stream()).toList();
         results.forEach(result ->
                 result.failureCounts().forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum)));
+        countedWrongAnswers = mergeSeconds(Long.MIN_VALUE, Long.MAX_VALUE).getCount(LoadCounter.WRONG_ANSWERS);
+        seconds.keySet().removeIf(second -> second < fromSecond || second >= toSecond);
+        this.toSecond = toSecond;
         total = mergeSeconds(Long.MIN_VALUE, Long.MAX_VALUE);
         verdict = AnswerChecker.checkAnswers(
                 datasets.getFirst(),
@@ -59,7 +69,7 @@ public final class LoadReport {
 
     /** Returns the number of wrong answers. Identical wrong pages seen by one generator count once. */
     public long countWrongAnswers() {
-        return total.getCount(LoadCounter.WRONG_ANSWERS) + verdict.mismatches().size();
+        return countedWrongAnswers + verdict.mismatches().size();
     }
 
     /** Describes the ten most frequent causes of failed attempts. */
@@ -79,6 +89,7 @@ public final class LoadReport {
     public List<WrittenEdit> listMeasuredEdits() {
         return edits.stream()
                 .filter(edit -> seconds.isEmpty() || edit.finishedAt() / 1000 >= seconds.firstKey())
+                .filter(edit -> edit.finishedAt() / 1000 < toSecond)
                 .toList();
     }
 

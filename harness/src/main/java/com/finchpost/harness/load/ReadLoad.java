@@ -24,6 +24,9 @@ public final class ReadLoad {
     /** Builds the population. Much more would overload the fleet with handshakes before the measurement. */
     private static final double RAMP_NEW_SHARE = 0.03;
 
+    /** Beyond this backlog an arrival counts as a failure at once, so that the generator keeps its sockets and recovers. */
+    private static final double MAX_BACKLOG_SECONDS = 2;
+
     private static final int MIN_RAMP_CONCURRENCY = 16;
     private static final double MAX_RAMP_WAIT_SECONDS = 0.25;
 
@@ -82,7 +85,10 @@ public final class ReadLoad {
             double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
             // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
-            if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
+            if (pendingCount > MIN_RAMP_CONCURRENCY + traffic.lookupsPerSecond() * MAX_BACKLOG_SECONDS) {
+                recorder.getSecond(schedule.startSecond() + (long) offsetSeconds)
+                        .recordFailure(drawClientClass(false));
+            } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
                 startLookup(
                         population.selectClient(drawClientClass(progress < 1), traffic.clientCount(), random),
                         scheduledNanos,
