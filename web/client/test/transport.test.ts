@@ -78,11 +78,12 @@ describe('the private-address rule', () => {
     );
   });
 
-  it('stops Node from connecting to an unconfigured name that resolves to loopback', async (context) => {
+  it('stops Node from connecting to a mirror name that resolves to loopback', async (context) => {
     const server = await startServer((_request, response) => response.end());
     context.after(server.close);
     const url = `http://localhost:${server.port}`;
-    await assert.rejects(createNodeFetch(config)(url, {}), (error: Error) =>
+    const mirrors = [{ ...createAddress('configured'), url }];
+    await assert.rejects(createNodeFetch({ ...config, mirrors })(url, {}), (error: Error) =>
       /private address/.test(String(error.cause)),
     );
     assert.equal(

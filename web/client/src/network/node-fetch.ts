@@ -8,17 +8,15 @@ import type { FetchFunction } from './node-connection.js';
 
 /**
  * A `fetch` for Node that honours `ca_certificate`, and refuses a directory entry whose host name
- * resolves to a private address. Configured hosts are the user's own choice and are exempt.
+ * resolves to a private address. Only the origin is exempt, because volunteers control mirrors' names.
  */
 export function createNodeFetch(config: ClientConfig): FetchFunction {
-  const configuredHosts = new Set(
-    [...config.origins, ...config.mirrors].map(({ url }) => new URL(url).hostname),
-  );
+  const originHosts = new Set(config.origins.map(({ url }) => new URL(url).hostname));
 
   // With autoSelectFamily, the socket asks for all addresses and connects only to these.
   const resolveHost: LookupFunction = (hostname, options, callback) => {
     lookup(hostname, { ...options, all: true }, (error, addresses) => {
-      const isExempt = config.allow_private_addresses || configuredHosts.has(hostname);
+      const isExempt = config.allow_private_addresses || originHosts.has(hostname);
       if (!error && !isExempt && addresses.some(({ address }) => isPrivateAddress(address))) {
         error = new Error(`host ${hostname} resolves to a private address`);
       }

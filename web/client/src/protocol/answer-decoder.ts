@@ -1,13 +1,21 @@
 /** Parses answers. Nothing returned here is authenticated yet: see proof-verifier.ts. */
 import { ByteReader, compareBytes } from './bytes.js';
 import { HASH_LENGTH } from './hash.js';
-import { getBucketIndex, MAX_VALUE_LENGTH, type Query, type Range } from './query.js';
+import {
+  getBucketIndex,
+  MAX_RECORD_COUNT,
+  MAX_VALUE_LENGTH,
+  type Query,
+  type Range,
+} from './query.js';
 import { parseSignedRoot, type SignedRoot } from './signed-root.js';
 import { VerificationError } from './verification-error.js';
 import { decompressFrame } from './zstd.js';
 
 /** The bit length of the longest legal key path. */
 const MAX_PROOF_DEPTH = 2552;
+/** Every record of a query, and two neighbours for each range. */
+const MAX_LEAF_COUNT = 3 * MAX_RECORD_COUNT;
 const EXPLICIT_PARTITION = 0xff;
 const SectionTag = { plain: 0, zstd: 1 } as const;
 const NodeTag = { emptyBucket: 0, branch: 1, pruned: 2, hashLeaf: 3, valueLeaf: 4 } as const;
@@ -89,6 +97,7 @@ export function readAnswerRoot(reader: ByteReader): SignedRoot {
 function decodeProof(bytes: Uint8Array, subQuery: readonly Range[]): ProofNode {
   const reader = new ByteReader(bytes);
   const indexedHashes: Uint8Array[] = [];
+  let leafCount = 0;
   const hasIndex = (hash: Uint8Array) =>
     indexedHashes.some((indexed) => compareBytes(indexed, hash) === 0);
   for (const { partitionHash } of subQuery) {
@@ -111,6 +120,9 @@ function decodeProof(bytes: Uint8Array, subQuery: readonly Range[]): ProofNode {
   }
 
   function readKey(): RecordKey {
+    if (++leafCount > MAX_LEAF_COUNT) {
+      throw new VerificationError('malformed', `section has more than ${MAX_LEAF_COUNT} leaves`);
+    }
     return { partitionHash: readPartitionHash(), sortKey: reader.readBytes(reader.readUint8()) };
   }
 

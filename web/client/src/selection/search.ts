@@ -9,6 +9,14 @@ import { isBusy, isForgery, type NodeSelector } from './node-selector.js';
 
 const MAX_IN_FLIGHT = 128;
 const LATER_HEDGE_MIN_MS = 500;
+const HEDGE_MARGIN_MS = 15;
+const MIN_HEDGE_MS = 50;
+const MAX_HEDGE_MS = 2000;
+const MIN_ORIGIN_DELAY_MS = 2000;
+const MAX_ORIGIN_DELAY_MS = 4000;
+const COLD_RESPONSES_BEFORE_ORIGIN = 6;
+const ORIGIN_DELAY_JITTER_MS = 1000;
+const ORIGIN_FAILOVER_JITTER_MS = 250;
 const ORIGIN_INTERVAL_MS = 500;
 const ORIGIN_HEDGE_MS = 2000;
 const FIRST_TIMEOUT_MS = 5000;
@@ -148,12 +156,20 @@ export class Search<T> {
       this.#candidates.rotatingRegionCount,
     );
     this.#scheduleHedge(this.#getHedgeDelayMs(isConnected ? 2 : 4));
-    this.#scheduleOrigin(this.#mirrors.length === 0 ? 0 : 2000 + Math.random() * 1000);
+    this.#scheduleOrigin(this.#mirrors.length === 0 ? 0 : this.#drawOriginDelayMs());
   }
 
   #getHedgeDelayMs(latencyFactor: number): number {
-    const delayMs = latencyFactor * this.context.selector.latencyMs + 15;
-    return Math.min(Math.max(delayMs, 50), 2000) + this.policy.extraHedgeDelayMs;
+    const delayMs = latencyFactor * this.context.selector.latencyMs + HEDGE_MARGIN_MS;
+    return Math.min(Math.max(delayMs, MIN_HEDGE_MS), MAX_HEDGE_MS) + this.policy.extraHedgeDelayMs;
+  }
+
+  #drawOriginDelayMs(): number {
+    const delayMs = COLD_RESPONSES_BEFORE_ORIGIN * this.#getHedgeDelayMs(4);
+    return (
+      Math.min(Math.max(delayMs, MIN_ORIGIN_DELAY_MS), MAX_ORIGIN_DELAY_MS) +
+      Math.random() * ORIGIN_DELAY_JITTER_MS
+    );
   }
 
   #scheduleHedge(delayMs: number): void {
@@ -283,7 +299,7 @@ export class Search<T> {
       count === 1 &&
       ++this.#failedMirrorCount === this.#requiredMirrorCount
     ) {
-      this.#scheduleOrigin(Math.random() * 250);
+      this.#scheduleOrigin(Math.random() * ORIGIN_FAILOVER_JITTER_MS);
     }
     if (
       count === 1 &&
