@@ -94,12 +94,18 @@ public sealed interface LogEntry {
             }
             case Seal.TAG -> new Seal(reader.readLong(), reader.readLong(), reader.readHash());
             case Control.TAG ->
-                new Control(
-                        Strings.emptyToNull(reader.readU8Prefixed().toUtf8()),
-                        Json.decode(reader.readBytes(reader.getRemaining()), ControlCommand.class));
+                new Control(Strings.emptyToNull(reader.readU8Prefixed().toUtf8()), readCommand(reader));
             default -> throw VerificationException.malformed("log entry has the unknown tag " + tag);
         };
         reader.expectEnd();
         return entry;
+    }
+
+    private static ControlCommand readCommand(ByteReader reader) throws VerificationException {
+        try {
+            return Json.decode(reader.readBytes(reader.getRemaining()), ControlCommand.class);
+        } catch (IllegalArgumentException e) {
+            throw VerificationException.malformed("control command: " + e.getMessage());
+        }
     }
 }
