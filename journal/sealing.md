@@ -44,7 +44,7 @@ are not.
 What remains is one atomic RocksDB write per version, which is single-threaded and takes half of the apply thread. Overlapping it with
 the next version's work could therefore at most double the rate, which would match etcd with large transactions and not reach twice
 that. Going further means several concurrent writes per version, and so giving up the atomic commit that recovery relies on. We
-stopped: the rate is 15 times the largest burst that the design asks for, and a small mirror's link is full long before.
+stopped: the rate is over ten times the largest burst that the design asks for, and a small mirror's link is full long before.
 
 Raising `MALLOC_ARENA_MAX` from 2 to 64 gave 35,200 edits/s, and adding transparent huge pages gave 23,900. The host was contended
 during both runs, so they show nothing, and neither setting was adopted.
