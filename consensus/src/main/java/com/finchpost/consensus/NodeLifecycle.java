@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes a node from any disk to full membership: fetch a checkpoint if it has no state, start Ratis, find the gate's
- * floor, catch up. {@link #advance} runs on one thread; the other methods are thread-safe.
+ * floor, catch up. {@link #advanceState} runs on one thread; the other methods are thread-safe.
  *
  * <p>A checkpoint is installed while Ratis is stopped. That reuses the crash recovery path, and avoids Ratis's own
  * installation, which drops queued writes (RATIS-2902).
@@ -67,7 +67,7 @@ final class NodeLifecycle {
     }
 
     /** Takes the next step. An exception is fatal to the node. */
-    void advance(Proposer proposer) throws IOException {
+    void advanceState(Proposer proposer) throws IOException {
         GuardedServer current = running;
         CheckpointOffer offered = offer;
         offer = null;
@@ -255,12 +255,12 @@ final class NodeLifecycle {
         overrideRequested = progress.gateState() != GateState.OPEN;
     }
 
-    /** Interrupts the thread that calls {@link #advance}, but not while it starts Ratis or installs a checkpoint. */
+    /** Interrupts the thread that calls {@link #advanceState}, but not while it starts Ratis or installs a checkpoint. */
     synchronized void interruptThread(Thread thread) {
         thread.interrupt();
     }
 
-    /** Call after the last {@link #advance} has returned. */
+    /** Call after the last {@link #advanceState} has returned. */
     synchronized void close() throws IOException {
         stopServer();
         if (gate != null) {

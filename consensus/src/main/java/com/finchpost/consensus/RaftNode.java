@@ -71,7 +71,7 @@ final class RaftNode implements ReplicatedLog {
         lifecycle = new NodeLifecycle(config, directory, state, peers, this::handleFatalError);
         proposer = new Proposer(config.nodeId(), peers, executor, this::getServer);
         peerServer = new PeerServer(config, executor, this::handleCall);
-        lifecycleThread = createPollingThread("lifecycle", () -> lifecycle.advance(proposer));
+        lifecycleThread = createPollingThread("lifecycle", () -> lifecycle.advanceState(proposer));
         monitorThread = createPollingThread("monitor", this::monitorServer);
     }
 

@@ -149,11 +149,11 @@ public final class OriginNode implements AutoCloseable {
         Router router = server.router();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        new WriteEndpoint(state, publisher.getSignedVersions(), writeExecutor, server.metrics()).register(router);
-        new EnrolmentEndpoint(state, config, time).register(router, runtime.executor());
-        new AdminEndpoints(state, config, secret).register(router, runtime.executor());
+        new WriteEndpoint(state, publisher.getSignedVersions(), writeExecutor, server.metrics()).registerRoutes(router);
+        new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.executor());
+        new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.executor());
         BackupEndpoints backups = new BackupEndpoints(state, config.getFiles().getBackupDirectory());
-        backups.register(router, runtime.executor());
+        backups.registerRoutes(router, runtime.executor());
         tasks.startTask("backup-cleanup", BACKUP_CLEANUP_INTERVAL, backups::deleteIdleBackups);
         ReplicaEndpoints.registerOrigin(
                 server,

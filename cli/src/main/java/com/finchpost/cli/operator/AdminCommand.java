@@ -2,6 +2,8 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.cli.terminal.PrintingCommand;
+import com.finchpost.cli.terminal.TextTable;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.Credential;

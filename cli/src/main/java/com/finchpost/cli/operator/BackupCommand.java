@@ -1,5 +1,7 @@
 package com.finchpost.cli.operator;
 
+import com.finchpost.cli.terminal.PrintingCommand;
+import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.origin.admin.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;

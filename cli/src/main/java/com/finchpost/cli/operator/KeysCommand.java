@@ -3,6 +3,7 @@ package com.finchpost.cli.operator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;

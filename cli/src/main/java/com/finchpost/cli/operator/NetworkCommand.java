@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.NetworkCreator;

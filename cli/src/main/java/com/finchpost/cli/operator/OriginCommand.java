@@ -3,6 +3,9 @@ package com.finchpost.cli.operator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.terminal.PrintingCommand;
+import com.finchpost.cli.terminal.TextTable;
 import com.finchpost.consensus.LogStatus;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.OriginNode;
@@ -18,7 +21,6 @@ import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.server.NodeRuntime;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,14 +44,7 @@ public final class OriginCommand extends PrintingCommand {
             throws Exception {
         OriginConfig config = OriginConfig.readFile(configFile);
         OriginNode node = OriginNode.start(config, NodeRuntime.create());
-        Thread shutdownHook = new Thread(() -> {
-            try {
-                node.close();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
-        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        Thread shutdownHook = ShutdownHooks.closeOnExit(node);
         getOutput().println("Origin node " + config.id() + " listens on " + node.getUrl());
         try {
             node.getTermination().get();
@@ -131,7 +126,7 @@ public final class OriginCommand extends PrintingCommand {
         NodeSpec node = JsonFiles.readFile(nodeFile, NodeSpec.class);
         AdminConfig config = options.readConfig();
         try (AdminClient client = options.openClient()) {
-            NodeReplacement replacement = NodeReplacement.plan(client.fetchOverview(), oldId, node);
+            NodeReplacement replacement = NodeReplacement.planReplacement(client.fetchOverview(), oldId, node);
             getOutput()
                     .printf(
                             "Move %s to its host and start it. Waiting until it has copied the data.%n",

@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.store.bulk.ImportProgress;
 import com.finchpost.store.bulk.ImportResult;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.NetworkFiles;

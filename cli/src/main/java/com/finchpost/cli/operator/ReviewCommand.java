@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.write.WriteClient;

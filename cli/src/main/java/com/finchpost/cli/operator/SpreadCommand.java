@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.MirrorSurvey;
 import com.finchpost.protocol.Limits;

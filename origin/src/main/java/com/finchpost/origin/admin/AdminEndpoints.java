@@ -39,7 +39,7 @@ public final class AdminEndpoints {
         this.secret = secret;
     }
 
-    public void register(Router router, Executor executor) {
+    public void registerRoutes(Router router, Executor executor) {
         router.get(AdminApi.OVERVIEW_PATH, TrafficClass.OPERATIONS, Handler.blocking(executor, this::getOverview));
         Map.<String, Handler.Synchronous>of(
                         AdminApi.COMMANDS_PATH, this::executeCommand,

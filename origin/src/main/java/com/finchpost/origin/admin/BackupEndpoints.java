@@ -42,7 +42,7 @@ public final class BackupEndpoints {
         DurableFiles.createDirectories(directory);
     }
 
-    public void register(Router router, Executor executor) {
+    public void registerRoutes(Router router, Executor executor) {
         router.post(AdminApi.BACKUPS_PATH, TrafficClass.OPERATIONS, 0, Handler.blocking(executor, this::createBackup));
         router.get(
                 AdminApi.BACKUPS_PATH + "/{id}/{file}",

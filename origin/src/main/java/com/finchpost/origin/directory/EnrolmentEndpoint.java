@@ -46,7 +46,7 @@ public final class EnrolmentEndpoint {
         allowPrivateAddresses = config.allowPrivateAddresses();
     }
 
-    public void register(Router router, Executor executor) {
+    public void registerRoutes(Router router, Executor executor) {
         router.post(
                 EnrolmentRequest.PATH,
                 TrafficClass.SYNC,

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param membership the group afterwards
  */
 public record NodeReplacement(NodeSpec newNode, AdminApi.Membership membership) {
-    public static NodeReplacement plan(AdminApi.Overview overview, String oldId, NodeSpec newNode) {
+    public static NodeReplacement planReplacement(AdminApi.Overview overview, String oldId, NodeSpec newNode) {
         checkArgument(
                 !oldId.equals(newNode.id()),
                 "the new node needs a new id; to keep '%s', start that node with an empty data directory",

@@ -49,7 +49,7 @@ public final class WriteEndpoint {
                 "finchpost_origin_write_seconds", "Time from a write request to its response.", LATENCY_BOUNDS_SECONDS);
     }
 
-    public void register(Router router) {
+    public void registerRoutes(Router router) {
         router.post(WriteRequest.PATH, TrafficClass.WRITE, WriteRequest.MAX_BODY_BYTES, this::handleWrite);
     }
 

@@ -1,15 +1,15 @@
-package com.finchpost.cli.operator;
+package com.finchpost.cli.terminal;
 
 import java.io.PrintWriter;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
 /** A command that prints through picocli's writer, which tests replace. */
-abstract class PrintingCommand {
+public abstract class PrintingCommand {
     @Spec
     private CommandSpec spec;
 
-    final PrintWriter getOutput() {
+    protected final PrintWriter getOutput() {
         return spec.commandLine().getOut();
     }
 }

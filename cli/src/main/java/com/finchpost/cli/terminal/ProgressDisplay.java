@@ -1,4 +1,4 @@
-package com.finchpost.cli.operator;
+package com.finchpost.cli.terminal;
 
 import com.finchpost.store.bulk.ImportProgress;
 import me.tongfei.progressbar.ProgressBar;
@@ -7,10 +7,10 @@ import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 
 /** One progress bar per phase of a long operation, on standard error. */
-final class ProgressDisplay implements AutoCloseable {
+public final class ProgressDisplay implements AutoCloseable {
     private @Nullable ProgressBar bar;
 
-    void showImport(ImportProgress progress) {
+    public void showImport(ImportProgress progress) {
         showProgress(
                 progress.phase() == ImportProgress.Phase.READING ? "Reading records" : "Building the tree",
                 progress.completedRecords(),
@@ -18,7 +18,7 @@ final class ProgressDisplay implements AutoCloseable {
     }
 
     /** Updates the bar; {@code total} is 0 while it is unknown. */
-    void showProgress(String phase, long completed, long total) {
+    public void showProgress(String phase, long completed, long total) {
         if (bar == null || !bar.getTaskName().equals(phase)) {
             close();
             bar = new ProgressBarBuilder()

@@ -1,4 +1,4 @@
-package com.finchpost.cli.operator;
+package com.finchpost.cli.terminal;
 
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -9,21 +9,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Rows printed in aligned columns. */
-final class TextTable {
+public final class TextTable {
     private final List<List<String>> rows = new ArrayList<>();
 
-    TextTable(String... headings) {
+    public TextTable(String... headings) {
         rows.add(List.of(headings));
     }
 
-    void addRow(Object... cells) {
+    public void addRow(Object... cells) {
         rows.add(Stream.of(cells)
                 .map(cell ->
                         cell instanceof Enum<?> constant ? constant.name().toLowerCase(Locale.ROOT) : cell.toString())
                 .toList());
     }
 
-    void printTo(PrintWriter output) {
+    public void printTo(PrintWriter output) {
         String format = IntStream.range(0, rows.getFirst().size())
                 .mapToObj(column -> "%-"
                         + rows.stream()

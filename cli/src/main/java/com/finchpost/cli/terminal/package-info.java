@@ -1,0 +1,2 @@
+/** Terminal output that the commands share. */
+package com.finchpost.cli.terminal;
