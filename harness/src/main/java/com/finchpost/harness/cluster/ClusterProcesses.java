@@ -115,9 +115,13 @@ final class ClusterProcesses {
         long mirrorCount = topology.nodes().stream()
                 .filter(other -> other.process().equals(node.process()))
                 .count();
+        if (mirrorCount == 1) {
+            // The heap of `mirror run` in scripts/launch. One processor selects the serial collector.
+            return List.of("-Xms96m", "-Xmn32m", "-Xmx256m", "-XX:ActiveProcessorCount=1");
+        }
         return List.of(
                 "-Xms96m",
-                mirrorCount == 1 ? "-Xmn32m" : "-XX:+UseG1GC",
+                "-XX:+UseG1GC",
                 "-Xmx" + (MIRROR_BASE_HEAP_MEBIBYTES + HEAP_MEBIBYTES_PER_MIRROR * mirrorCount) + "m",
                 "-XX:ActiveProcessorCount=" + Math.min(mirrorCount, Math.min(4, availableProcessors)));
     }

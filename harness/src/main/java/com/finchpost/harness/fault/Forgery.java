@@ -13,7 +13,7 @@ import com.finchpost.protocol.tree.TreeId;
 import java.util.Iterator;
 import java.util.List;
 
-/** Well-formed lies: each turns an honest proof into one that decodes, but gives another result. */
+/** Each forgery turns an honest proof into one that decodes, but gives another result. */
 enum Forgery {
     CHANGED_VALUE,
     OMITTED_RECORD,
@@ -60,10 +60,20 @@ enum Forgery {
             return isHidden ? new ProofNode.Pruned(branch.computeHash()) : branch;
         }
         if (node instanceof ProofNode.ValueLeaf leaf && targets.contains(leaf)) {
-            return this == CHANGED_VALUE
-                    ? new ProofNode.ValueLeaf(leaf.key(), FORGED_VALUE)
-                    : new ProofNode.Pruned(leaf.computeHash());
+            return forgeLeaf(leaf);
         }
         return node;
+    }
+
+    private ProofNode forgeLeaf(ProofNode.ValueLeaf leaf) {
+        return switch (this) {
+            case CHANGED_VALUE -> new ProofNode.ValueLeaf(leaf.key(), FORGED_VALUE);
+            // Both forms keep the bucket hash, and a different check of the verifier rejects each.
+            case OMITTED_RECORD ->
+                leaf.valueHash().hashCode() % 2 == 0
+                        ? new ProofNode.HashLeaf(leaf.key(), leaf.valueHash())
+                        : new ProofNode.Pruned(leaf.computeHash());
+            case FORGED_ABSENCE -> new ProofNode.Pruned(leaf.computeHash());
+        };
     }
 }
