@@ -31,6 +31,8 @@ class ArchitectureTest {
             mirror,    protocol files transport server store replica
             origin,    protocol files transport server store replica consensus
             harness,   protocol files transport server store replica consensus client mirror origin
+            chaos,     protocol files transport server store replica consensus client mirror origin harness checker
+            benchmark, protocol files transport server store replica consensus client mirror origin harness
             """)
     void moduleDependsOnlyOnTheModulesBelowIt(String module, String allowedModules) {
         String[] allowedPackages = Stream.of((module + " " + allowedModules).split(" ", -1))

@@ -165,7 +165,7 @@ public final class MerkleStore implements AutoCloseable {
             return;
         }
         if (System.nanoTime() - nextReopenNanos < 0) {
-            throw new StoreException("Store " + directory + " is waiting to be reopened after a disk failure");
+            throw new StoreException("store " + directory + " is waiting to be reopened after a disk failure");
         }
         nextReopenNanos = System.nanoTime() + MIN_REOPEN_INTERVAL.toNanos();
         reopenEngine();

@@ -104,14 +104,14 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
 
     /** Adds a reference. The caller must already hold one. */
     public StoreSnapshot retain() {
-        checkState(tryRetain(), "Snapshot is closed");
+        checkState(tryRetain(), "snapshot is closed");
         return this;
     }
 
     @Override
     public void close() {
         int remaining = referenceCount.decrementAndGet();
-        checkState(remaining >= 0, "Snapshot was closed more often than retained");
+        checkState(remaining >= 0, "snapshot was closed more often than retained");
         if (remaining == 0) {
             engineSnapshot.close();
         }

@@ -133,12 +133,12 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
     }
 
     private TreeUpdate getTreeUpdate(TreeId tree) {
-        checkState(!closed, "Transaction is closed");
+        checkState(!closed, "transaction is closed");
         return tree == TreeId.DATA ? dataUpdate : directoryUpdate;
     }
 
     private MetadataUpdate getMetadataUpdate() {
-        checkState(!closed, "Transaction is closed");
+        checkState(!closed, "transaction is closed");
         return metadataUpdate;
     }
 }

@@ -98,7 +98,7 @@ class CrashRecoveryTest {
             Files.createFile(directory);
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThatThrownBy(() -> commitNextBatch(store))
-                            .hasMessageStartingWith("Cannot create " + directory));
+                            .hasMessageStartingWith("cannot create " + directory));
             Files.delete(directory);
             Files.move(movedDirectory, directory);
 

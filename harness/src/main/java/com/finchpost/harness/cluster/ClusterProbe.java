@@ -55,13 +55,16 @@ public final class ClusterProbe implements AutoCloseable {
 
     /** Returns each sample of {@code /metrics} by its name and labels; none if the node does not answer. */
     public CompletableFuture<Map<String, Double>> fetchMetrics(ClusterNode node) {
-        return fetchPath(node, "/metrics")
-                .thenApply(body -> new String(body.orElse(new byte[0]), UTF_8)
-                        .lines()
-                        .filter(line -> !line.isEmpty() && !line.startsWith("#"))
-                        .collect(Collectors.toMap(
-                                line -> line.substring(0, line.lastIndexOf(' ')),
-                                line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))));
+        return fetchPath(node, "/metrics").thenApply(body -> parseMetrics(new String(body.orElse(new byte[0]), UTF_8)));
+    }
+
+    /** Returns each sample of a Prometheus text exposition by its name and labels. */
+    public static Map<String, Double> parseMetrics(String text) {
+        return text.lines()
+                .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+                .collect(Collectors.toMap(
+                        line -> line.substring(0, line.lastIndexOf(' ')),
+                        line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1))));
     }
 
     @Override

@@ -1,34 +1,26 @@
 package com.finchpost.harness.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.harness.fault.Behavior;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** Gives each node of a {@link ClusterSpec} its region, address, behaviour and process. */
 final class TopologyPlanner {
     static final String LOOPBACK_HOST = "127.0.0.1";
 
-    // Below the ephemeral range, so that no outgoing connection takes the port of a stopped node.
-    private static final int FIRST_PORT = 10_000;
-    private static final int PORT_COUNT = 22_000;
+    private static final int FIRST_REMOTE_PORT = 10_000;
 
     private static final double REFERENCE_OFFLINE_FRACTION = 0.2;
     private static final double REFERENCE_FAULTY_FRACTION = 0.1;
 
     private final ClusterSpec spec;
     private final Map<String, Integer> portCountByHost = new HashMap<>();
-    private final int loopbackPortOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
 
     TopologyPlanner(ClusterSpec spec) {
         checkArgument(spec.tls || spec.originHosts.isEmpty(), "a cluster on several hosts needs TLS");
@@ -66,17 +58,10 @@ final class TopologyPlanner {
 
     /** Returns an unused {@code host:port}. Only loopback ports can be probed; other hosts count up from 10000. */
     String allocateAddress(String host) {
-        while (true) {
-            int index = portCountByHost.merge(host, 1, Integer::sum) - 1;
-            checkState(index < PORT_COUNT, "no free port on %s", host);
-            if (!host.equals(LOOPBACK_HOST)) {
-                return host + ":" + (FIRST_PORT + index);
-            }
-            int port = FIRST_PORT + (loopbackPortOffset + index) % PORT_COUNT;
-            if (isLoopbackPortFree(port)) {
-                return host + ":" + port;
-            }
-        }
+        int port = host.equals(LOOPBACK_HOST)
+                ? LoopbackPorts.findFreePort()
+                : FIRST_REMOTE_PORT + portCountByHost.merge(host, 1, Integer::sum) - 1;
+        return host + ":" + port;
     }
 
     private String allocateUrl(String host) {
@@ -118,13 +103,5 @@ final class TopologyPlanner {
         behaviors.addAll(Collections.nCopies(spec.mirrorCount - behaviors.size(), Behavior.HONEST));
         Collections.shuffle(behaviors, random);
         return behaviors;
-    }
-
-    private static boolean isLoopbackPortFree(int port) {
-        try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(LOOPBACK_HOST))) {
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 }

@@ -70,7 +70,7 @@ class BehaviorTest {
         "ROLLBACK, ROLLBACK",
         "ENDLESS, MALFORMED"
     })
-    void lieIsRejectedAndTheAnswerIsStillRight(Behavior behavior, RejectionReason expectedReason) throws Exception {
+    void forgeryIsRejectedAndTheAnswerIsStillRight(Behavior behavior, RejectionReason expectedReason) throws Exception {
         Path stateFile = activateAndEdit(behavior);
 
         await().atMost(TIMEOUT)

@@ -69,7 +69,7 @@ public final class BulkImport {
             LongToIntFunction bucketBitsByRecordCount,
             Consumer<ImportProgress> progressListener)
             throws IOException {
-        checkArgument(!Files.exists(storeDirectory), "Cannot import into %s: it already exists", storeDirectory);
+        checkArgument(!Files.exists(storeDirectory), "cannot import into %s: it already exists", storeDirectory);
         Path stagingDirectory = storeDirectory.resolveSibling(storeDirectory.getFileName() + ".importing");
         // A killed import leaves its staging directory behind.
         DurableFiles.deleteRecursively(stagingDirectory);

@@ -85,7 +85,7 @@ final class SpillFile {
                 head.reader().offerNextRecord(heads);
             }
         } catch (VerificationException | ZstdException e) {
-            throw new IOException("Spill file " + path + " is corrupt: " + e.getMessage(), e);
+            throw new IOException("spill file " + path + " is corrupt: " + e.getMessage(), e);
         }
         Files.delete(path);
     }

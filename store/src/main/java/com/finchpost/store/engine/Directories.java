@@ -17,7 +17,7 @@ public final class Directories {
         try {
             DurableFiles.createDirectories(directory);
         } catch (IOException e) {
-            throw new StoreException("Cannot create " + directory + ": " + e, e);
+            throw new StoreException("cannot create " + directory + ": " + e, e);
         }
     }
 
@@ -27,7 +27,7 @@ public final class Directories {
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
             DurableFiles.syncPath(requireNonNull(target.toAbsolutePath().getParent()));
         } catch (IOException e) {
-            throw new StoreException("Cannot rename " + source + " to " + target + ": " + e, e);
+            throw new StoreException("cannot rename " + source + " to " + target + ": " + e, e);
         }
     }
 
@@ -35,7 +35,7 @@ public final class Directories {
         try {
             DurableFiles.deleteRecursively(directory);
         } catch (IOException e) {
-            throw new StoreException("Cannot delete " + directory + ": " + e, e);
+            throw new StoreException("cannot delete " + directory + ": " + e, e);
         }
     }
 }

@@ -185,7 +185,7 @@ public final class Engine implements AutoCloseable {
         closeLock.readLock().lock();
         try {
             if (closed.get()) {
-                throw new StoreException("Store " + directory + " is closed");
+                throw new StoreException("store " + directory + " is closed");
             }
             return nativeCall.call(rocksDb);
         } catch (RocksDBException e) {
@@ -206,7 +206,7 @@ public final class Engine implements AutoCloseable {
     public StoreCorruptionException reportCorruptEntry(byte[] key, String cause) {
         corruptKeys.add(Bytes.wrap(key));
         corruptionDetected = true;
-        return new StoreCorruptionException("Store " + directory + " is corrupt: " + cause);
+        return new StoreCorruptionException("store " + directory + " is corrupt: " + cause);
     }
 
     public List<Bytes> listCorruptKeys() {
@@ -230,10 +230,10 @@ public final class Engine implements AutoCloseable {
 
     private StoreException translateException(RocksDBException cause) {
         if (!indicatesCorruption(cause)) {
-            return new StoreException("Store " + directory + " failed: " + cause.getMessage(), cause);
+            return new StoreException("store " + directory + " failed: " + cause.getMessage(), cause);
         }
         corruptionDetected = true;
-        return new StoreCorruptionException("Store " + directory + " is corrupt: " + cause.getMessage(), cause);
+        return new StoreCorruptionException("store " + directory + " is corrupt: " + cause.getMessage(), cause);
     }
 
     /** Aborts compactions, waits for calls in progress and invalidates all snapshots. */

@@ -68,7 +68,7 @@ public final class EngineSnapshot implements AutoCloseable {
 
     private void checkOpen() {
         if (closed) {
-            throw new StoreException("Snapshot of store " + engine.directory + " is closed");
+            throw new StoreException("snapshot of store " + engine.directory + " is closed");
         }
     }
 

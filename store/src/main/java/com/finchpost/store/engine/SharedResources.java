@@ -66,7 +66,7 @@ final class SharedResources {
             NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
             Directories.deleteRecursively(directory);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot extract the RocksDB native library", e);
+            throw new UncheckedIOException("cannot extract the RocksDB native library", e);
         }
         RocksDB.loadLibrary();
     }

@@ -20,10 +20,10 @@ public final class SystemEntries {
             writeEntry(engine, FORMAT_KEY, new byte[] {FORMAT_VERSION, (byte) bucketBits});
         } else if (format[0] != FORMAT_VERSION) {
             throw new StoreException(
-                    "Store " + engine.directory + " has format " + format[0] + ", expected " + FORMAT_VERSION);
+                    "store " + engine.directory + " has format " + format[0] + ", expected " + FORMAT_VERSION);
         } else if (format[1] != bucketBits) {
             throw new StoreException(
-                    "Store " + engine.directory + " has bucket_bits " + format[1] + ", expected " + bucketBits);
+                    "store " + engine.directory + " has bucket_bits " + format[1] + ", expected " + bucketBits);
         }
     }
 

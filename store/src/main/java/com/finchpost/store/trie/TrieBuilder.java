@@ -52,7 +52,7 @@ public final class TrieBuilder {
         }
         childPageSink.accept(child.hash(), encodePage(child));
         return new TrieBranch(child.hash(), child.leafCount(), true, () -> {
-            throw new IllegalStateException("A flushed page is never read while its bucket is built");
+            throw new IllegalStateException("a flushed page is never read while its bucket is built");
         });
     }
 

@@ -1,0 +1,2 @@
+/** Makes a real mirror misbehave, through its runtime's hooks. */
+package com.finchpost.harness.fault;

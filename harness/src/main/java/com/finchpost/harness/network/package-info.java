@@ -1,0 +1,2 @@
+/** Emulates delay and packet loss inside the Netty pipeline. */
+package com.finchpost.harness.network;

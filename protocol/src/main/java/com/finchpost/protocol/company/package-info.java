@@ -1,0 +1,2 @@
+/** Maps host names, scores and reviews to record keys. */
+package com.finchpost.protocol.company;

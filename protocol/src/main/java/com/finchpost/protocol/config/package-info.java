@@ -1,0 +1,2 @@
+/** The configuration files of clients and writers. */
+package com.finchpost.protocol.config;

@@ -1,0 +1,2 @@
+/** The entries of the mirror directory. */
+package com.finchpost.protocol.directory;

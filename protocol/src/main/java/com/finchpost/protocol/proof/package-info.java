@@ -1,0 +1,2 @@
+/** Queries, answers, and the verification of their proofs. */
+package com.finchpost.protocol.proof;

@@ -1,0 +1,2 @@
+/** The requests and results of the write API. */
+package com.finchpost.protocol.write;
