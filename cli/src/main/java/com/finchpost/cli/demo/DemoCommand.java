@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
-        description = "Start a local network, and show verified lookups, a takedown and liars being caught.")
+        description = "Start a local network, and show verified lookups, a takedown and rejected forgeries.")
 public final class DemoCommand implements Callable<Integer> {
     @Spec
     private CommandLine.Model.CommandSpec command;
@@ -49,14 +49,14 @@ public final class DemoCommand implements Callable<Integer> {
                 directory,
                 new ClusterSpec()
                         .records(() -> new SequenceInputStream(DatasetWriter.openStream(dataset), shops.openRecords()))
-                        .faulty(DemoScenario.LIARS));
+                        .faulty(DemoScenario.FAULTY_MIRROR_COUNTS));
         ShutdownHooks.closeOnExit(() -> {
             cluster.close();
             DurableFiles.deleteRecursively(directory);
         });
         output.printf(
-                "Starting %d origin nodes and %d mirrors, of which %d lie%n",
-                cluster.getOrigins().size(), cluster.getMirrors().size(), DemoScenario.LIARS.size());
+                "Starting %d origin nodes and %d mirrors, of which %d are dishonest%n",
+                cluster.getOrigins().size(), cluster.getMirrors().size(), DemoScenario.FAULTY_MIRROR_COUNTS.size());
         cluster.startAll();
 
         new DemoScenario(cluster, dataset, directory.resolve("demo-state.json"), output).runSteps();
@@ -67,11 +67,12 @@ public final class DemoCommand implements Callable<Integer> {
             output.println("\nStopping the network. Pass --keep-running to try it yourself.");
             return 0;
         }
+        String launcher = System.getProperty("finchpost.launcher", "finchpost");
         output.printf("%nTry it in another terminal; Ctrl-C here stops the network and deletes its data.%n");
         output.printf(
-                "  ./finchpost lookup --config %s %s%n",
-                cluster.getNetworkFiles().getClientConfigFile(), dataset.getCompany(1));
-        output.printf("  ./finchpost cluster status --directory %s%n", directory);
+                "  %s lookup --config %s %s%n",
+                launcher, cluster.getNetworkFiles().getClientConfigFile(), dataset.getCompany(1));
+        output.printf("  %s cluster status --directory %s%n", launcher, directory);
         Thread.currentThread().join();
         return 0;
     }

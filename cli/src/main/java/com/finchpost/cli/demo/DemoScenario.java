@@ -27,7 +27,7 @@ import java.util.Map;
 
 /** The steps of the demo, run against a real cluster by the real client. */
 final class DemoScenario {
-    static final Map<Behavior, Integer> LIARS =
+    static final Map<Behavior, Integer> FAULTY_MIRROR_COUNTS =
             Map.of(Behavior.TAMPER, 1, Behavior.OMIT, 1, Behavior.FORGE_ABSENCE, 1, Behavior.FREEZE, 1);
 
     private static final int SHOWN_REVIEW_COUNT = 2;
@@ -59,10 +59,10 @@ final class DemoScenario {
             output.println("\n3. A takedown");
             takeDownReview(client, company, page.reviews().getFirst().key());
         }
-        output.println("\n4. Lying mirrors, each asked for the same page");
+        output.println("\n4. Dishonest mirrors, each asked for the same page");
         for (ClusterNode mirror : cluster.getMirrors()) {
             if (mirror.behavior() != Behavior.HONEST) {
-                askLiar(mirror, company);
+                queryFaultyMirror(mirror, company);
             }
         }
     }
@@ -82,7 +82,7 @@ final class DemoScenario {
         printPage(client.lookupCompany(company, SHOWN_REVIEW_COUNT).join());
     }
 
-    private void askLiar(ClusterNode mirror, String company) throws IOException {
+    private void queryFaultyMirror(ClusterNode mirror, String company) throws IOException {
         MirrorAttempt attempt = MirrorAttempt.lookupCompany(cluster.getClientConfig(), mirror, stateFile, company);
         String winner = attempt.page().servedBy().id();
         checkState(
