@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 
 /** Faults of mirrors and clients. {@link ScenarioRun} makes the mirrors honest again afterwards. */
 final class MirrorScenarios {
-    private static final List<Behavior> LIES = List.of(
+    private static final List<Behavior> FORGING_BEHAVIORS = List.of(
             Behavior.TAMPER,
             Behavior.OMIT,
             Behavior.FORGE_ABSENCE,
@@ -34,7 +34,7 @@ final class MirrorScenarios {
     }
 
     static void makeAllMirrorsLie(ScenarioRun run) throws IOException, InterruptedException {
-        run.assignBehaviors(run.injector.listMirrors(), LIES);
+        run.assignBehaviors(run.injector.listMirrors(), FORGING_BEHAVIORS);
         run.sleepSeconds(10, 12);
         run.awaitLookup();
     }
@@ -90,13 +90,13 @@ final class MirrorScenarios {
 
     /** The origin dies, and all mirrors but one show clients the newest versions, withhold them from it, and then lie. */
     static void withholdNewestVersion(ScenarioRun run) throws IOException, InterruptedException {
-        List<String> liars = run.selectSome(
+        List<String> faultyMirrorIds = run.selectSome(
                 run.injector.listMirrors(), run.injector.listMirrors().size() - 1);
-        run.assignBehaviors(liars, List.of(Behavior.WITHHOLD_SYNC));
+        run.assignBehaviors(faultyMirrorIds, List.of(Behavior.WITHHOLD_SYNC));
         run.sleepSeconds(3, 12);
         run.killNodes(run.injector.listOrigins());
         run.sleepSeconds(1, 2);
-        run.cluster.setBehavior(liars, Behavior.TAMPER);
+        run.cluster.setBehavior(faultyMirrorIds, Behavior.TAMPER);
         // A lock-out is a documented limit, because the honest mirror may never have received the client's version.
         String outcome = run.workload.isBrowserServed() ? "served" : "locked out";
         run.history.appendEvent(new Event.Measurement(

@@ -20,12 +20,12 @@ import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.BinaryParameters;
 import com.finchpost.transport.HttpRequest;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -91,8 +91,7 @@ final class RecordingClient implements Closeable {
     Optional<QueryResult> lookupRanges(List<Event.Range> ranges, boolean audit) throws InterruptedException {
         Query query =
                 new Query(ranges.stream().map(RecordingClient::convertRange).toList());
-        var pending = new PendingLookup(
-                Base64.getUrlEncoder().withoutPadding().encodeToString(query.encode()), new AtomicLong());
+        var pending = new PendingLookup(BinaryParameters.encode(query.encode()), new AtomicLong());
         context.sleepLock().readLock().lockInterruptibly();
         long start = HistoryWriter.readTime();
         try {
