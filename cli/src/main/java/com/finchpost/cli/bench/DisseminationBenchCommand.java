@@ -25,6 +25,12 @@ final class DisseminationBenchCommand implements Callable<Integer> {
     private int versionIntervalMillis = OriginSettings.DEFAULT.versionIntervalMillis();
 
     @Option(
+            names = "--audit-interval",
+            paramLabel = "MILLIS",
+            description = "With 0, the directory never marks a mirror offline or delisted.")
+    private int auditIntervalMillis = OriginSettings.DEFAULT.auditIntervalMillis();
+
+    @Option(
             names = "--push-upstreams",
             paramLabel = "COUNT",
             description = "Upstreams that push each payload to a mirror.")
@@ -42,7 +48,7 @@ final class DisseminationBenchCommand implements Callable<Integer> {
         options.printProgress("Starting the fleet");
         return options.printResult(DisseminationBenchmark.run(
                 options.createSettings(),
-                new OriginSettings(versionIntervalMillis, null, null, null),
+                new OriginSettings(versionIntervalMillis, null, auditIntervalMillis, null),
                 new SyncConfig(null, pushUpstreams),
                 faultyCounts));
     }

@@ -11,6 +11,7 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
 import com.finchpost.mirror.MirrorConfig;
@@ -21,8 +22,6 @@ import com.finchpost.protocol.codec.Json;
 import com.finchpost.server.NodeRuntime;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -92,15 +91,14 @@ class VolunteerTest {
 
     @BeforeEach
     void selectAddress() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            volunteer = new ClusterNode(
-                    "volunteer",
-                    ClusterNode.Role.MIRROR,
-                    "region-0",
-                    "http://127.0.0.1:" + socket.getLocalPort(),
-                    Behavior.HONEST,
-                    "");
-        }
+
+        volunteer = new ClusterNode(
+                "volunteer",
+                ClusterNode.Role.MIRROR,
+                "region-0",
+                "http://127.0.0.1:" + LoopbackPorts.findFreePort(),
+                Behavior.HONEST,
+                "");
         configFile = directory.resolve("mirror.json");
     }
 

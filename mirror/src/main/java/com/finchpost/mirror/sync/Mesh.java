@@ -45,6 +45,10 @@ final class Mesh {
     private static final int MAX_SEARCH_LINKS = 2;
     private static final int MAX_BACKOFF_DOUBLINGS = 4;
     private static final long SELECTION_INTERVAL_MILLIS = 1_000;
+
+    /** Most starvation is one late version, which arrives before a new connection would be ready. */
+    private static final long SEARCH_DELAY_MILLIS = 1_500;
+
     private static final long MIN_SEARCH_INTERVAL_MILLIS = 400;
     private static final long MAX_SEARCH_INTERVAL_MILLIS = 10_000;
 
@@ -106,6 +110,7 @@ final class Mesh {
         }
         if (starvedTopics.isEmpty()) {
             lastUnstarvedMillis = now;
+            nextSearchMillis = now + SEARCH_DELAY_MILLIS;
         } else if (now >= nextSearchMillis) {
             // The search slows down, because an origin outage starves the whole fleet and each try opens a connection.
             nextSearchMillis = now

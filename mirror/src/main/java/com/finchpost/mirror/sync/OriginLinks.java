@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * mirror, for all topics until it has caught up.
  */
 final class OriginLinks {
-    /** Gives the wider search among mirrors time to succeed first. */
+    /** Lets a version that is only late arrive first. */
     private static final long FALLBACK_DELAY_MILLIS = 400;
 
     /** The jitter grows with the mesh, so about 20 mirrors a second reach the origin; the first feeds the others. */

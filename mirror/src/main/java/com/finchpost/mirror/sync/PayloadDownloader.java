@@ -106,7 +106,9 @@ final class PayloadDownloader {
             overtakenDownloads.increment();
             upstream.cancelRequest(download.request());
             upstream.recordDownloadTime(now - download.startMillis());
-            upstream.recordLostHedge();
+            if (now >= download.hedgeMillis()) {
+                upstream.recordLostHedge();
+            }
             return true;
         });
     }

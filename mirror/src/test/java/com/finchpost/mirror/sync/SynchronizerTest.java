@@ -67,15 +67,15 @@ class SynchronizerTest {
     @ParameterizedTest
     @EnumSource
     void lyingUpstreamIsDroppedAndNothingForgedIsAppliedOrRelayed(FeedFault fault) throws IOException {
-        RecordingMirror liar = network.addRelay();
+        RecordingMirror faultyUpstream = network.addRelay();
         RecordingMirror honest = network.addRelay();
         awaitNewVersions(1, List.of(honest));
-        RecordingMirror subject = addFollower(liar);
+        RecordingMirror subject = addFollower(faultyUpstream);
         RecordingMirror downstream = addFollower(subject);
 
-        liar.fault = fault.createDecorator();
+        faultyUpstream.fault = fault.createDecorator();
         await().atMost(TIMEOUT).until(() -> subject.countDrops(fault.expectedReason) > 0);
-        subject.followMirrors(liar, honest);
+        subject.followMirrors(faultyUpstream, honest);
 
         awaitNewVersions(1, List.of(subject, downstream));
         subject.assertEditsAreExact();
@@ -85,15 +85,16 @@ class SynchronizerTest {
 
     @Test
     void stalledDownloadIsHedgedBeforeItsTimeout() throws IOException {
-        RecordingMirror staller = network.addRelay();
+        RecordingMirror stallingUpstream = network.addRelay();
         RecordingMirror honest = network.addRelay();
         awaitNewVersions(1, List.of(honest));
-        RecordingMirror subject = addFollower(staller);
+        RecordingMirror subject = addFollower(stallingUpstream);
         CompletableFuture<Response> stalledResponse = new CompletableFuture<>();
-        staller.fault = (route, handler) -> route.path().equals(PayloadQuery.PATH) ? _ -> stalledResponse : handler;
+        stallingUpstream.fault =
+                (route, handler) -> route.path().equals(PayloadQuery.PATH) ? _ -> stalledResponse : handler;
         await().atMost(TIMEOUT).until(() -> stalledResponse.getNumberOfDependents() > 0);
 
-        subject.followMirrors(staller, honest);
+        subject.followMirrors(stallingUpstream, honest);
 
         awaitNewVersions(1, List.of(subject));
         assertThat(subject.server.metrics().getTotal("finchpost_sync_overtaken_downloads_total"))
@@ -103,9 +104,9 @@ class SynchronizerTest {
 
     @Test
     void upstreamThatOmitsAnAssignedShardIsDroppedAsLagging() throws IOException {
-        RecordingMirror withholder = network.addRelay();
-        withholder.fault = FeedFault.hideShard(1);
-        RecordingMirror subject = addFollower(withholder, network.addRelay());
+        RecordingMirror withholdingUpstream = network.addRelay();
+        withholdingUpstream.fault = FeedFault.hideShard(1);
+        RecordingMirror subject = addFollower(withholdingUpstream, network.addRelay());
 
         await().atMost(TIMEOUT).until(() -> subject.countDrops(DropReason.LAGGING) > 0);
     }
@@ -139,7 +140,7 @@ class SynchronizerTest {
     }
 
     @Test
-    void gapBeyondRetentionResynchronizesAlthoughALiarOffersTheMissingVersions() throws IOException {
+    void gapBeyondRetentionResynchronizesAlthoughAFaultyUpstreamOffersTheMissingVersions() throws IOException {
         network.addRelay().fault = FeedFault.claimEverythingAndStall();
         assertThat(missVersions(200).resynchronizedVersions.getLast()).isGreaterThan(200);
     }

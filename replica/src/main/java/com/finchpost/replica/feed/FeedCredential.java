@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.note.VerifierKey;
+import com.finchpost.replica.BinaryParameters;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import java.util.Base64;
@@ -25,8 +26,7 @@ public record FeedCredential(String mirrorId, String signature) {
 
     public static FeedCredential sign(String networkId, String mirrorId, String audience, SigningKey key) {
         byte[] signature = key.signMessage(formatMessage(networkId, mirrorId, audience));
-        return new FeedCredential(
-                mirrorId, Base64.getUrlEncoder().withoutPadding().encodeToString(signature));
+        return new FeedCredential(mirrorId, BinaryParameters.encode(signature));
     }
 
     static FeedCredential parseRequest(Request request) {

@@ -1,6 +1,7 @@
 package com.finchpost.replica.feed;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,18 +26,20 @@ public final class SlotSchedule {
     private static final Comparator<DirectoryEntry> DIRECTORY_ORDER =
             Comparator.comparing(DirectoryEntry::region).thenComparing(DirectoryEntry::id);
 
-    private final Map<Integer, List<String>> holdersByTopic = new HashMap<>();
+    /** With 20% of the holders offline, all probes fail for one slot in 10^11. */
+    private static final int MAX_PROBES = 16;
+
+    /** Includes offline mirrors, so that a change of status moves no other mirror's slot. */
+    private final Map<Integer, List<DirectoryEntry>> holdersByTopic = new HashMap<>();
+
     private final List<DirectoryEntry> origins;
 
     public SlotSchedule(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {
         this.origins = origins.stream().sorted(DIRECTORY_ORDER).toList();
-        mirrors.stream()
-                .filter(mirror -> mirror.status() == DirectoryEntry.Status.ONLINE)
-                .sorted(DIRECTORY_ORDER)
-                .forEachOrdered(mirror -> {
-                    addHolder(Topics.GLOBAL, mirror);
-                    mirror.shards().forEach(shard -> addHolder(Topics.ofShard(shard), mirror));
-                });
+        mirrors.stream().sorted(DIRECTORY_ORDER).forEachOrdered(mirror -> {
+            addHolder(Topics.GLOBAL, mirror);
+            mirror.shards().forEach(shard -> addHolder(Topics.ofShard(shard), mirror));
+        });
     }
 
     public int getHolderCount(int topic) {
@@ -45,7 +48,7 @@ public final class SlotSchedule {
 
     /** Returns the slots of {@code topic} at cluster time {@code timeMillis}. */
     public List<Slot> getSlots(int topic, long timeMillis) {
-        List<String> holders = holdersByTopic.get(topic);
+        List<DirectoryEntry> holders = holdersByTopic.get(topic);
         if (holders == null || origins.isEmpty()) {
             return List.of();
         }
@@ -53,12 +56,25 @@ public final class SlotSchedule {
         for (int index = 0; index < SLOTS_PER_TOPIC; index++) {
             long term = (timeMillis + index * TERM_MILLIS / SLOTS_PER_TOPIC) / TERM_MILLIS;
             int holderIndex = Math.floorMod(term + (long) index * holders.size() / SLOTS_PER_TOPIC, holders.size());
-            slots.add(new Slot(holders.get(holderIndex), origins.get(index % origins.size())));
+            DirectoryEntry holder = holders.get(holderIndex);
+            // Pseudorandom, because the next online mirror would inherit every term of a lost region.
+            for (int probe = 1; probe < MAX_PROBES && !isOnline(holder); probe++) {
+                long probeNumber = (term * SLOTS_PER_TOPIC + index) * MAX_PROBES + probe;
+                holder = holders.get(Math.floorMod(
+                        Hashing.farmHashFingerprint64().hashLong(probeNumber).asLong(), holders.size()));
+            }
+            if (isOnline(holder)) {
+                slots.add(new Slot(holder.id(), origins.get(index % origins.size())));
+            }
         }
         return slots;
     }
 
     private void addHolder(int topic, DirectoryEntry mirror) {
-        holdersByTopic.computeIfAbsent(topic, _ -> new ArrayList<>()).add(mirror.id());
+        holdersByTopic.computeIfAbsent(topic, _ -> new ArrayList<>()).add(mirror);
+    }
+
+    private static boolean isOnline(DirectoryEntry mirror) {
+        return mirror.status() == DirectoryEntry.Status.ONLINE;
     }
 }

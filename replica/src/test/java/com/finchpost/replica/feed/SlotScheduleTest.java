@@ -32,6 +32,42 @@ class SlotScheduleTest {
     }
 
     @Test
+    void lostRegionMovesOnlyItsOwnSlotsAndSpreadsThem() {
+        var degraded = new SlotSchedule(
+                MIRRORS.stream()
+                        .map(mirror -> !mirror.region().equals("region-0")
+                                ? mirror
+                                : new DirectoryEntry(
+                                        mirror.id(),
+                                        mirror.region(),
+                                        mirror.url(),
+                                        1,
+                                        DirectoryEntry.Status.OFFLINE,
+                                        "",
+                                        "",
+                                        16,
+                                        mirror.shards()))
+                        .toList(),
+                ORIGINS);
+        Map<String, DirectoryEntry> mirrorsById = Maps.uniqueIndex(MIRRORS, DirectoryEntry::id);
+        Multiset<String> substitutes = HashMultiset.create();
+        for (long timeMillis = 0;
+                timeMillis < MIRRORS.size() * SlotSchedule.TERM_MILLIS;
+                timeMillis += SlotSchedule.TERM_MILLIS) {
+            String before =
+                    schedule.getSlots(Topics.GLOBAL, timeMillis).getFirst().mirrorId();
+            String after =
+                    degraded.getSlots(Topics.GLOBAL, timeMillis).getFirst().mirrorId();
+            assertThat(after.equals(before))
+                    .isNotEqualTo(mirrorsById.get(before).region().equals("region-0"));
+            substitutes.add(after, after.equals(before) ? 0 : 1);
+        }
+
+        assertThat(substitutes).hasSize(64);
+        assertThat(substitutes.elementSet()).hasSizeGreaterThan(50);
+    }
+
+    @Test
     void slotsSpanRegionsAndOriginNodesWhateverTheListOrder() {
         Map<String, DirectoryEntry> mirrorsById = Maps.uniqueIndex(MIRRORS, DirectoryEntry::id);
         List<SlotSchedule.Slot> slots = schedule.getSlots(Topics.GLOBAL, 1_234_567);
