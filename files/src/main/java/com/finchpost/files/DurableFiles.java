@@ -51,6 +51,12 @@ public final class DurableFiles {
         }
     }
 
+    /** Atomically renames a file or directory whose content is already durable, and makes the new name durable. */
+    public static void renamePath(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(requireNonNull(target.toAbsolutePath().getParent()));
+    }
+
     private static void replaceFile(Path file, byte[] content, String permissions) throws IOException {
         Path directory = requireNonNull(file.toAbsolutePath().getParent());
         createDirectories(directory);
@@ -62,10 +68,9 @@ public final class DurableFiles {
         try {
             Files.write(temporaryFile, content);
             syncPath(temporaryFile);
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            renamePath(temporaryFile, file);
         } finally {
             Files.deleteIfExists(temporaryFile);
         }
-        syncPath(directory);
     }
 }

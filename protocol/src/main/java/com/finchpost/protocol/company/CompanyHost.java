@@ -6,6 +6,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.ibm.icu.text.IDNA;
+import com.ibm.icu.util.ICUInputTooLongException;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -70,9 +71,14 @@ public final class CompanyHost {
             throw createError(input, "it has " + host.length() + " characters; the limit is " + MAX_LENGTH);
         }
         IDNA.Info info = new IDNA.Info();
-        StringBuilder ascii = IDNA.getUTS46Instance(
-                        IDNA.NONTRANSITIONAL_TO_ASCII | IDNA.CHECK_BIDI | IDNA.CHECK_CONTEXTJ)
-                .nameToASCII(host, new StringBuilder(), info);
+        StringBuilder ascii = new StringBuilder();
+        try {
+            IDNA.getUTS46Instance(IDNA.NONTRANSITIONAL_TO_ASCII | IDNA.CHECK_BIDI | IDNA.CHECK_CONTEXTJ)
+                    .nameToASCII(host, ascii, info);
+        } catch (ICUInputTooLongException _) {
+            // Mapping expands some characters, so the length check above does not prevent this.
+            throw createError(input, "a label is too long for Punycode");
+        }
         Set<IDNA.Error> errors = new TreeSet<>(info.getErrors());
         errors.removeAll(EnumSet.of(
                 IDNA.Error.LEADING_HYPHEN,

@@ -16,6 +16,9 @@ public final class ProofCodec {
     /** The longest trie path: the partition hash, nine bits per sort-key byte, and the terminator. */
     static final int MAX_DEPTH = 256 + 9 * Limits.MAX_KEY_BYTES + 1;
 
+    /** A query's records and two neighbours per range. Without it, 1 KB of zstd can encode millions of leaves. */
+    private static final int MAX_LEAVES = Limits.MAX_QUERY_RECORDS + 2 * Limits.MAX_QUERY_RANGES;
+
     private static final int EMPTY_BUCKET = 0;
     private static final int BRANCH = 1;
     private static final int PRUNED = 2;
@@ -53,6 +56,7 @@ public final class ProofCodec {
         ByteReader reader = new ByteReader(encoded);
         // One entry per open branch: its left child, once that is complete.
         Deque<Optional<ProofNode>> leftChildren = new ArrayDeque<>();
+        int leafCount = 0;
         while (leftChildren.size() <= MAX_DEPTH) {
             int tag = reader.readU8();
             if (tag == BRANCH) {
@@ -60,6 +64,9 @@ public final class ProofCodec {
                 continue;
             }
             ProofNode node = readItem(reader, tag, leftChildren.size());
+            if (node instanceof ProofNode.Leaf && ++leafCount > MAX_LEAVES) {
+                throw VerificationException.malformed("proof has more than " + MAX_LEAVES + " leaves");
+            }
             while (!leftChildren.isEmpty() && leftChildren.getFirst().isPresent()) {
                 node = new ProofNode.Branch(leftChildren.pop().orElseThrow(), node);
             }

@@ -65,11 +65,6 @@ public record VersionManifest(
         return header.version();
     }
 
-    /** Returns the layout of a verified manifest. */
-    public TreeLayout getLayout() {
-        return new TreeLayout(header.bucketBits(), shardDeltas.size());
-    }
-
     public Hash computeHash() {
         return note.hashText();
     }

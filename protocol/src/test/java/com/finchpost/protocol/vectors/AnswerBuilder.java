@@ -15,10 +15,12 @@ import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ final class AnswerBuilder {
     UnaryOperator<byte[]> sectionEncoder = CompressedBlock::encodeUncompressed;
     UnaryOperator<String> noteEditor = UnaryOperator.identity();
     UnaryOperator<byte[]> answerEditor = UnaryOperator.identity();
+    UnaryOperator<byte[]> chainEditor = UnaryOperator.identity();
 
     /** The expected cursor by range index. */
     final Map<Integer, Bytes> cursors = new HashMap<>();
@@ -89,7 +92,9 @@ final class AnswerBuilder {
                 name,
                 NETWORK.trustRoot().getEncoded().toUtf8(),
                 floor == null ? null : floor.getEncoded().toUtf8(),
-                trustChain == null ? null : AnswerVector.encodeBase64(new TrustChain(trustChain).encode()),
+                trustChain == null
+                        ? null
+                        : AnswerVector.encodeBase64(chainEditor.apply(new TrustChain(trustChain).encode())),
                 now,
                 tree,
                 AnswerVector.encodeBase64(query.encode()),
@@ -107,6 +112,16 @@ final class AnswerBuilder {
             case ProofNode.Leaf leaf when leaf.key().sortKey().toUtf8().equals(sortKey) -> replacement.apply(leaf);
             default -> node;
         };
+    }
+
+    /** Makes {@code proof} the only bucket of a signed version, as a holder of the online key could. */
+    void signProof(ProofNode proof) {
+        data = new ReferenceTree(0, Map.of());
+        proofEditor = _ -> proof;
+        root = SignedRoot.sign(
+                new VersionHeader(
+                        TestNetwork.NETWORK_ID, 1, VERSION, SIGNED_AT, 0, proof.computeHash(), TreeHashes.EMPTY_BUCKET),
+                NETWORK.onlineKey());
     }
 
     void signWith(TestNetwork network) {

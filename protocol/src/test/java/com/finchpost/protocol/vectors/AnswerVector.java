@@ -61,7 +61,14 @@ public record AnswerVector(
         var rules = new AcceptanceRules(state, InstantSource.fixed(Instant.ofEpochMilli(now)));
         Answer decoded = Answer.decode(Base64.getDecoder().decode(answer));
         if (trustChain != null) {
-            rules.adoptChain(TrustChain.decode(Base64.getDecoder().decode(trustChain)), decoded.getRoot());
+            // As a client does with a fetched page: one entry per missing epoch, the first being the next epoch.
+            long missingEpochCount =
+                    decoded.getRoot().header().keyEpoch() - state.trustRoot().getKeyEpoch();
+            var page = new TrustChain(TrustChain.decode(Base64.getDecoder().decode(trustChain)).roots().stream()
+                    .limit(missingEpochCount)
+                    .toList());
+            page.verifyFrom(state.trustRoot());
+            rules.adoptChain(page, decoded.getRoot());
         }
         VerifiedAnswer verified =
                 rules.verifyAnswer(tree, Query.decode(Base64.getDecoder().decode(query)), decoded);

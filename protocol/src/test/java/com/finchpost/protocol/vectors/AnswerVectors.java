@@ -8,6 +8,7 @@ import static com.finchpost.protocol.vectors.AnswerBuilder.NETWORK;
 import static com.finchpost.protocol.vectors.AnswerBuilder.SHOP;
 import static com.finchpost.protocol.vectors.AnswerBuilder.SIGNED_AT;
 import static com.finchpost.protocol.vectors.AnswerBuilder.VERSION;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.protocol.RejectionReason;
@@ -52,6 +53,7 @@ public final class AnswerVectors {
         var cases = new AnswerVectors();
         cases.addValidProofs();
         cases.addInvalidProofs();
+        cases.addSubstitutedProofs();
         cases.addEncodingCases();
         cases.addRootCases();
         cases.addTrustChainCases();
@@ -145,6 +147,36 @@ public final class AnswerVectors {
             records.remove(RecordKey.of("shop.example", "review/3"));
             c.data = new ReferenceTree(4, records);
         });
+    }
+
+    private void addSubstitutedProofs() {
+        addCase("valid proof of another key", BAD_PROOF, c -> {
+            c.query = Query.of(KeyRange.ofPoint(RecordKey.of("shop.example", "review/4")));
+            c.provenQuery = Query.of(KeyRange.ofPoint(RecordKey.of("shop.example", "review/1")));
+        });
+        addCase(
+                "byte moved from a key to its value",
+                BAD_PROOF,
+                c -> c.replaceLeaf(
+                        "score",
+                        _ -> new ProofNode.ValueLeaf(
+                                RecordKey.of("shop.example", "scor"), Bytes.ofUtf8("e{\"rating\":4.5}"))));
+        addCase("signed leaves that descend", BAD_PROOF, c -> c.signProof(joinReviews(IntStream.of(2, 1))));
+        addCase("signed leaves that repeat", BAD_PROOF, c -> c.signProof(joinReviews(IntStream.of(1, 1))));
+        for (int leafCount : List.of(384, 385)) {
+            addCase(leafCount + " leaves in a section", leafCount == 384 ? BAD_PROOF : MALFORMED, c -> {
+                c.signProof(joinReviews(IntStream.range(100, 100 + leafCount)));
+                c.sectionEncoder = CompressedBlock::encode;
+            });
+        }
+    }
+
+    private static ProofNode joinReviews(IntStream reviewIds) {
+        return reviewIds
+                .<ProofNode>mapToObj(
+                        id -> new ProofNode.ValueLeaf(RecordKey.of("shop.example", "review/" + id), Bytes.EMPTY))
+                .reduce(ProofNode.Branch::new)
+                .orElseThrow();
     }
 
     private void addEncodingCases() {
@@ -285,6 +317,15 @@ public final class AnswerVectors {
         addChainCase("rotation keeps the floor", RejectionReason.ROLLBACK, second, Long.MAX_VALUE, second.trustRoot());
         addChainCase("recovery voids the floor", null, third, Long.MAX_VALUE, recovery.trustRoot(), third.trustRoot());
         addChainCase("chain that ends early", RejectionReason.UNKNOWN_EPOCH, third, 1, second.trustRoot());
+        addChainCase(
+                "chain that starts with the trusted epoch",
+                BAD_TRUST_CHAIN,
+                second,
+                1,
+                NETWORK.trustRoot(),
+                second.trustRoot());
+        addChainCase("chain that repeats the root's epoch", null, second, 1, second.trustRoot(), second.trustRoot());
+        addChainCase("chain that starts past the root's epoch", BAD_TRUST_CHAIN, second, 1, third.trustRoot());
         addChainCase("skipped epoch", BAD_TRUST_CHAIN, third, 1, third.trustRoot());
         addChainCase(
                 "one key signs twice",
@@ -324,6 +365,25 @@ public final class AnswerVectors {
                 1,
                 editTrustRoot(second.trustRoot(), "rotation 2", "rotation 0"));
         addChainCase(
+                "negative threshold",
+                BAD_TRUST_CHAIN,
+                second,
+                1,
+                editTrustRoot(second.trustRoot(), "rotation 2", "rotation -1"));
+        addChainCase(
+                "trust root signed by online keys",
+                BAD_TRUST_CHAIN,
+                second,
+                1,
+                TrustRoot.sign(policy, List.of(offlineKey, NETWORK.onlineKey(), second.onlineKey())));
+        addCase("chain whose middle is altered", BAD_TRUST_CHAIN, c -> {
+            c.signWith(third);
+            c.trustChain = List.of(second.trustRoot(), third.trustRoot());
+            c.chainEditor = chain -> new String(chain, ISO_8859_1)
+                    .replace("2 rotation", "2 recovery")
+                    .getBytes(ISO_8859_1);
+        });
+        addChainCase(
                 "one public key under two names",
                 BAD_TRUST_CHAIN,
                 second,
@@ -353,7 +413,7 @@ public final class AnswerVectors {
         vectors.add(builder.buildVector(name, rejection));
     }
 
-    private static void useCompressedPage(AnswerBuilder builder, UnaryOperator<byte[]> frameEditor) {
+    static void useCompressedPage(AnswerBuilder builder, UnaryOperator<byte[]> frameEditor) {
         builder.query = Query.of(CompanyKeys.createReviewRange(AnswerBuilder.LARGE_VALUES, 3));
         builder.sectionEncoder = proof -> new ByteWriter()
                 .writeU8(1)
