@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * state file is not usable. Completing the future, by {@code cancel} or {@code orTimeout}, ends the search. Invalid
  * arguments throw {@link IllegalArgumentException} at once.
  *
- * <p>Given a shared {@link NetworkProfile} and a transport, an idle client has no thread and about 2 KB of state.
+ * <p>Given a shared {@link NetworkProfile} and a transport, an idle client has no thread and no copy of the node list.
  */
 public final class FinchpostClient implements Closeable {
     private static final Duration REFRESH_DRAIN_TIMEOUT = Duration.ofSeconds(3);

@@ -122,7 +122,9 @@ public final class LookupCommand implements Callable<Integer> {
     }
 
     private FinchpostClient buildClient() throws IOException {
-        ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class));
+        // Class initialisation pins a virtual thread, so concurrent first attempts can deadlock a few carriers.
+System.setProperty("jdk.virtualThreadScheduler.parallelism", "64");
+ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class));
         if (stateFile != null) {
             builder.stateFile(stateFile);
         }
