@@ -14,7 +14,8 @@ export function normalizeCompanyHost(input: string): string | undefined {
 
   // The URL parser supplies UTS #46. It would also drop control characters, decode
   // percent-encoding and parse a port, none of which is part of the rule.
-  const url = `http://${unicodeHost}/`;
+  // Engines from before Unicode 15.1 map the capital sharp s to "ss", which is another company.
+  const url = `http://${unicodeHost.replaceAll('\u1e9e', '\u00df')}/`;
   if (/[\p{Cc}%:]/u.test(unicodeHost) || !URL.canParse(url)) return undefined;
   const labels = new URL(url).hostname.replace(/\.$/, '').split('.');
 

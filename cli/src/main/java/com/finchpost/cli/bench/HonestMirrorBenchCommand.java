@@ -2,16 +2,13 @@ package com.finchpost.cli.bench;
 
 import com.finchpost.benchmark.network.BenchmarkResult;
 import com.finchpost.benchmark.network.HonestMirrorBenchmark;
+import com.finchpost.cli.terminal.PrintingCommand;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(name = "honest-mirror", description = "Time how long new clients take to find the only honest mirror.")
-public final class HonestMirrorBenchCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
+public final class HonestMirrorBenchCommand extends PrintingCommand implements Callable<Integer> {
 
     @Option(names = "--mirrors", description = "Mirrors, the honest one included.")
     private int mirrorCount = 1400;
@@ -28,7 +25,7 @@ public final class HonestMirrorBenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         BenchmarkResult result = HonestMirrorBenchmark.run(mirrorCount, lyingShare, clientCount);
-        spec.commandLine().getOut().println(result.figures().format(json));
+        getOutput().println(result.figures().format(json));
         return result.wrongAnswerCount() == 0 ? 0 : 1;
     }
 }

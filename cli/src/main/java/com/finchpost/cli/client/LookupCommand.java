@@ -3,6 +3,7 @@ package com.finchpost.cli.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.ClientBuilder;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
@@ -122,9 +123,9 @@ public final class LookupCommand implements Callable<Integer> {
     }
 
     private FinchpostClient buildClient() throws IOException {
-        // Class initialisation pins a virtual thread, so concurrent first attempts can deadlock a few carriers.
-System.setProperty("jdk.virtualThreadScheduler.parallelism", "64");
-ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class));
+        // Class loading pins a virtual thread, so concurrent first attempts can deadlock a few carriers.
+        System.setProperty("jdk.virtualThreadScheduler.parallelism", "64");
+        ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class));
         if (stateFile != null) {
             builder.stateFile(stateFile);
         }

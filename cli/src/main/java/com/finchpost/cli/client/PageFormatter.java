@@ -1,5 +1,6 @@
 package com.finchpost.cli.client;
 
+import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.protocol.codec.Json;
 import java.util.List;

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.files.JsonLines;

@@ -4,7 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.cli.client.PageFormatter;
-import com.finchpost.cli.client.TerminalText;
+import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.harness.cluster.ClusterNode;

@@ -1,6 +1,6 @@
 package com.finchpost.cli.load;
 
-import com.finchpost.cli.client.TerminalText;
+import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadResult;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package com.finchpost.cli.mirror;
 
-import com.finchpost.cli.client.TerminalText;
+import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.status.MirrorStatus;

@@ -1,4 +1,4 @@
-package com.finchpost.cli.client;
+package com.finchpost.cli.terminal;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
