@@ -3,6 +3,7 @@ package com.finchpost.cli.mirror;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
@@ -25,10 +26,8 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 /** {@code finchpost mirror join}. */
 @Command(
@@ -36,15 +35,12 @@ import picocli.CommandLine.Spec;
         sortOptions = false,
         description =
                 "Create a key, enrol with an invitation, synchronise and serve. Repeat it to change the settings.")
-public final class MirrorJoinCommand implements Callable<Integer> {
+public final class MirrorJoinCommand extends PrintingCommand implements Callable<Integer> {
     /** Below this, the store's write-ahead log and compaction output alone could exceed the quota. */
     private static final long MIN_DISK_QUOTA_BYTES = 500_000_000;
 
     private static final int MAX_TOKEN_BYTES = 1024 * 1024;
     private static final Path DATA_DIRECTORY = Path.of("data");
-
-    @Spec
-    private CommandSpec spec;
 
     @Parameters(paramLabel = "TOKEN", description = "The invitation token, or - to read it from standard input.")
     private String token;
@@ -96,7 +92,7 @@ public final class MirrorJoinCommand implements Callable<Integer> {
         DirectoryEntry entry = enrolMirror(config, invitation.secret());
         JsonFiles.writeFile(
                 configFile, config.toBuilder().dataDirectory(DATA_DIRECTORY).build());
-        PrintWriter output = spec.commandLine().getOut();
+        PrintWriter output = getOutput();
         output.printf(
                 "Enrolled %s in region %s with %d of %d shards%n",
                 entry.id(), entry.region(), entry.shards().size(), entry.shardCount());

@@ -1,6 +1,7 @@
 package com.finchpost.cli.mirror;
 
 import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
@@ -14,9 +15,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import me.tongfei.progressbar.ProgressBar;
-import me.tongfei.progressbar.ProgressBarBuilder;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a mirror in the foreground, and reports its progress and problems on the terminal and in a status file. */
 final class MirrorRunner implements AutoCloseable {
@@ -31,7 +29,7 @@ final class MirrorRunner implements AutoCloseable {
     private final MirrorNode node;
     private final Path statusFile;
     private final PrintWriter output;
-    private @Nullable ProgressBar progressBar;
+    private final ProgressDisplay progress = new ProgressDisplay();
     private List<String> reportedProblemCodes = List.of();
     private boolean reportedSynced;
     private boolean statusFileFailed;
@@ -67,13 +65,13 @@ final class MirrorRunner implements AutoCloseable {
         }
         MirrorStatus status = node.getStatus();
         writeStatusFile(status);
-        updateProgressBar(status.storage());
+        boolean showsProgress = updateProgressBar(status.storage());
         if (status.synced() && !reportedSynced) {
             output.println("Synchronised: serving version " + status.version() + " with "
                     + status.storage().heldShards().size() + " shards");
         }
         reportedSynced = status.synced();
-        if (status.uptimeSeconds() >= QUIET_START_SECONDS && progressBar == null) {
+        if (status.uptimeSeconds() >= QUIET_START_SECONDS && !showsProgress) {
             status.problems().stream()
                     .filter(problem -> !reportedProblemCodes.contains(problem.code()))
                     .forEach(problem -> MirrorStatusCommand.printProblem(problem, output));
@@ -95,23 +93,15 @@ final class MirrorRunner implements AutoCloseable {
         }
     }
 
-    private void updateProgressBar(MirrorStatus.Storage storage) {
-        boolean downloading = !storage.readyShards().containsAll(storage.heldShards());
-        boolean terminal = Stream.ofNullable(System.console()).anyMatch(Console::isTerminal);
-        if (downloading && progressBar == null && terminal) {
-            progressBar = new ProgressBarBuilder()
-                    .setTaskName("Synchronising buckets")
-                    .setInitialMax(storage.heldBucketCount())
-                    .build();
+    /** Returns whether the bar is visible. A service manager's log gets none. */
+    private boolean updateProgressBar(MirrorStatus.Storage storage) {
+        if (storage.readyShards().containsAll(storage.heldShards())
+                || Stream.ofNullable(System.console()).noneMatch(Console::isTerminal)) {
+            progress.close();
+            return false;
         }
-        if (progressBar != null) {
-            progressBar
-                    .maxHint(storage.heldBucketCount())
-                    .stepTo(storage.heldBucketCount() - storage.remainingBucketCount());
-            if (!downloading) {
-                progressBar.close();
-                progressBar = null;
-            }
-        }
+        int bucketCount = storage.heldBucketCount();
+        progress.showProgress("Buckets", bucketCount - storage.remainingBucketCount(), bucketCount);
+        return true;
     }
 }

@@ -1,5 +1,6 @@
 package com.finchpost.cli.mirror;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
@@ -12,21 +13,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code finchpost mirror status}. */
 @Command(
         name = "status",
         description =
                 "Show a running mirror's freshness, shards, peers, traffic and problems. Exits 0 only if it has no problem.")
-public final class MirrorStatusCommand implements Callable<Integer> {
+public final class MirrorStatusCommand extends PrintingCommand implements Callable<Integer> {
     /** A status file that a killed mirror left behind. */
     private static final long MAX_STATUS_AGE_MILLIS = 10_000;
-
-    @Spec
-    private CommandSpec spec;
 
     @Option(
             names = "--config",
@@ -46,7 +42,7 @@ public final class MirrorStatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         MirrorStatus status = readStatus(MirrorConfig.readFile(configFile));
-        PrintWriter output = spec.commandLine().getOut();
+        PrintWriter output = getOutput();
         if (json) {
             output.println(Json.encodeLine(status));
         } else {
