@@ -1,0 +1,88 @@
+# Dissemination
+
+Feeding 1,400 full mirrors directly would take 4.5 Gbit/s, and any mirror that relays can lie. The
+targets are 10 copies of the stream from the origin and 5 s from acknowledgement to 99% of the honest
+mirrors. The result is in [docs/sync.md](../docs/sync.md).
+
+Unless stated, numbers come from `finchpost bench dissemination` with 50 mirrors of 4 shards each, 20%
+offline, at 300 edits/s. The machine was shared (load average 20 to 70), so counts of bytes and requests
+are more reliable than times. Most settings have fewer than three runs.
+
+## Push or announce-and-pull, and the version interval
+
+Push is a payload request that waits at the upstream for the next version (`sync.push_upstreams`). With
+one upstream, chosen as the latest to deliver first, it forms a tree; with eight it floods. The settings
+were run in turn, and each cell lists every run.
+
+| Setting | Version stored after, mean (s) | Visibility (s) | Write p99 (s) | Downloaded copies | Mirror upload (Mbit/s) | Sync requests/s |
+|---|---|---|---|---|---|---|
+| Pull, 1 s | 0.72, 0.68 | 2.41, 2.48 | 1.06, 0.96 | 1.00, 1.01 | 0.26, 0.26 | 20, 20 |
+| Push from 1 | 0.63, 0.66 | 2.38, 2.45 | 1.01, 1.02 | 1.30, 1.29 | 0.37, 0.37 | 22, 24 |
+| Push from 8 | 0.61, 0.54 | 2.38, 2.46 | 0.97, 0.99 | 4.15, 4.04 | 1.31, 1.29 | 35, 35 |
+| Pull, 0.25 s | 1.09 | 2.59 | 0.29 | 1.12 | 0.43 | 47 |
+| Pull, 2 s | 0.66 | 2.37 | 2.00 | 1.01 | 0.22 | 11 |
+
+Pull stays. Push gains at most 0.15 s of data delay, which the 2 s root delay hides from clients, and it
+costs volunteers 30% to 300% more bytes. The switch remains.
+
+The interval stays at 1 s. At 2 s, writes have no margin to their 2 s target. At 0.25 s, writes are
+faster, but mirrors handle more than twice the requests, deltas compress worse, and edits are visible
+no sooner after their acknowledgement.
+
+## Who gets the origin's copies
+
+The first design granted leases to the least recently served applicant. We rejected it before building
+it: mirrors that always apply fill the slots until each has had its turn, about 3 minutes for 112 of
+them. A schedule computed from the signed directory needs no application. A hard limit of downloads per
+payload was rejected too, because a refused mirror falls into repair, which costs the origin more. The
+fallback is a byte budget with a fair queue.
+
+The first schedule indexed the list of online mirrors. Reading the code after a 1,400-mirror run in which
+audits changed the directory constantly, we saw that each change of status moves every slot. It now
+indexes all mirrors and substitutes only for an offline one. A unit test covers this; its gain is not
+measured.
+
+Subscriber limits have the same weakness as leases: first come, first served lets a few mirrors fill
+every table. Both ends now order links by one hash of the two ids.
+
+## Each change by itself
+
+One run each, with 5 origin nodes.
+
+| Build | Sync requests/s | Downloaded copies | Mean delay | Origin copies | Load average |
+|---|---|---|---|---|---|
+| Any change ends every long poll, after 150 ms of coalescing | 38.5 | 1.22 | 1.34 s | 7.2 | 46 |
+| A poll names what the subscriber lacks; no coalescing | 23.4 | 1.25 | 1.08 s | 6.6 | 48 |
+| A delta is requested only with or after its manifest; growing backoff for silent peers | 23.3 | 1.005 | 0.68 s | 4.3 | 32 |
+
+We expected one event per version. A partial mirror gets a version in up to five parts from different
+peers, and each part woke every subscriber. The duplicate downloads looked like hedges, but they
+disappeared with the rule about manifests: a delta that arrived first had been discarded.
+
+## Overload
+
+Several runs with 400 or 1,400 mirrors lacked processor time,
+and showed sync adding to the overload. In the first, 400 mirrors at load average 120 made 28 requests/s
+each and only 9% of the lookups succeeded. Two earlier runs hit the limit of 20,000 descriptors.
+
+- Late versions looked like starvation, which added four links and made every link report every topic.
+  With two links and no such switch, a run at load average 126 made 15 requests/s and all lookups
+  succeeded, though visibility was 14.7 s. That build also probed holders less often.
+- In that run, repair fetched records whose deltas were merely late: 4.7 more copies from the origin.
+  Sync now names the late shards, and repair waits. The later saturated 1,400-mirror run had none.
+- Each replaced upstream costs a TLS handshake, so replacements have a budget.
+- On 1,400 separate JVMs, mirrors dropped 160 redundant links a second in all. We attribute this to
+  searches for single late versions, and the search now starts after 1.5 s. The gain is not measured.
+
+## Restarts
+
+A mirror saves no version and no top tree; each start takes the repair path. That costs a partial mirror
+up to 32 MB per restart. In exchange, no crash can leave a version number that disagrees with the data,
+commits need no fsync, and the path for a day offline is exercised constantly.
+
+## Disk quota
+
+With a 250 MB quota against 533 MB of data, a limit of 80% for shards let a compaction take the
+directory to 232 MB. The reserve is now 400 MB, within a tenth and a half of the quota. With a 500 MB
+quota, the peak was 300 MB. The mirror then kept 3 shards in 136 MB, fewer than fit, because the
+store's size estimates are high during a download. Shards return at one in 10 minutes.
