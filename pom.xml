@@ -30,6 +30,7 @@
     <module>chaos</module>
     <module>benchmark</module>
     <module>cli</module>
+    <module>fuzz</module>
     <module>experiments/storage</module>
   </modules>
 

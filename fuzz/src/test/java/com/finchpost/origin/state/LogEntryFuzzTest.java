@@ -1,0 +1,57 @@
+package com.finchpost.origin.state;
+
+import static com.finchpost.fuzz.Oracles.assertRoundTrip;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.finchpost.fuzz.Seeds;
+import com.finchpost.origin.control.AuditResult;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.InvitationRecord;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.control.RegisterMirror;
+import com.finchpost.origin.control.Tokens;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.replica.enrolment.MirrorStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class LogEntryFuzzTest {
+    static Stream<byte[]> listEntries() {
+        String tokenHash = Tokens.hashToken("token");
+        DirectoryEntry mirror = Seeds.MIRROR;
+        Stream<ControlCommand> commands = Stream.of(
+                new ControlCommand.RotateKey(
+                        new KeyEpoch(Seeds.NETWORK.trustRoot().getEncoded().toUtf8(), "AAAA")),
+                new ControlCommand.SetOrigins(List.of(mirror.toAddress())),
+                new ControlCommand.RecordAudits(
+                        List.of(new AuditResult(mirror.id(), mirror.url(), mirror.status(), "audit passed")), 1),
+                new ControlCommand.AssignShards(Map.of(mirror.id(), mirror.shards())),
+                new RegisterMirror(
+                        new MirrorStatement(mirror.id(), mirror.key(), mirror.url(), mirror.region(), 1, 40, 1),
+                        tokenHash,
+                        16,
+                        mirror.shards(),
+                        1),
+                new OperatorCommand.AddCredential(new Credential("moderator", Credential.Role.MODERATOR, tokenHash)),
+                new OperatorCommand.AddInvitation(new InvitationRecord("volunteer", tokenHash, 1, 1)),
+                new OperatorCommand.RevokeMirror(mirror.id()),
+                new OperatorCommand.SetDelisted(mirror.id(), true, 1));
+        return Stream.<LogEntry>concat(
+                        Stream.of(
+                                new LogEntry.Transactions(
+                                        tokenHash, List.of(EncodedTransaction.of("id-1", Seeds.TRANSACTION))),
+                                new LogEntry.Seal(1, 2, Seeds.HASH)),
+                        commands.map(command -> new LogEntry.Control(tokenHash, command)))
+                .map(LogEntry::encode);
+    }
+
+    @MethodSource("listEntries")
+    @FuzzTest
+    void fuzzLogEntry(byte[] input) {
+        assertRoundTrip(input, LogEntry::decode, LogEntry::encode);
+    }
+}
