@@ -95,7 +95,11 @@ public final class AnswerVectors {
         addAccepted(
                 "keys compare as unsigned bytes",
                 c -> c.query = Query.of(KeyRange.ofPrefix(AnswerBuilder.LONG_KEYS, "", 5)));
-        addAccepted("directory tree", c -> {
+        addDirectoryCase("directory tree", null, _ -> {});
+    }
+
+    private void addDirectoryCase(String name, RejectionReason rejection, Consumer<AnswerBuilder> customizer) {
+        addCase(name, rejection, c -> {
             var directory = new ReferenceTree(
                     0,
                     Map.of(
@@ -107,6 +111,7 @@ public final class AnswerVectors {
             c.data = directory;
             c.tree = TreeId.DIRECTORY;
             c.query = Query.of(KeyRange.ofPrefix(DirectoryEntry.MIRROR_PARTITION, "", 128));
+            customizer.accept(c);
         });
     }
 
@@ -252,6 +257,12 @@ public final class AnswerVectors {
         addCase("root over 300 s old", RejectionReason.STALE, c -> c.now = SIGNED_AT + 300_001);
         addAccepted("root exactly 10 s ahead", c -> c.now = SIGNED_AT - 10_000);
         addCase("root over 10 s ahead", RejectionReason.FUTURE, c -> c.now = SIGNED_AT - 10_001);
+        addDirectoryCase("stale directory", RejectionReason.STALE, c -> c.now = SIGNED_AT + 300_001);
+        addDirectoryCase("future directory", RejectionReason.FUTURE, c -> c.now = SIGNED_AT - 10_001);
+        addDirectoryCase(
+                "older directory",
+                RejectionReason.ROLLBACK,
+                c -> c.floor = NETWORK.signRoot(VERSION + 1, SIGNED_AT, c.data));
         addAccepted("version equal to the floor", c -> c.floor = c.root);
         addCase(
                 "version below an expired floor",
