@@ -29,12 +29,16 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's HTTP endpoint and the accounting of all its HTTP traffic: create it, add routes, then {@link #start} it. It
  * serves {@code /healthz}, {@code /readyz} and {@code /metrics} itself, and owns no platform thread. Thread-safe.
  */
 public final class HttpServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
+
     /** Leaves half of the usual 10 s between SIGTERM and SIGKILL for closing storage. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -149,7 +153,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns when the served certificate expires; empty for plain HTTP. */
     public Optional<Instant> certificateExpiry() {
-        return tls == null ? Optional.empty() : tls.expiry();
+        return tls == null ? Optional.empty() : tls.getExpiry();
     }
 
     /** Sets the check behind {@code /readyz}. It returns why the node is not ready, or empty, and may block. */
@@ -167,12 +171,12 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns the bound port. Valid after {@link #start}. */
     public int port() {
-        return listener.address().getPort();
+        return listener.getAddress().getPort();
     }
 
     /** Returns the base URL of the listen address, with loopback in place of a wildcard. Valid after {@link #start}. */
     public String localUrl() {
-        InetAddress address = listener.address().getAddress();
+        InetAddress address = listener.getAddress().getAddress();
         return (config.usesTls() ? "https://" : "http://")
                 + InetAddresses.toUriString(address.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address)
                 + ":" + port();
@@ -226,7 +230,11 @@ public final class HttpServer implements AutoCloseable {
     private void startPeriodicTask(Duration interval, Runnable task) {
         backgroundTasks.add(runtime.executor().submit(() -> {
             while (true) {
-                task.run();
+                try {
+                    task.run();
+                } catch (RuntimeException e) {
+                    LOG.error("A periodic server task failed and will run again", e);
+                }
                 Thread.sleep(interval);
             }
         }));

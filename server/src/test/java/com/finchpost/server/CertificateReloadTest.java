@@ -37,13 +37,13 @@ class CertificateReloadTest extends ServerFixture {
         ServerTls tls = new ServerTls(
                 Path.of(config.tls().certificateFile()), Path.of(config.tls().keyFile()), new Metrics());
         tls.loadCertificate();
-        Optional<Instant> expiry = tls.expiry();
+        Optional<Instant> expiry = tls.getExpiry();
         // Expiry has a resolution of 1 s.
         Thread.sleep(1100);
         authority.issueCertificate(
                 List.of("127.0.0.1"), Path.of(config.tls().certificateFile()), directory.resolve("other-key.pem"));
         tls.reloadIfChanged();
-        assertThat(tls.expiry()).isEqualTo(expiry);
+        assertThat(tls.getExpiry()).isEqualTo(expiry);
         assertThatThrownBy(() -> startServer(config)).hasMessageContaining("key.pem does not match");
     }
 

@@ -2,13 +2,13 @@ package com.finchpost.benchmark.mirror;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.harness.cluster.Polling;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -66,7 +66,7 @@ final class PeerServers implements AutoCloseable {
     }
 
     MeasuredServer startNginx() throws IOException {
-        int port = findFreePort();
+        int port = LoopbackPorts.findFreePort();
         long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
         Path config = Files.writeString(
@@ -85,7 +85,7 @@ final class PeerServers implements AutoCloseable {
     }
 
     MeasuredServer startNetty() throws IOException {
-        int port = findFreePort();
+        int port = LoopbackPorts.findFreePort();
         return startServer(
                 "netty",
                 port,
@@ -130,11 +130,5 @@ final class PeerServers implements AutoCloseable {
             }
         });
         return new MeasuredServer(name, process.toHandle(), "https://127.0.0.1:" + port + "/");
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

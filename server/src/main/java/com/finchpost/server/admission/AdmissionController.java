@@ -87,11 +87,12 @@ public final class AdmissionController {
             metrics.gauge(
                     "finchpost_http_active_requests",
                     "Requests in progress.",
-                    () -> (double) requests.total(),
+                    () -> (double) requests.getTotal(),
                     "class",
                     trafficClass.label());
         }
-        metrics.gauge("finchpost_http_connections", "Open incoming connections.", () -> (double) connections.total());
+        metrics.gauge(
+                "finchpost_http_connections", "Open incoming connections.", () -> (double) connections.getTotal());
         acceptedConnectionCount = metrics.counter("finchpost_http_accepted_connections_total", "Connections accepted.");
         refusedConnectionCount =
                 metrics.counter("finchpost_http_refused_connections_total", "Connections closed by admission control.");
@@ -114,7 +115,7 @@ public final class AdmissionController {
         return clientKey.computeSlot(address);
     }
 
-    /** Acquires a connection, which the caller releases through {@link #connections}. */
+    /** Acquires a connection, which the caller releases through {@link #getConnectionQuota}. */
     public boolean tryAdmitConnection(
             InetAddress address, int clientSlot, boolean usesTls, EventLoopDelay loopDelay, long nowNanos) {
         connectionAttempts.applyDecay(nowNanos);
@@ -133,7 +134,7 @@ public final class AdmissionController {
         return !monthlyTraffic.isExceeded() || address.isLoopbackAddress();
     }
 
-    public FairQuota connections() {
+    public FairQuota getConnectionQuota() {
         return connections;
     }
 

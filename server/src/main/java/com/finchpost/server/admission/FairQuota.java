@@ -36,11 +36,11 @@ public final class FairQuota {
         }
     }
 
-    public double utilization() {
+    public double getUtilization() {
         return (double) total.get() / capacity;
     }
 
-    long total() {
+    long getTotal() {
         return total.get();
     }
 }

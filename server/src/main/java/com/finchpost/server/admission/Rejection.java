@@ -18,7 +18,7 @@ public enum Rejection {
         response = Response.retryLater(status, retryAfterSeconds, message);
     }
 
-    public Response response() {
+    public Response getResponse() {
         return response;
     }
 }

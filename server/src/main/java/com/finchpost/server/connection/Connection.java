@@ -53,7 +53,7 @@ final class Connection {
                 .scheduleWithFixedDelay(this::checkTimeouts, interval, interval, TimeUnit.NANOSECONDS);
         channel.closeFuture().addListener(ignored -> {
             timeoutCheck.cancel(false);
-            dispatcher.admission.connections().release(peerSlot, 1);
+            dispatcher.admission.getConnectionQuota().release(peerSlot, 1);
             List.copyOf(exchanges).forEach(Exchange::finish);
         });
     }
@@ -121,7 +121,7 @@ final class Connection {
             if (headIncomplete || draining) {
                 abort();
             } else if (idleNanos > IDLE_TIMEOUT_NANOS
-                    || dispatcher.admission.connections().utilization() > HIGH_UTILIZATION) {
+                    || dispatcher.admission.getConnectionQuota().getUtilization() > HIGH_UTILIZATION) {
                 startDrain();
             }
         }

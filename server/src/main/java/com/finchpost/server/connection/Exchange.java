@@ -220,7 +220,7 @@ final class Exchange {
 
     private void shedRequest(Rejection rejection) {
         dispatcher.admission.recordRejection(trafficClass, rejection);
-        sendResponse(rejection.response());
+        sendResponse(rejection.getResponse());
     }
 
     private void refuseLargeBody(Router.Match match) {

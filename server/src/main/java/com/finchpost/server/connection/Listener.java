@@ -82,7 +82,7 @@ public final class Listener {
         serverChannel = bound.channel();
     }
 
-    public InetSocketAddress address() {
+    public InetSocketAddress getAddress() {
         return (InetSocketAddress)
                 requireNonNull(serverChannel, "the server is not started").localAddress();
     }

@@ -44,7 +44,7 @@ public final class ServerTls {
         this.keyFile = keyFile;
         metrics.gauge(
                 "finchpost_certificate_expiry_timestamp_seconds", "When the served TLS certificate expires.", () ->
-                        (double) expiry().orElse(Instant.EPOCH).getEpochSecond());
+                        (double) getExpiry().orElse(Instant.EPOCH).getEpochSecond());
     }
 
     /** Reads the files. If they are invalid, the previous certificate stays in use. */
@@ -81,7 +81,7 @@ public final class ServerTls {
         }
     }
 
-    public Optional<Instant> expiry() {
+    public Optional<Instant> getExpiry() {
         return Optional.ofNullable(loaded).map(Loaded::expiry);
     }
 

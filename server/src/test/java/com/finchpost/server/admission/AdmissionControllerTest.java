@@ -162,7 +162,7 @@ class AdmissionControllerTest {
                     }
                     source.handshakeCount++;
                     meter.recordSent(source.handshakeBytes);
-                    controller.connections().release(slot, 1);
+                    controller.getConnectionQuota().release(slot, 1);
                 }
                 if (controller.admitRequest(source.trafficClass, slot, 0, nowNanos) == null) {
                     source.admittedCount++;
