@@ -36,6 +36,23 @@ Together, in three alternating runs of each commit with 200,000 records (minimum
 lookups rose from 1,383 / 1,488 / 1,561 to 1,407 / 1,686 / 2,088 a second. Popular lookups went from
 9.5 / 12.1 / 13.3 to 11.6 / 13.1 / 16.9 thousand, which is within the noise. These runs predate the warm-up fix below.
 
+## JVM options
+
+The serial collector grows the heap to its maximum under load, so resident memory was `-Xmx` plus about 260 MiB.
+One process each with `--no-peers`, median of three runs, not alternating:
+
+| Options | Peak resident MiB | `popular`/s | `zipf`/s |
+|---|---|---|---|
+| `-Xmx352m` | 608 | 15,300 | 5,100 |
+| The same with `-XX:+UseTransparentHugePages` | 618 | 17,100 | 6,300 |
+| `-Xmx224m -Xmn48m -XX:TrimNativeHeapInterval=5000` | 456 | 16,600 | 8,000 |
+
+The memory gain is clear; the throughput differences are not. With peers, which start measuring about a minute later,
+the first row's options gave 26,600 and 6,500. Compaction after the initial sync is the likely cause, unconfirmed.
+
+A 768 MiB cache, large enough for every answer, raised `zipf` only from 4,400 to 7,500 (81% hits) under edits,
+against 26,500 without edits. So at 1M records, invalidation limits the hit ratio as much as capacity does.
+
 ## Not done
 
 - **X25519 instead of the hybrid post-quantum key exchange.** The hybrid is 20% of a cold lookup, of which X25519 is
