@@ -5,7 +5,6 @@ ADD finchpost-*-linux-*.tar.gz /opt/
 RUN ln -s /opt/finchpost-*/bin/finchpost /usr/local/bin/finchpost \
  && useradd --uid 10001 --home-dir /data finchpost \
  && install --directory --owner finchpost --mode 700 /data
-ENV LANG=C.UTF-8
 USER finchpost
 WORKDIR /data
 VOLUME /data
