@@ -81,15 +81,26 @@ public final class FinchpostCommand {
             helpEntry.usageMessage().description(command.description());
             commandLine.addSubcommand(command.name(), isSelected.test(command.name()) ? type : helpEntry);
         }
+        CommandLine.IParameterExceptionHandler usageHandler = commandLine.getParameterExceptionHandler();
         return commandLine
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                .setParameterExceptionHandler((exception, arguments) ->
+                        usageHandler.handleParseException(selectUsageError(exception), arguments))
                 .setExecutionExceptionHandler((exception, command, _) -> {
                     command.getErr().println("finchpost: " + describeFailure(exception));
                     return 1;
                 });
+    }
+
+    /** For a mistyped required option, picocli would report only that the correct one is missing. */
+    private static CommandLine.ParameterException selectUsageError(CommandLine.ParameterException exception) {
+        List<String> unmatched = exception.getCommandLine().getUnmatchedArguments();
+        return unmatched.isEmpty()
+                ? exception
+                : new CommandLine.UnmatchedArgumentException(exception.getCommandLine(), unmatched);
     }
 
     /** Returns one line for a failure that the user or the environment caused, and a stack trace for a bug. */
