@@ -26,7 +26,8 @@ public final class NodeProcess {
                         linkDelayByRegion.computeIfAbsent(node.region(), topology::createLinkDelay);
                 HostedNode hosted =
                         new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, linkDelay);
-                Thread.ofVirtual().name(node.id()).start(() -> pollControl(hosted));
+                // Virtual threads deadlock when many nodes start at once: class loading pins every carrier thread.
+                Thread.ofPlatform().name(node.id()).start(() -> pollControl(hosted));
             }
         }
         Thread.currentThread().join();
