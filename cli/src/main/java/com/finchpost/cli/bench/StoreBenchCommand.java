@@ -1,6 +1,7 @@
 package com.finchpost.cli.bench;
 
 import com.finchpost.benchmark.store.StoreBenchmark;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
@@ -8,15 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(name = "store", description = "Measure import, uncached proofs and edits on one store, and print JSON.")
-public final class StoreBenchCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class StoreBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Option(
             names = "--directory",
             required = true,
@@ -42,7 +38,7 @@ public final class StoreBenchCommand implements Callable<Integer> {
     public Integer call() throws IOException, VerificationException {
         StoreBenchmark benchmark =
                 new StoreBenchmark(new Dataset(seed, recordCount), directory, lookupCount, commitCount, editsPerCommit);
-        spec.commandLine().getOut().println(Json.encodeLine(benchmark.run()));
+        getOutput().println(Json.encodeLine(benchmark.run()));
         return 0;
     }
 }

@@ -2,22 +2,18 @@ package com.finchpost.cli.dashboard;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.config.AdminConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Runs on the operator's machine and not on an origin node, so that it still works during an origin outage. */
 @Command(name = "dashboard", description = "Serve a web dashboard of the network on loopback.")
-public final class DashboardCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class DashboardCommand extends PrintingCommand implements Callable<Integer> {
     @Option(
             names = "--config",
             required = true,
@@ -34,7 +30,7 @@ public final class DashboardCommand implements Callable<Integer> {
         try (NetworkMonitor monitor = new NetworkMonitor(JsonFiles.readFile(configFile, AdminConfig.class));
                 DashboardServer server = new DashboardServer(port, monitor::buildSnapshot)) {
             monitor.startPolling();
-            spec.commandLine().getOut().println("Dashboard: " + server.getUrl());
+            getOutput().println("Dashboard: " + server.getUrl());
             Thread.currentThread().join();
         }
         return 0;

@@ -3,6 +3,7 @@ package com.finchpost.cli.demo;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
@@ -15,18 +16,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "demo",
         description = "Start a local network, and show verified lookups, a takedown and rejected forgeries.")
-public final class DemoCommand implements Callable<Integer> {
-    @Spec
-    private CommandLine.Model.CommandSpec command;
-
+public final class DemoCommand extends PrintingCommand implements Callable<Integer> {
     @Option(names = "--records", description = "Generated records to load.")
     private long recordCount = 20_000;
 
@@ -40,7 +36,7 @@ public final class DemoCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         checkArgument(recordCount >= 100, "--records is %s; expected at least 100", recordCount);
-        PrintWriter output = command.commandLine().getOut();
+        PrintWriter output = getOutput();
         Dataset dataset = new Dataset(1, recordCount);
         SampleShops shops = new SampleShops();
         Path directory = Files.createTempDirectory("finchpost-demo-");

@@ -4,31 +4,27 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.terminal.PrintingCommand;
+import com.finchpost.cli.terminal.TextTable;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.cluster.NodeStatus;
 import com.finchpost.harness.fault.Behavior;
 import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(name = "cluster", description = "Run a test cluster of separate processes.")
-public final class ClusterCommand {
-    @Spec
-    private CommandLine.Model.CommandSpec command;
-
+public final class ClusterCommand extends PrintingCommand {
     static final class DirectoryOption {
         @Option(names = "--directory", required = true, paramLabel = "DIR", description = "The cluster's directory.")
         private Path path;
@@ -98,17 +94,15 @@ public final class ClusterCommand {
             getOutput().println(Json.encodeLine(Map.of("nodes", nodes)));
             return;
         }
-        String format = "%-12s %-10s %-26s %-8s %-15s %s%n";
-        getOutput().printf(format, "ID", "REGION", "URL", "PID", "BEHAVIOR", "VERSION");
-        nodes.forEach(node -> getOutput()
-                .printf(
-                        format,
-                        node.id(),
-                        node.region(),
-                        node.url(),
-                        Objects.toString(node.pid(), "-"),
-                        node.behavior(),
-                        Objects.toString(node.version(), "-") + (node.leader() ? " (leader)" : "")));
+        TextTable table = new TextTable("ID", "REGION", "URL", "PID", "BEHAVIOR", "VERSION");
+        nodes.forEach(node -> table.addRow(
+                node.id(),
+                node.region(),
+                node.url(),
+                Objects.toString(node.pid(), "-"),
+                node.behavior().toString(),
+                Objects.toString(node.version(), "-") + (node.leader() ? " (leader)" : "")));
+        table.printTo(getOutput());
     }
 
     @Command(name = "kill", description = "Kill nodes with SIGKILL.")
@@ -158,9 +152,5 @@ public final class ClusterCommand {
     @Command(name = "down", description = "Stop every node. The data stays in the directory.")
     void stopCluster(@Mixin DirectoryOption directory) throws IOException {
         directory.openCluster().close();
-    }
-
-    private PrintWriter getOutput() {
-        return command.commandLine().getOut();
     }
 }
