@@ -1,9 +1,11 @@
 package com.finchpost.chaos.workload;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
+import com.finchpost.harness.cluster.ClusterProbe;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustChain;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Records the roots that nodes serve, the trust chain and the origin's request counters. Thread-safe. */
 final class NodeProber implements AutoCloseable {
@@ -51,10 +54,11 @@ final class NodeProber implements AutoCloseable {
 
     void recordLoad(NodeAddress origin) throws InterruptedException {
         fetchPath(origin, "/metrics").ifPresent(response -> {
-            long count = response.bodyText()
-                    .lines()
-                    .filter(line -> line.matches("finchpost_http_requests_total.*\"(client|forwarded)\".*"))
-                    .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+            Map<String, Double> metrics = ClusterProbe.parseMetrics(response.bodyText());
+            long count = Stream.of("client", "forwarded")
+                    .map(name -> "finchpost_http_requests_total{class=\"" + name + "\"}")
+                    .mapToLong(sample ->
+                            requireNonNull(metrics.get(sample), sample).longValue())
                     .sum();
             long previous = requireNonNullElse(lookupCountByOrigin.put(origin.id(), count), count);
             // A restart resets the counter.

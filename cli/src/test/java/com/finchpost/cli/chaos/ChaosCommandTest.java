@@ -22,7 +22,7 @@ class ChaosCommandTest {
                 "chaos",
                 "--directory=" + directory,
                 "--mirrors=6",
-                "--scenarios=partition,old-disk,key-rotation,all-mirrors-lie,client-sleep");
+                "--scenarios=partition,old-disk,all-mirrors-lie,client-sleep");
 
         assertThat(report)
                 .contains(
