@@ -1,5 +1,6 @@
 package com.finchpost.mirror.status;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.DAYS;
 
 import com.finchpost.mirror.status.MirrorStatus.Problem;
@@ -63,6 +64,8 @@ final class Diagnostics {
         SyncStatus sync = status.sync();
         Long signedAtMillis = status.signedAtMillis();
         long ageMillis = signedAtMillis == null ? Long.MAX_VALUE : status.timeMillis() - signedAtMillis;
+        long newestAgeMillis =
+                status.timeMillis() - requireNonNullElse(sync.newestTimestampMillis(), status.timeMillis());
         if (sync.applyFailure() != null) {
             addProblem(
                     "apply_failed",
@@ -79,11 +82,11 @@ final class Diagnostics {
                     "starting",
                     "The mirror is downloading the current top tree and directory.",
                     "Wait; it answers as soon as it has them.");
-        } else if (Math.abs(ageMillis) > MAX_NORMAL_ROOT_AGE_MILLIS) {
+        } else if (!sync.starved() && Math.abs(newestAgeMillis) > MAX_NORMAL_ROOT_AGE_MILLIS) {
             addProblem(
                     "clock",
-                    "Versions arrive, but by this machine's clock the served one is " + ageMillis / 1000 + " s old.",
-                    "Enable time synchronisation (NTP). If the clock is right, the disk or processor cannot keep up.");
+                    "Versions arrive, but by this machine's clock the newest is " + newestAgeMillis / 1000 + " s old.",
+                    "Enable time synchronisation (NTP). If the clock is right, the network or processor cannot keep up.");
         }
     }
 

@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record SyncStatus(
         @Nullable Long newestVersion,
+        @Nullable Long newestTimestampMillis,
         boolean starved,
         List<Integer> starvedShards,
         List<Peer> upstreams,
         int subscriberCount,
         @Nullable String originFailure,
         @Nullable String applyFailure) {
-    static final SyncStatus INITIAL = new SyncStatus(null, true, List.of(), List.of(), 0, null, null);
+    static final SyncStatus INITIAL = new SyncStatus(null, null, true, List.of(), List.of(), 0, null, null);
 
     /** An upstream. {@code receivedBytes} counts the downloads in which it was the first to deliver a payload. */
     public record Peer(

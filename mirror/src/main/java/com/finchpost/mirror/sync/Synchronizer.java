@@ -231,6 +231,7 @@ public final class Synchronizer implements AutoCloseable {
         VersionManifest head = chain.getHead();
         return new SyncStatus(
                 head == null ? null : head.getVersion(),
+                head == null ? null : head.header().timestampMillis(),
                 starvedTopics.contains(Topics.GLOBAL),
                 starvedTopics.stream()
                         .filter(topic -> topic != Topics.GLOBAL)
