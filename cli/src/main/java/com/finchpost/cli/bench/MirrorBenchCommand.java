@@ -1,5 +1,6 @@
 package com.finchpost.cli.bench;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.benchmark.mirror.MirrorBenchmark;
 import com.finchpost.benchmark.mirror.Workload;
 import com.finchpost.harness.data.Dataset;
@@ -15,10 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 @Command(name = "mirror", description = "Measure lookups per second on one mirror core, against nginx and bare Netty.")
-public final class MirrorBenchCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class MirrorBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Option(names = "--records", description = "Records to generate.")
     private long recordCount = 1_000_000;
 
@@ -69,7 +67,7 @@ public final class MirrorBenchCommand implements Callable<Integer> {
                 Duration.ofSeconds(runSeconds),
                 Duration.ofSeconds(warmupSeconds));
         Figures figures = MirrorBenchmark.run(settings, spec.commandLine().getErr()::println);
-        spec.commandLine().getOut().println(figures.format(json));
+        getOutput().println(figures.format(json));
         return 0;
     }
 }

@@ -1,5 +1,6 @@
 package com.finchpost.cli.bench;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.benchmark.mirror.ShardBenchmark;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
@@ -17,10 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "shard",
         description = "Measure a mirror of a running cluster of generated data on the shards that it holds.")
-public final class ShardBenchCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class ShardBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Parameters(paramLabel = "MIRROR_ID")
     private String mirrorId;
 
@@ -47,7 +45,7 @@ public final class ShardBenchCommand implements Callable<Integer> {
                 mirrorId,
                 new Dataset(seed, recordCount),
                 Duration.ofSeconds(durationSeconds));
-        spec.commandLine().getOut().println(figures.format(json));
+        getOutput().println(figures.format(json));
         return 0;
     }
 }

@@ -2,6 +2,7 @@ package com.finchpost.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.benchmark.write.ClosedLoopWrites;
 import com.finchpost.benchmark.write.WriteBenchmark;
 import com.finchpost.files.DurableFiles;
@@ -19,10 +20,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "write",
         description = "Measure a 3-node origin's acknowledgement latency, and its edit rate against etcd's.")
-public final class WriteBenchCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class WriteBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Option(names = "--records", paramLabel = "COUNT", description = "Records that each cluster starts with.")
     private long recordCount = 200_000;
 
@@ -75,8 +73,7 @@ public final class WriteBenchCommand implements Callable<Integer> {
                     new OriginSettings(versionIntervalMillis, null, null, null),
                     ClosedLoopWrites.parse(originLoad),
                     etcdLoads.stream().map(ClosedLoopWrites::parse).toList());
-            spec.commandLine()
-                    .getOut()
+            getOutput()
                     .println(benchmark.run(spec.commandLine().getErr()::println).format(json));
         } finally {
             DurableFiles.deleteRecursively(directory);

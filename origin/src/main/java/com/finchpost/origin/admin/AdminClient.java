@@ -133,8 +133,7 @@ public final class AdminClient implements AutoCloseable {
                         chunkBytes -> progressListener.accept(completedBytes.addAndGet(chunkBytes), totalBytes));
             }
             DurableFiles.syncPath(temporaryDirectory);
-            Files.move(temporaryDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.syncPath(parent);
+            DurableFiles.renamePath(temporaryDirectory, directory);
         } finally {
             DurableFiles.deleteRecursively(temporaryDirectory);
         }

@@ -123,8 +123,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
         close();
         MerkleStore.destroy(directory);
-        Files.move(checkpointDirectory, directory, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(requireNonNull(directory.getParent()));
+        DurableFiles.renamePath(checkpointDirectory, directory);
         openStore();
     }
 

@@ -24,8 +24,7 @@ public final class Directories {
     /** Atomically and durably renames {@code source} to its sibling {@code target}. */
     public static void renameDirectory(Path source, Path target) {
         try {
-            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.syncPath(requireNonNull(target.toAbsolutePath().getParent()));
+            DurableFiles.renamePath(source, target);
         } catch (IOException e) {
             throw new StoreException("cannot rename " + source + " to " + target + ": " + e, e);
         }
