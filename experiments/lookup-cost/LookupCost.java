@@ -80,7 +80,7 @@ public final class LookupCost {
                     replica.getLatestVersion() + 1,
                     System.currentTimeMillis(),
                     BUCKET_BITS,
-                    edited.rootHash(),
+                    edited.getRootHash(),
                     TreeHashes.EMPTY_BUCKET);
             replica.publish(header, edited, store.openSnapshot());
             replica.activate(SignedRoot.sign(header, NETWORK.onlineKey()));
@@ -100,7 +100,7 @@ public final class LookupCost {
             buckets[rank] = partition.getBucketIndex(BUCKET_BITS);
             String target = "/v1/lookup?q=" + BinaryParameters.encode(queries[rank].encode()) + "&min_version=0";
             requests[rank] = Request.of("GET", target, new byte[0]);
-            Answer.decode(handler.handle(requests[rank]).join().body()).verifyProof(TreeId.DATA, queries[rank]);
+            Answer.decode(handler.handle(requests[rank]).join().getBody()).verifyProof(TreeId.DATA, queries[rank]);
         }
 
         int[] ranks = IntStream.generate(() -> DATASET.sampleRank(random)).limit(500_000).toArray();

@@ -45,9 +45,9 @@ public final class RepairBytes {
         MerkleStore copy = MerkleStore.open(directory.resolve("copy"), options);
 
         NodeRuntime runtime = NodeRuntime.create();
-        HttpServer server = HttpServer.create(ServerConfig.loopback(0), directory, runtime);
+        HttpServer server = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime);
         Replica replica = new Replica(List.of(TestNetwork.create().trustRoot()), InstantSource.system());
-        new RepairEndpoints(replica, runtime.executor(), server.metrics()).registerRoutes(server.router());
+        new RepairEndpoints(replica, runtime.getExecutor(), server.getMetrics()).registerRoutes(server.getRouter());
         server.start();
 
         long editIndex = 0;
@@ -70,11 +70,11 @@ public final class RepairBytes {
             StoreSnapshot snapshot = source.openSnapshot();
             TopTree topTree = snapshot.getTopTree(TreeId.DATA);
             VersionHeader header = new VersionHeader(
-                    TestNetwork.NETWORK_ID, 1, editIndex, 0, BUCKET_BITS, topTree.rootHash(), TreeHashes.EMPTY_BUCKET);
+                    TestNetwork.NETWORK_ID, 1, editIndex, 0, BUCKET_BITS, topTree.getRootHash(), TreeHashes.EMPTY_BUCKET);
             replica.publish(header, topTree, snapshot);
 
             StoreRestorer restorer = new StoreRestorer(
-                    server.createTransport(null, AddressPolicy.ALLOW_PRIVATE), List.of(server.localUrl()));
+                    server.createTransport(null, AddressPolicy.ALLOW_PRIVATE), List.of(server.getLocalUrl()));
             restorer.restoreVersion(copy, header);
 
             Map<RecordKey, Bytes> bucketRecords = new TreeMap<>();

@@ -3,10 +3,8 @@ package com.finchpost.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.files.DurableFiles;
+import com.finchpost.transport.LoopbackPorts;
 import java.io.IOException;
-import java.net.BindException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,17 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
 /** Nodes n0, n1, ... in one JVM, with a proxy on each directed link. n0 is formatted. */
 final class TestGroup implements AutoCloseable {
-    /** Below the ephemeral range, so that no outgoing connection takes a stopped node's port. */
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(12_000, 30_000));
 
     private record Link(Node source, Node target) {}
 
@@ -41,7 +34,7 @@ final class TestGroup implements AutoCloseable {
         volatile ListStateMachine state;
 
         Node() throws IOException {
-            port = findFreePort();
+            port = LoopbackPorts.findFreePort();
         }
 
         Member toMember() {
@@ -148,17 +141,6 @@ final class TestGroup implements AutoCloseable {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));
-            }
-        }
-    }
-
-    private static int findFreePort() throws IOException {
-        while (true) {
-            try (ServerSocket socket =
-                    new ServerSocket(NEXT_PORT.incrementAndGet(), 1, InetAddress.getLoopbackAddress())) {
-                return socket.getLocalPort();
-            } catch (BindException _) {
-                // In use; try the next port.
             }
         }
     }

@@ -157,7 +157,7 @@ public record MirrorConfig(
         private @Nullable String url;
         private List<NodeAddress> origins = List.of();
         private List<NodeAddress> mirrors = List.of();
-        private ServerConfig server = ServerConfig.loopback(0);
+        private ServerConfig server = ServerConfig.ofLoopback(0);
         private @Nullable Long diskQuotaBytes;
         private @Nullable Long cacheBytes;
         private @Nullable String caCertificate;

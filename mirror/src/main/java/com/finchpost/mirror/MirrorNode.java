@@ -58,11 +58,11 @@ public final class MirrorNode implements AutoCloseable {
                 config.resolvePath("peers.json"), config.id(), config.region(), config.mirrors(), config.origins());
         PeerTable peers = directory.getPeerTable();
 
-        replica = new Replica(List.of(trustRoot), runtime.clock());
+        replica = new Replica(List.of(trustRoot), runtime.getClock());
         var trustStore = new TrustChainStore(config.resolvePath("trust.json"), trustRoot, replica::addTrustRoot);
         var holders = new HolderTable(peers, replica, transport, runtime);
         resources.register(holders::close);
-        var repair = new RepairService(replica, config.resolvePath("store"), holders, transport, server.metrics());
+        var repair = new RepairService(replica, config.resolvePath("store"), holders, transport, server.getMetrics());
         resources.register(repair::close);
         resources.register(replica::close);
         ReplicaEndpoints.registerMirror(
@@ -70,13 +70,13 @@ public final class MirrorNode implements AutoCloseable {
                 runtime,
                 replica,
                 config.cacheBytes(),
-                new TimeRelay(peers, holders, replica, transport, runtime, server.metrics()),
-                new Forwarder(holders, transport, runtime, server.metrics()),
+                new TimeRelay(peers, holders, replica, transport, runtime, server.getMetrics()),
+                new Forwarder(holders, transport, runtime, server.getMetrics()),
                 repair::getReadyShards);
 
         var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), repair);
         var sink = new StoreSink(replica, repair, directory, ownership);
-        server.router().get("/v1/manifest", TrafficClass.CLIENT, Handler.immediate(sink::serveManifest));
+        server.getRouter().get("/v1/manifest", TrafficClass.CLIENT, Handler.ofImmediate(sink::serveManifest));
         var synchronizer = new Synchronizer(
                 config.sync(),
                 new Synchronizer.Identity(trustRoot.policy().networkId(), key, config.computeUplinkMbps()),
@@ -87,7 +87,7 @@ public final class MirrorNode implements AutoCloseable {
                 transport,
                 runtime);
         resources.register(synchronizer::close);
-        var enroller = new Enroller(config, key, transport, runtime.clock());
+        var enroller = new Enroller(config, key, transport, runtime.getClock());
         statusService = new StatusService(
                 config, key.getVerifierKey(), server, replica, peers, synchronizer, ownership, enroller, runtime);
         statusService.registerRoutes();
@@ -112,7 +112,7 @@ public final class MirrorNode implements AutoCloseable {
 
     /** Returns the base URL of the listen address. */
     public String getUrl() {
-        return server.localUrl();
+        return server.getLocalUrl();
     }
 
     public Replica getReplica() {

@@ -36,40 +36,40 @@ final class OriginMonitor {
     }
 
     void register(HttpServer server, Executor executor) {
-        server.router()
+        server.getRouter()
                 .get(
                         OriginStatus.PATH,
                         TrafficClass.OPERATIONS,
-                        Handler.blocking(executor, _ -> JsonBodies.createResponse(getStatus())));
+                        Handler.ofBlocking(executor, _ -> JsonBodies.createResponse(getStatus())));
         server.setReadinessCheck(() -> Optional.ofNullable(getStatus().problem()));
-        Metrics metrics = server.metrics();
-        metrics.gauge(
+        Metrics metrics = server.getMetrics();
+        metrics.registerGauge(
                 "finchpost_origin_ready",
                 "1 if this node serves reads and accepts writes.",
                 () -> getStatus().ready() ? 1 : 0);
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_origin_leader",
                 "1 if this node leads the Raft group.",
                 () -> state.log().isLeader() ? 1 : 0);
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_origin_quorum",
                 "1 if this node is in contact with a majority.",
                 () -> state.log().hasQuorum() ? 1 : 0);
-        metrics.gauge("finchpost_origin_raft_term", "The Raft term.", () ->
+        metrics.registerGauge("finchpost_origin_raft_term", "The Raft term.", () ->
                 (double) state.log().getStatus().term());
-        metrics.gauge("finchpost_origin_signed_version", "The latest version that this node signed.", () ->
+        metrics.registerGauge("finchpost_origin_signed_version", "The latest version that this node signed.", () ->
                 (double) getStatus().signedVersion());
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_origin_signing_age_seconds",
                 "Time since this node signed a version, or since it started.",
                 () -> publisher.getSigningAgeMillis() / 1e3);
-        metrics.gauge("finchpost_origin_key_epoch", "The key epoch of the served root.", () ->
+        metrics.registerGauge("finchpost_origin_key_epoch", "The key epoch of the served root.", () ->
                 (double) getStatus().keyEpoch());
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_origin_clock_offset_seconds",
                 "This node's wall clock minus cluster time.",
                 () -> measureClockOffset().map(millis -> millis / 1e3).orElse(Double.NaN));
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_origin_store_bytes",
                 "Disk usage of the store.",
                 () -> state.machine()
@@ -77,7 +77,7 @@ final class OriginMonitor {
                         .map(store -> (double) store.records().getDiskUsageBytes())
                         .orElse(0.0));
         for (DirectoryEntry.Status status : DirectoryEntry.Status.values()) {
-            metrics.gauge(
+            metrics.registerGauge(
                     "finchpost_origin_mirrors",
                     "Mirrors in the directory.",
                     () -> (double) state.machine().getControl().listMirrorEntries().stream()
@@ -93,7 +93,7 @@ final class OriginMonitor {
         state.machine().getControl().listMirrorEntries().stream()
                 .map(DirectoryEntry::region)
                 .distinct()
-                .forEach(region -> metrics.gauge(
+                .forEach(region -> metrics.registerGauge(
                         "finchpost_origin_min_shard_copies",
                         "Online mirrors of a region that are assigned its rarest shard.",
                         () -> countRarestShard(region),

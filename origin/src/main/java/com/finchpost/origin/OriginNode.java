@@ -71,10 +71,10 @@ public final class OriginNode implements AutoCloseable {
         TrustRoot trustRoot = config.decodeTrustRoot();
         secret = ClusterSecret.readFile(files.getClusterSecretFile());
         server = HttpServer.create(config.server(), files.directory(), runtime);
-        clock = new ClusterClock(runtime.clock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        clock = new ClusterClock(runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
-        OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.metrics());
-        feed.register(server.router());
+        OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.getMetrics());
+        feed.register(server.getRouter());
         publisher = new VersionPublisher(replica, feed, config.settings());
 
         OriginStateMachine machine = new OriginStateMachine(files.getStoreDirectory(), secret, new MachineListener());
@@ -86,7 +86,7 @@ public final class OriginNode implements AutoCloseable {
         resources.register(server::close);
         state = new ReplicatedState(machine, log);
         time = new ClusterTime(clock, log);
-        monitor = new OriginMonitor(state, publisher, time, runtime.clock());
+        monitor = new OriginMonitor(state, publisher, time, runtime.getClock());
     }
 
     /** Starts a node and returns without waiting for its peers. */
@@ -108,7 +108,7 @@ public final class OriginNode implements AutoCloseable {
     }
 
     public String getUrl() {
-        return server.localUrl();
+        return server.getLocalUrl();
     }
 
     public OriginStatus getStatus() {
@@ -138,22 +138,23 @@ public final class OriginNode implements AutoCloseable {
         if (auditInterval.isPositive()) {
             HttpTransport transport = server.createTransport(
                     config.caCertificate(), AddressPolicy.of(config.allowPrivateAddresses(), List.of()));
-            MirrorAuditor auditor =
-                    new MirrorAuditor(state, time, transport, runtime.executor(), auditInterval, server.metrics());
+            MirrorAuditor auditor = new MirrorAuditor(
+                    state, time, transport, runtime.getExecutor(), auditInterval, server.getMetrics());
             tasks.startTask("auditor", auditInterval.dividedBy(AUDIT_ROUNDS_PER_INTERVAL), auditor::runRound);
             tasks.startTask("rebalancer", auditInterval, new ShardRebalancer(state, time)::rebalanceShards);
         }
     }
 
     private void startServer() throws IOException {
-        Router router = server.router();
+        Router router = server.getRouter();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        new WriteEndpoint(state, publisher.getSignedVersions(), writeExecutor, server.metrics()).registerRoutes(router);
-        new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.executor());
-        new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.executor());
+        new WriteEndpoint(state, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
+                .registerRoutes(router);
+        new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
+        new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
         BackupEndpoints backups = new BackupEndpoints(state, config.getFiles().getBackupDirectory());
-        backups.registerRoutes(router, runtime.executor());
+        backups.registerRoutes(router, runtime.getExecutor());
         tasks.startTask("backup-cleanup", BACKUP_CLEANUP_INTERVAL, backups::deleteIdleBackups);
         ReplicaEndpoints.registerOrigin(
                 server,
@@ -162,11 +163,11 @@ public final class OriginNode implements AutoCloseable {
                 LOOKUP_CACHE_BYTES,
                 batchRoot -> CompletableFuture.completedFuture(
                         publisher.requireTimeSigner().signTime(time.requireMillis(), batchRoot)));
-        monitor.register(server, runtime.executor());
+        monitor.register(server, runtime.getExecutor());
         tasks.startTask(
-                "region-gauges", REGION_DISCOVERY_INTERVAL, () -> monitor.registerRegionGauges(server.metrics()));
-        LongAdder failedReadCount = server.metrics()
-                .counter(
+                "region-gauges", REGION_DISCOVERY_INTERVAL, () -> monitor.registerRegionGauges(server.getMetrics()));
+        LongAdder failedReadCount = server.getMetrics()
+                .registerCounter(
                         "finchpost_origin_corrupt_reads_total",
                         "Reads that found the store damaged; rebuild this node's data.");
         replica.setCorruptionListener((_, _) -> failedReadCount.increment());

@@ -39,7 +39,7 @@ class DirectoryTest {
     private final SigningKey mirrorKey = SigningKey.generate("mirror");
 
     /** What the test's mirror does to the origin's answers that it relays. */
-    private volatile Function<byte[], Response> mirrorBehavior = Response::binary;
+    private volatile Function<byte[], Response> mirrorBehavior = Response::ofBinary;
 
     @TempDir
     private Path directory;
@@ -50,7 +50,7 @@ class DirectoryTest {
                 HttpServer mirror = startMirror(cluster)) {
             HttpResponse response = sendStatement(
                     cluster,
-                    createStatement(mirrorKey, "mirror", mirror.localUrl(), "europe", 1),
+                    createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1),
                     mirrorKey,
                     createInvitation(cluster, 1));
             DirectoryEntry entry = Json.decode(response.body(), DirectoryEntry.class);
@@ -58,18 +58,19 @@ class DirectoryTest {
             assertThat(entry.shards()).hasSize(entry.shardCount());
             awaitStatus(cluster, Status.ONLINE);
 
-            mirrorBehavior = _ -> Response.text(200, "a reverse proxy's default page");
+            mirrorBehavior = _ -> Response.ofText(200, "a reverse proxy's default page");
             awaitStatus(cluster, Status.OFFLINE);
-            mirrorBehavior = Response::binary;
+            mirrorBehavior = Response::ofBinary;
             awaitStatus(cluster, Status.ONLINE);
 
             mirrorBehavior = answer -> {
                 answer[answer.length - 1] ^= 1;
-                return Response.binary(answer);
+                return Response.ofBinary(answer);
             };
             awaitStatus(cluster, Status.DELISTED);
-            mirrorBehavior = Response::binary;
-            sendStatement(cluster, createStatement(mirrorKey, "mirror", mirror.localUrl(), "asia", 2), mirrorKey, null);
+            mirrorBehavior = Response::ofBinary;
+            sendStatement(
+                    cluster, createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "asia", 2), mirrorKey, null);
             await().atMost(TIMEOUT)
                     .untilAsserted(() -> assertThat(readDirectory(cluster))
                             .extracting(DirectoryEntry::region)
@@ -86,8 +87,8 @@ class DirectoryTest {
         try (OriginCluster cluster = OriginCluster.start(directory, 1);
                 HttpServer mirror = startMirror(cluster)) {
             SigningKey otherKey = SigningKey.generate("other");
-            MirrorStatement first = createStatement(mirrorKey, "mirror", mirror.localUrl(), "europe", 1);
-            MirrorStatement other = createStatement(otherKey, "other", mirror.localUrl() + "/other", "europe", 1);
+            MirrorStatement first = createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1);
+            MirrorStatement other = createStatement(otherKey, "other", mirror.getLocalUrl() + "/other", "europe", 1);
             String singleUse = createInvitation(cluster, 1);
             String multipleUse = createInvitation(cluster, 5);
             String expired = cluster.admin
@@ -111,7 +112,7 @@ class DirectoryTest {
                                     createStatement(otherKey, "mirror", other.url(), "europe", 9),
                                     otherKey,
                                     multipleUse)
-                            .bodyText())
+                            .getBodyText())
                     .contains("belongs to another key");
             assertThat(sendStatement(
                                     cluster,
@@ -143,22 +144,22 @@ class DirectoryTest {
                 HttpServer mirror = startMirror(cluster)) {
             HttpResponse response = sendStatement(
                     cluster,
-                    createStatement(mirrorKey, "mirror", mirror.localUrl(), "europe", 1),
+                    createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1),
                     mirrorKey,
                     createInvitation(cluster, 1));
-            assertThat(response.bodyText()).contains("names a private address");
+            assertThat(response.getBodyText()).contains("names a private address");
             assertThat(cluster.admin.fetchOverview().mirrors()).isEmpty();
         }
     }
 
     private HttpServer startMirror(OriginCluster cluster) throws IOException {
-        HttpServer server = HttpServer.create(ServerConfig.loopback(0), directory.resolve("mirror"), cluster.runtime);
-        server.router()
+        HttpServer server = HttpServer.create(ServerConfig.ofLoopback(0), directory.resolve("mirror"), cluster.runtime);
+        server.getRouter()
                 .get(
                         "/v1/lookup",
                         TrafficClass.CLIENT,
-                        Handler.blocking(
-                                cluster.runtime.executor(),
+                        Handler.ofBlocking(
+                                cluster.runtime.getExecutor(),
                                 request -> mirrorBehavior.apply(cluster.sendGet(NODE, "/v1/lookup?" + request.query())
                                         .body())));
         server.start();

@@ -40,11 +40,10 @@ import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.LoopbackPorts;
 import com.google.common.io.MoreFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -54,8 +53,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -69,9 +66,6 @@ final class OriginCluster implements AutoCloseable {
             {"company": "shop.example", "key": "score", "value": "4.5"}
             {"company": "shop.example", "key": "review/1", "value": "imported"}
             """;
-
-    private static final AtomicInteger NEXT_PORT =
-            new AtomicInteger(ThreadLocalRandom.current().nextInt(5_000, 9_000));
 
     final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
     final HttpTransport transport = runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
@@ -116,13 +110,13 @@ final class OriginCluster implements AutoCloseable {
     }
 
     static NodeSpec createNodeSpec(String id) {
-        int port = findFreePort();
+        int port = LoopbackPorts.findFreePort();
         return new NodeSpec(
                 id,
                 "europe",
                 "http://127.0.0.1:" + port,
-                ServerConfig.loopback(port),
-                "127.0.0.1:" + findFreePort(),
+                ServerConfig.ofLoopback(port),
+                "127.0.0.1:" + LoopbackPorts.findFreePort(),
                 null,
                 null);
     }
@@ -195,7 +189,7 @@ final class OriginCluster implements AutoCloseable {
                         () -> {
                             HttpResponse response = sendWrite(id, adminConfig.token(), transactions);
                             assertThat(response.status())
-                                    .as(response.bodyText())
+                                    .as(response.getBodyText())
                                     .isIn(200, 503);
                             return response.status() == 200
                                     ? Json.decode(response.body(), WriteResponse.class)
@@ -253,19 +247,5 @@ final class OriginCluster implements AutoCloseable {
                         readConfig(child.getFileName().toString()).cluster().runtimeDirectory()));
             }
         }
-    }
-
-    /** Picks below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-    private static int findFreePort() {
-        return await().pollDelay(Duration.ZERO)
-                .ignoreExceptions()
-                .until(
-                        () -> {
-                            try (ServerSocket socket = new ServerSocket(
-                                    NEXT_PORT.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-                                return socket.getLocalPort();
-                            }
-                        },
-                        port -> port > 0);
     }
 }

@@ -137,8 +137,8 @@ class WriteApiTest {
         HttpResponse withoutId = cluster.sendWrite(follower, token, Transaction.of(Operation.ofDeleteCompany(COMPANY)));
 
         assertThat(List.of(misspelled.status(), withoutId.status())).containsOnly(400);
-        assertThat(misspelled.bodyText()).contains("transactoins");
-        assertThat(withoutId.bodyText()).contains("transactions[0].id");
+        assertThat(misspelled.getBodyText()).contains("transactoins");
+        assertThat(withoutId.getBodyText()).contains("transactions[0].id");
     }
 
     @Test
@@ -156,7 +156,7 @@ class WriteApiTest {
 
         cluster.admin.executeCommand(new OperatorCommand.RevokeCredential("moderator-1"));
         assertThat(cluster.sendWrite(follower, moderator.token(), createPut("revoked", "score", "denied"))
-                        .bodyText())
+                        .getBodyText())
                 .contains("revoked");
         assertThat(cluster.sendWrite(follower, "wrong", createPut("wrong-token", "score", "denied"))
                         .status())

@@ -83,9 +83,9 @@ public final class Replica implements AutoCloseable {
      */
     public void publish(VersionHeader header, TopTree topTree, StoreSnapshot snapshot) {
         checkArgument(
-                topTree.rootHash().equals(header.dataRoot()),
+                topTree.getRootHash().equals(header.dataRoot()),
                 "topTree has root %s; version %s has %s",
-                topTree.rootHash(),
+                topTree.getRootHash(),
                 header.version(),
                 header.dataRoot());
 

@@ -51,39 +51,39 @@ public final class ReplicaEndpoints {
             TimeSource timeSource,
             SectionSource forwarder,
             Supplier<ReadyShards> readyShards) {
-        Router router = server.router();
+        Router router = server.getRouter();
         SectionCache sections =
-                new SectionCache(replica, forwarder, cacheBytes, runtime.diskExecutor(), server.metrics());
+                new SectionCache(replica, forwarder, cacheBytes, runtime.getDiskExecutor(), server.getMetrics());
         addQueryRoute(
                 router,
                 "/v1/lookup",
                 TrafficClass.CLIENT,
-                new LookupHandler(TreeId.DATA, replica, sections, runtime.scheduler()));
+                new LookupHandler(TreeId.DATA, replica, sections, runtime.getScheduler()));
         addQueryRoute(
                 router,
                 "/v1/directory",
                 TrafficClass.CLIENT,
-                new LookupHandler(TreeId.DIRECTORY, replica, sections, runtime.scheduler()));
+                new LookupHandler(TreeId.DIRECTORY, replica, sections, runtime.getScheduler()));
         addQueryRoute(router, SectionHandler.PATH, TrafficClass.FORWARDED, new SectionHandler(replica, sections));
-        router.get("/v1/root", TrafficClass.CLIENT, Handler.immediate(_ -> serveRoot(replica)));
+        router.get("/v1/root", TrafficClass.CLIENT, Handler.ofImmediate(_ -> serveRoot(replica)));
         router.get(
                 "/v1/trust",
                 TrafficClass.TIME,
-                Handler.immediate(request -> Response.binary(replica.getTrustChain()
+                Handler.ofImmediate(request -> Response.ofBinary(replica.getTrustChain()
                         .skipThrough(request.requireLongParameter("after"))
                         .encode())));
         router.get(
                 ReadyShards.PATH,
                 TrafficClass.SYNC,
-                Handler.immediate(_ -> Response.json(200, Json.encode(readyShards.get()))));
+                Handler.ofImmediate(_ -> Response.ofJson(200, Json.encode(readyShards.get()))));
 
-        NonceBatcher batcher = new NonceBatcher(timeSource, runtime.scheduler(), server.metrics());
+        NonceBatcher batcher = new NonceBatcher(timeSource, runtime.getScheduler(), server.getMetrics());
         router.get(
                 "/v1/time",
                 TrafficClass.TIME,
                 request -> batcher.proveNonce(BinaryParameters.requireHash(request, "nonce"))
-                        .thenApply(proof -> Response.binary(proof.encode())));
-        new RepairEndpoints(replica, runtime.executor(), server.metrics()).registerRoutes(router);
+                        .thenApply(proof -> Response.ofBinary(proof.encode())));
+        new RepairEndpoints(replica, runtime.getExecutor(), server.getMetrics()).registerRoutes(router);
     }
 
     private static void addQueryRoute(Router router, String path, TrafficClass trafficClass, Handler handler) {
@@ -92,7 +92,8 @@ public final class ReplicaEndpoints {
                 path,
                 trafficClass,
                 MAX_PARAMETER_BYTES,
-                request -> handler.handle(request.withQuery(request.bodyText().strip())));
+                request ->
+                        handler.handle(request.withQuery(request.getBodyText().strip())));
     }
 
     private static Response serveRoot(Replica replica) {
@@ -100,6 +101,6 @@ public final class ReplicaEndpoints {
         if (root == null) {
             throw new HttpException(503, "node has no signed root yet");
         }
-        return Response.text(200, root.getEncoded().toUtf8());
+        return Response.ofText(200, root.getEncoded().toUtf8());
     }
 }

@@ -39,7 +39,7 @@ class ReplicaEndpointsTest extends OriginTestBase {
 
         origin.sealVersion(List.of(TestOrigin.createPut(TestOrigin.createKey(1, 1), "other")));
         assertThat(origin.getServer().lookUpValue(SCORE_KEY)).isEqualTo("4@2");
-        assertThat(origin.getServer().getHttpServer().metrics().renderText())
+        assertThat(origin.getServer().getHttpServer().getMetrics().renderText())
                 .containsPattern("sections_total\\{source=\"store\"} 1\\b");
 
         origin.sealVersion(List.of(new Mutation.Delete(SCORE_KEY)));
@@ -162,7 +162,7 @@ class ReplicaEndpointsTest extends OriginTestBase {
         HttpResponse response = origin.getServer().sendGet(target).join();
 
         assertThat(response.status()).isEqualTo(400);
-        assertThat(response.bodyText()).contains(expectedMessage);
+        assertThat(response.getBodyText()).contains(expectedMessage);
     }
 
     private HttpResponse sendWithRoot(SignedRoot root) {

@@ -125,7 +125,7 @@ class ReplicaTest extends OriginTestBase {
 
         HttpResponse response = server.sendLookup(SCORE_QUERY, "").join();
         assertThat(response.status()).isEqualTo(503);
-        assertThat(response.retryAfter()).isPresent();
+        assertThat(response.getRetryAfter()).isPresent();
     }
 
     private Replica createReplica(InstantSource clock) {

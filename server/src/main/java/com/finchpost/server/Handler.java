@@ -21,12 +21,12 @@ public interface Handler {
     }
 
     /** Runs {@code handler}, which must not block, on the event loop. */
-    static Handler immediate(Synchronous handler) {
+    static Handler ofImmediate(Synchronous handler) {
         return request -> handler.handle(request).toFuture();
     }
 
-    /** Runs {@code handler} on {@code executor}, normally {@link NodeRuntime#executor}. */
-    static Handler blocking(Executor executor, Synchronous handler) {
+    /** Runs {@code handler} on {@code executor}, normally {@link NodeRuntime#getExecutor}. */
+    static Handler ofBlocking(Executor executor, Synchronous handler) {
         return request -> {
             CompletableFuture<Response> response = new CompletableFuture<>();
             executor.execute(() -> {

@@ -13,7 +13,7 @@ public final class HttpException extends RuntimeException {
         this.status = status;
     }
 
-    public int status() {
+    public int getStatus() {
         return status;
     }
 
@@ -21,7 +21,7 @@ public final class HttpException extends RuntimeException {
     public Response toResponse() {
         String message = String.valueOf(getMessage());
         return status == 429 || status == 503
-                ? Response.retryLater(status, 1, message)
-                : Response.text(status, message + "\n");
+                ? Response.ofRetryAfter(status, 1, message)
+                : Response.ofText(status, message + "\n");
     }
 }

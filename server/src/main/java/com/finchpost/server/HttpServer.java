@@ -62,13 +62,13 @@ public final class HttpServer implements AutoCloseable {
     private HttpServer(ServerConfig config, Path stateDirectory, NodeRuntime runtime) throws IOException {
         this.config = config;
         this.runtime = runtime;
-        router = new Router(runtime.handlerDecorator());
+        router = new Router(runtime.getHandlerDecorator());
         trafficMeter = new TrafficMeter(config.uplinkMbps(), metrics, System::nanoTime);
         monthlyTraffic = MonthlyTraffic.open(
                 stateDirectory.resolve("monthly-traffic"),
                 config.monthlyTrafficGb(),
-                trafficMeter::totalBytes,
-                runtime.clock());
+                trafficMeter::getTotalBytes,
+                runtime.getClock());
         monthlyTraffic.registerMetrics(metrics);
         ServerConfig.Acme acmeConfig = config.acme();
         acme = acmeConfig == null
@@ -76,23 +76,25 @@ public final class HttpServer implements AutoCloseable {
                 : new AcmeClient(
                         acmeConfig,
                         stateDirectory.resolve("acme"),
-                        runtime.clock(),
+                        runtime.getClock(),
                         (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
         admission = new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
         listener = new Listener(
-                runtime.eventLoops(),
-                runtime.serverCustomizer().andThen(trafficMeter),
+                runtime.getEventLoops(),
+                runtime.getServerCustomizer().andThen(trafficMeter),
                 tls,
                 new Dispatcher(router, admission, config, metrics));
-        router.get("/healthz", TrafficClass.OPERATIONS, Handler.immediate(request -> Response.text(200, "ok\n")));
+        router.get("/healthz", TrafficClass.OPERATIONS, Handler.ofImmediate(request -> Response.ofText(200, "ok\n")));
         router.get(
-                "/readyz", TrafficClass.OPERATIONS, Handler.blocking(runtime.executor(), request -> checkReadiness()));
+                "/readyz",
+                TrafficClass.OPERATIONS,
+                Handler.ofBlocking(runtime.getExecutor(), request -> checkReadiness()));
         router.get(
                 "/metrics",
                 TrafficClass.OPERATIONS,
-                Handler.blocking(
-                        runtime.executor(),
+                Handler.ofBlocking(
+                        runtime.getExecutor(),
                         request -> Response.of(
                                 200,
                                 "text/plain; version=0.0.4; charset=utf-8",
@@ -134,25 +136,25 @@ public final class HttpServer implements AutoCloseable {
         });
     }
 
-    public Router router() {
+    public Router getRouter() {
         return router;
     }
 
-    public Metrics metrics() {
+    public Metrics getMetrics() {
         return metrics;
     }
 
     /** Returns the byte counts since start. Traffic that does not use HTTP can be added to it. */
-    public TrafficMeter trafficMeter() {
+    public TrafficMeter getTrafficMeter() {
         return trafficMeter;
     }
 
-    public MonthlyTraffic monthlyTraffic() {
+    public MonthlyTraffic getMonthlyTraffic() {
         return monthlyTraffic;
     }
 
     /** Returns when the served certificate expires; empty for plain HTTP. */
-    public Optional<Instant> certificateExpiry() {
+    public Optional<Instant> getCertificateExpiry() {
         return tls == null ? Optional.empty() : tls.getExpiry();
     }
 
@@ -170,16 +172,16 @@ public final class HttpServer implements AutoCloseable {
     }
 
     /** Returns the bound port. Valid after {@link #start}. */
-    public int port() {
+    public int getPort() {
         return listener.getAddress().getPort();
     }
 
     /** Returns the base URL of the listen address, with loopback in place of a wildcard. Valid after {@link #start}. */
-    public String localUrl() {
+    public String getLocalUrl() {
         InetAddress address = listener.getAddress().getAddress();
         return (config.usesTls() ? "https://" : "http://")
                 + InetAddresses.toUriString(address.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : address)
-                + ":" + port();
+                + ":" + getPort();
     }
 
     /** Drains for at most 5 s; see {@link #close(Duration)}. */
@@ -205,7 +207,7 @@ public final class HttpServer implements AutoCloseable {
             return new ServerTls(
                     stateDirectory.resolve(files.certificateFile()), stateDirectory.resolve(files.keyFile()), metrics);
         }
-        return acme == null ? null : new ServerTls(acme.certificateFile(), acme.certificateFile(), metrics);
+        return acme == null ? null : new ServerTls(acme.getCertificateFile(), acme.getCertificateFile(), metrics);
     }
 
     /** Opens a second listener, the only plain HTTP off loopback, whose one route is the ACME challenge. */
@@ -214,9 +216,12 @@ public final class HttpServer implements AutoCloseable {
                 .get(
                         path,
                         TrafficClass.OPERATIONS,
-                        request -> Response.text(200, content).toFuture());
+                        request -> Response.ofText(200, content).toFuture());
         Listener challengeListener = new Listener(
-                runtime.eventLoops(), trafficMeter, null, new Dispatcher(challengeRouter, admission, config, metrics));
+                runtime.getEventLoops(),
+                trafficMeter,
+                null,
+                new Dispatcher(challengeRouter, admission, config, metrics));
         challengeListener.bind(resolveAddress(listen));
         return () -> challengeListener.close(Duration.ZERO);
     }
@@ -224,11 +229,11 @@ public final class HttpServer implements AutoCloseable {
     private Response checkReadiness() {
         Optional<String> problem =
                 monthlyTraffic.isExhausted() ? Optional.of(MonthlyTraffic.EXHAUSTED_MESSAGE) : readinessCheck.get();
-        return problem.map(message -> Response.retryLater(503, 1, message)).orElse(Response.text(200, "ready\n"));
+        return problem.map(message -> Response.ofRetryAfter(503, 1, message)).orElse(Response.ofText(200, "ready\n"));
     }
 
     private void startPeriodicTask(Duration interval, Runnable task) {
-        backgroundTasks.add(runtime.executor().submit(() -> {
+        backgroundTasks.add(runtime.getExecutor().submit(() -> {
             while (true) {
                 try {
                     task.run();

@@ -63,21 +63,21 @@ public final class Metrics {
     }
 
     /** Returns a counter. By convention, {@code name} starts with {@code finchpost_} and ends with {@code _total}. */
-    public LongAdder counter(String name, String help, String... labels) {
+    public LongAdder registerCounter(String name, String help, String... labels) {
         return (LongAdder)
                 getSeries(name, "counter", help).computeIfAbsent(formatLabels(labels), key -> new LongAdder());
     }
 
     /** Exposes a count that is kept elsewhere. */
-    public void counter(String name, String help, DoubleSupplier value, String... labels) {
+    public void registerCounter(String name, String help, DoubleSupplier value, String... labels) {
         getSeries(name, "counter", help).put(formatLabels(labels), value);
     }
 
-    public void gauge(String name, String help, DoubleSupplier value, String... labels) {
+    public void registerGauge(String name, String help, DoubleSupplier value, String... labels) {
         getSeries(name, "gauge", help).put(formatLabels(labels), value);
     }
 
-    public Histogram histogram(String name, String help, double[] upperBounds, String... labels) {
+    public Histogram registerHistogram(String name, String help, double[] upperBounds, String... labels) {
         return (Histogram) getSeries(name, "histogram", help)
                 .computeIfAbsent(formatLabels(labels), key -> new Histogram(upperBounds));
     }

@@ -86,12 +86,12 @@ public final class NodeRuntime implements AutoCloseable {
         return new NodeRuntime(shared, clock, handlerDecorator, clientCustomizer, serverCustomizer);
     }
 
-    public EventLoops eventLoops() {
+    public EventLoops getEventLoops() {
         return shared.eventLoops();
     }
 
     /** Returns the executor for blocking work, which starts a virtual thread per task. */
-    public ExecutorService executor() {
+    public ExecutorService getExecutor() {
         return shared.executor();
     }
 
@@ -99,17 +99,17 @@ public final class NodeRuntime implements AutoCloseable {
      * Returns the platform threads for storage calls. Those run native code, which pins the carrier of a virtual thread,
      * and a one-core node has only one carrier. The queue is unbounded, so callers limit their own tasks.
      */
-    public ExecutorService diskExecutor() {
+    public ExecutorService getDiskExecutor() {
         return shared.diskExecutor();
     }
 
     /** Returns the scheduler for timers. Its tasks run on the event loops and must not block. */
-    public ScheduledExecutorService scheduler() {
-        return shared.eventLoops().group();
+    public ScheduledExecutorService getScheduler() {
+        return shared.eventLoops().getGroup();
     }
 
     /** Returns the node's wall clock. Timeouts use {@link System#nanoTime} instead. */
-    public Clock clock() {
+    public Clock getClock() {
         return clock;
     }
 
@@ -127,14 +127,14 @@ public final class NodeRuntime implements AutoCloseable {
     HttpTransport createTransport(
             @Nullable String caCertificatePem, AddressPolicy addressPolicy, ChannelCustomizer customizer) {
         return new NettyTransport(
-                eventLoops(), getClientTls(caCertificatePem), addressPolicy, clientCustomizer.andThen(customizer));
+                getEventLoops(), getClientTls(caCertificatePem), addressPolicy, clientCustomizer.andThen(customizer));
     }
 
-    HandlerDecorator handlerDecorator() {
+    HandlerDecorator getHandlerDecorator() {
         return handlerDecorator;
     }
 
-    ChannelCustomizer serverCustomizer() {
+    ChannelCustomizer getServerCustomizer() {
         return serverCustomizer;
     }
 

@@ -55,22 +55,22 @@ public record Request(
     }
 
     /** Returns the first value of a header. */
-    public @Nullable String header(String name) {
+    public @Nullable String getHeader(String name) {
         CharSequence value = headers.get(name.toLowerCase(Locale.ROOT));
         return value == null ? null : value.toString();
     }
 
-    public String bodyText() {
+    public String getBodyText() {
         return new String(body, UTF_8);
     }
 
     /** Returns the decoded value of the route's {@code {name}} segment. It may contain a slash. */
-    public String pathParameter(String name) {
+    public String getPathParameter(String name) {
         return decodeValue(name, requireNonNull(pathParameters.get(name), name));
     }
 
     /** Returns the decoded first value of a query parameter. */
-    public @Nullable String parameter(String name) {
+    public @Nullable String getParameter(String name) {
         for (int start = 0; start < query.length(); ) {
             int separator = query.indexOf('&', start);
             int end = separator < 0 ? query.length() : separator;
@@ -85,7 +85,7 @@ public record Request(
 
     /** Returns a query parameter, or throws an {@link HttpException} with status 400 that names it. */
     public String requireParameter(String name) {
-        String value = parameter(name);
+        String value = getParameter(name);
         if (value == null) {
             throw new HttpException(400, "parameter " + name + " is missing");
         }
@@ -98,8 +98,8 @@ public record Request(
     }
 
     /** Like {@link #requireLongParameter}, but returns {@code defaultValue} if the parameter is absent. */
-    public long longParameter(String name, long defaultValue) {
-        String value = parameter(name);
+    public long getLongParameter(String name, long defaultValue) {
+        String value = getParameter(name);
         return value == null ? defaultValue : parseLong(name, value);
     }
 

@@ -42,43 +42,43 @@ public final class Response {
     }
 
     /** Returns status 200 with an {@code application/octet-stream} body. */
-    public static Response binary(byte[]... parts) {
+    public static Response ofBinary(byte[]... parts) {
         return new Response(200, BINARY_HEADERS, null, parts);
     }
 
-    public static Response binary(List<byte[]> parts) {
-        return binary(parts.toArray(byte[][]::new));
+    public static Response ofBinary(List<byte[]> parts) {
+        return ofBinary(parts.toArray(byte[][]::new));
     }
 
     public static Response of(int status, String contentType, byte[]... parts) {
         return new Response(status, createHeaders(contentType), null, parts);
     }
 
-    public static Response text(int status, String text) {
+    public static Response ofText(int status, String text) {
         return new Response(status, TEXT_HEADERS, null, text.getBytes(UTF_8));
     }
 
-    public static Response json(int status, byte[] json) {
+    public static Response ofJson(int status, byte[] json) {
         return new Response(status, JSON_HEADERS, null, json);
     }
 
-    public static Response json(int status, String json) {
-        return json(status, json.getBytes(UTF_8));
+    public static Response ofJson(int status, String json) {
+        return ofJson(status, json.getBytes(UTF_8));
     }
 
-    public static Response noContent() {
+    public static Response ofNoContent() {
         return new Response(204, BINARY_HEADERS, null);
     }
 
     /** Returns a text response, normally of status 429 or 503, with a {@code Retry-After} that browsers may read. */
-    public static Response retryLater(int status, long retryAfterSeconds, String message) {
-        return text(status, message + "\n")
+    public static Response ofRetryAfter(int status, long retryAfterSeconds, String message) {
+        return ofText(status, message + "\n")
                 .withHeader("retry-after", Long.toString(retryAfterSeconds))
                 .withHeader("access-control-expose-headers", "retry-after");
     }
 
     /** Returns status 200 with a streamed body. */
-    public static Response stream(String contentType, BodyStream stream) {
+    public static Response ofStream(String contentType, BodyStream stream) {
         return new Response(200, createHeaders(contentType), stream);
     }
 
@@ -99,31 +99,31 @@ public final class Response {
         return CompletableFuture.completedFuture(this);
     }
 
-    public int status() {
+    public int getStatus() {
         return status;
     }
 
     /** Returns the headers by lower-case name. */
-    public Map<String, String> headers() {
+    public Map<String, String> getHeaders() {
         return headers;
     }
 
     /** Returns the shared arrays of the body; none for a streamed body. */
-    public List<byte[]> parts() {
+    public List<byte[]> getParts() {
         return Arrays.asList(parts);
     }
 
-    /** Returns the total length of {@link #parts}. */
-    public int contentLength() {
+    /** Returns the total length of {@link #getParts}. */
+    public int getContentLength() {
         return contentLength;
     }
 
-    /** Returns a copy of the concatenated {@link #parts}. */
-    public byte[] body() {
+    /** Returns a copy of the concatenated {@link #getParts}. */
+    public byte[] getBody() {
         return Bytes.concat(parts);
     }
 
-    public @Nullable BodyStream bodyStream() {
+    public @Nullable BodyStream getBodyStream() {
         return stream;
     }
 

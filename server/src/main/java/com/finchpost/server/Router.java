@@ -49,7 +49,7 @@ public final class Router {
     public synchronized Router add(Route route, Handler handler) {
         checkArgument(route.path().startsWith("/"), "path %s does not start with a slash", route.path());
         checkArgument(
-                routes().stream()
+                getRoutes().stream()
                         .noneMatch(other -> other.method().equals(route.method())
                                 && other.path().equals(route.path())),
                 "duplicate route %s %s",
@@ -67,7 +67,7 @@ public final class Router {
     }
 
     /** Returns all routes, ordered by path and method. */
-    public List<Route> routes() {
+    public List<Route> getRoutes() {
         return Stream.concat(
                         matchesByPathAndMethod.values().stream().flatMap(matches -> matches.values().stream()),
                         templates.stream().map(Template::match))

@@ -112,7 +112,7 @@ public record ServerConfig(
         return new ServerConfig(listen, null, null, null, null, null, null);
     }
 
-    public static ServerConfig loopback(int port) {
+    public static ServerConfig ofLoopback(int port) {
         return of("127.0.0.1:" + port);
     }
 

@@ -20,7 +20,7 @@ public enum TrafficClass {
     REPAIR;
 
     /** Returns the value of the {@code class} label in metrics. */
-    public String label() {
+    public String getLabel() {
         return name().toLowerCase(Locale.ROOT);
     }
 }

@@ -8,10 +8,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.LoopbackPorts;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,14 +19,15 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Runs against Pebble, whose DNS server resolves every name to 127.0.0.1. */
 class AcmeTest extends ServerFixture {
-    private final List<Integer> ports = findFreePorts(6);
+    private final List<Integer> ports =
+            Stream.generate(LoopbackPorts::findFreePort).limit(6).toList();
     private final int acmePort = ports.get(0);
     private final int managementPort = ports.get(1);
     private final int challengePort = ports.get(2);
@@ -64,7 +64,7 @@ class AcmeTest extends ServerFixture {
                             return transport
                                     .send(HttpRequest.get("https://127.0.0.1:" + managementPort + "/roots/0"))
                                     .join()
-                                    .bodyText();
+                                    .getBodyText();
                         },
                         pem -> pem.contains("CERTIFICATE"));
     }
@@ -77,14 +77,14 @@ class AcmeTest extends ServerFixture {
         Path file = directory.resolve("acme/127.0.0.1/certificate.pem");
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                 .isEqualTo("rw-------");
-        Instant firstExpiry = first.certificateExpiry().orElseThrow();
+        Instant firstExpiry = first.getCertificateExpiry().orElseThrow();
 
         // Expiry has a resolution of 1 s.
         Thread.sleep(1100);
         Clock dayBeforeExpiry = Clock.fixed(firstExpiry.minus(Duration.ofDays(1)), ZoneOffset.UTC);
         HttpServer renewing = startServer(createAcmeConfig(challengePort), runtime.withClock(dayBeforeExpiry));
         await().atMost(TIMEOUT.multipliedBy(2))
-                .until(() -> renewing.certificateExpiry().orElseThrow().isAfter(firstExpiry));
+                .until(() -> renewing.getCertificateExpiry().orElseThrow().isAfter(firstExpiry));
         assertServesTrustedCertificate(renewing);
         renewing.close();
 
@@ -101,17 +101,17 @@ class AcmeTest extends ServerFixture {
 
     private void assertServesTrustedCertificate(HttpServer server) {
         HttpTransport transport = closeAfterTest(runtime.createTransport(rootPem, AddressPolicy.ALLOW_PRIVATE));
-        assertThat(sendGet(transport, server, "/hello").join().bodyText()).isEqualTo("hello");
+        assertThat(sendGet(transport, server, "/hello").join().getBodyText()).isEqualTo("hello");
     }
 
     private ServerConfig createAcmeConfig(int listenPort) {
-        return ServerConfig.loopback(0)
+        return ServerConfig.ofLoopback(0)
                 .withAcme(new ServerConfig.Acme(
                         List.of("mirror.test", "127.0.0.1"),
                         "operator@mirror.test",
                         "https://127.0.0.1:" + acmePort + "/dir",
                         "127.0.0.1:" + listenPort,
-                        authority.certificatePem()));
+                        authority.getCertificatePem()));
     }
 
     private Process startProcess(String... command) throws IOException {
@@ -122,16 +122,5 @@ class AcmeTest extends ServerFixture {
         Process process = builder.start();
         closeAfterTest(() -> process.destroyForcibly().waitFor());
         return process;
-    }
-
-    /** Keeps each socket open while it finds the rest, so that the ports are distinct. */
-    private static List<Integer> findFreePorts(int count) {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            List<Integer> ports = count == 1 ? new ArrayList<>() : findFreePorts(count - 1);
-            ports.add(socket.getLocalPort());
-            return ports;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -39,7 +39,7 @@ class Http1TransportTest extends ServerFixture {
                 .build();
         server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) context).context()));
-        server.setExecutor(runtime.executor());
+        server.setExecutor(runtime.getExecutor());
         server.start();
         closeAfterTest(() -> server.stop(0));
         url = "https://127.0.0.1:" + server.getAddress().getPort();
@@ -66,7 +66,7 @@ class Http1TransportTest extends ServerFixture {
                             HttpRequest.post(url, body.getBytes(UTF_8)).withTimeout(TIMEOUT)))
                     .toList();
             assertThat(responses)
-                    .extracting(response -> response.join().bodyText())
+                    .extracting(response -> response.join().getBodyText())
                     .containsExactly("a", "b", "c", "d", "e");
         }
         assertThat(clientPorts).hasSize(5);
@@ -106,10 +106,10 @@ class Http1TransportTest extends ServerFixture {
         HttpTransport transport = createTransport();
         assertThat(awaitFailure(transport.send(
                                 HttpRequest.get(url + "/truncated").withTimeout(TIMEOUT)))
-                        .reason())
+                        .getReason())
                 .isEqualTo(Reason.CONNECTION_LOST);
         assertThat(awaitFailure(transport.send(HttpRequest.get(url + "/endless").withTimeout(TIMEOUT)))
-                        .reason())
+                        .getReason())
                 .isEqualTo(Reason.RESPONSE_TOO_LARGE);
     }
 }

@@ -39,7 +39,7 @@ class HttpServerTest extends ServerFixture {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void bodiesOfAllSizesRoundTripOnOneConnection(boolean tls) throws Exception {
-        HttpServer server = startServer(tls ? createTlsConfig() : ServerConfig.loopback(0));
+        HttpServer server = startServer(tls ? createTlsConfig() : ServerConfig.ofLoopback(0));
         HttpTransport transport = createTransport();
         Random random = new Random(1);
         List<CompletableFuture<Integer>> mismatches = new ArrayList<>();
@@ -49,7 +49,7 @@ class HttpServerTest extends ServerFixture {
             byte[] body = new byte[size];
             random.nextBytes(body);
             mismatches.add(transport
-                    .send(HttpRequest.post(server.localUrl() + "/echo", body)
+                    .send(HttpRequest.post(server.getLocalUrl() + "/echo", body)
                             .withMaxResponseBytes(size)
                             .withTimeout(TIMEOUT))
                     .thenApply(response -> Arrays.mismatch(response.body(), body)));
@@ -63,18 +63,18 @@ class HttpServerTest extends ServerFixture {
     @EnumSource(names = {"HTTP_1_1", "HTTP_2"})
     void jdkClientReadsPartsStreamsAndUploads(HttpClient.Version version) throws Exception {
         HttpServer server = startServer(createTlsConfig());
-        server.router()
+        server.getRouter()
                 .get(
                         "/parts",
                         TrafficClass.CLIENT,
-                        request -> Response.binary(
+                        request -> Response.ofBinary(
                                         "ab".getBytes(UTF_8),
                                         new byte[0],
                                         "c".repeat(40_000).getBytes(UTF_8))
                                 .toFuture());
-        server.router().get("/stream", TrafficClass.CLIENT, request -> {
+        server.getRouter().get("/stream", TrafficClass.CLIENT, request -> {
             Iterator<String> chunks = List.of("one ", "two", "").iterator();
-            return Response.stream(
+            return Response.ofStream(
                             "text/plain",
                             () -> CompletableFuture.supplyAsync(
                                     () -> chunks.next().getBytes(UTF_8)))
@@ -82,11 +82,13 @@ class HttpServerTest extends ServerFixture {
         });
         SSLContext context = SSLContext.getInstance("TLS");
         context.init(
-                null, ClientTls.createTrustManagers(authority.certificatePem()).getTrustManagers(), null);
+                null,
+                ClientTls.createTrustManagers(authority.getCertificatePem()).getTrustManagers(),
+                null);
         try (HttpClient client =
                 HttpClient.newBuilder().version(version).sslContext(context).build()) {
             Function<String, java.net.http.HttpRequest.Builder> builder =
-                    path -> java.net.http.HttpRequest.newBuilder(URI.create(server.localUrl() + path))
+                    path -> java.net.http.HttpRequest.newBuilder(URI.create(server.getLocalUrl() + path))
                             .timeout(TIMEOUT);
             var head = client.send(builder.apply("/parts").HEAD().build(), BodyHandlers.ofString());
             assertThat(head.headers().firstValue("content-length")).contains("40002");
@@ -111,28 +113,28 @@ class HttpServerTest extends ServerFixture {
         ServerConfig.Tls files = authority.issueCertificate(
                 List.of("::1"), directory.resolve("certificate.pem"), directory.resolve("key.pem"));
         HttpServer server = startServer(ServerConfig.of("[::1]:0").withTls(files));
-        assertThat(server.localUrl()).startsWith("https://[::1]:");
-        assertThat(sendGet(createTransport(), server, "/hello").join().bodyText())
+        assertThat(server.getLocalUrl()).startsWith("https://[::1]:");
+        assertThat(sendGet(createTransport(), server, "/hello").join().getBodyText())
                 .isEqualTo("hello");
     }
 
     @Test
     void parametersAreDecodedAndBadOnesAreNamed() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
-        server.router()
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
+        server.getRouter()
                 .get(
                         "/items/{id}",
                         TrafficClass.CLIENT,
-                        Handler.immediate(request -> Response.text(
+                        Handler.ofImmediate(request -> Response.ofText(
                                 200,
-                                request.pathParameter("id") + "|" + request.requireParameter("q") + "|"
-                                        + request.longParameter("n", 7))));
+                                request.getPathParameter("id") + "|" + request.requireParameter("q") + "|"
+                                        + request.getLongParameter("n", 7))));
         HttpTransport transport = createTransport();
         assertThat(sendGet(transport, server, "/items/a%2Fb?qq=1&q=x%20y&q=z")
                         .join()
-                        .bodyText())
+                        .getBodyText())
                 .isEqualTo("a/b|x y|7");
-        assertThat(sendGet(transport, server, "/items/a?q&n=12").join().bodyText())
+        assertThat(sendGet(transport, server, "/items/a?q&n=12").join().getBodyText())
                 .isEqualTo("a||12");
         Map.of(
                         "?n=1",
@@ -145,33 +147,34 @@ class HttpServerTest extends ServerFixture {
                     HttpResponse response =
                             sendGet(transport, server, "/items/a" + query).join();
                     assertThat(response.status()).isEqualTo(400);
-                    assertThat(response.bodyText()).startsWith(message);
+                    assertThat(response.getBodyText()).startsWith(message);
                 });
     }
 
     @Test
     void requestsWithoutARouteGetPreflight405Or404() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
         HttpTransport transport = createTransport();
         assertThat(sendGet(transport, server, "/missing").join().status()).isEqualTo(404);
-        assertThat(sendGet(transport, server, "/echo").join().header("Allow")).isEqualTo("POST");
+        assertThat(sendGet(transport, server, "/echo").join().getHeader("Allow"))
+                .isEqualTo("POST");
         HttpResponse preflight = transport
-                .send(HttpRequest.of("OPTIONS", server.localUrl() + "/echo", new byte[0]))
+                .send(HttpRequest.of("OPTIONS", server.getLocalUrl() + "/echo", new byte[0]))
                 .join();
         assertThat(preflight.status()).isEqualTo(204);
-        assertThat(preflight.header("access-control-allow-methods")).isEqualTo("POST");
-        assertThat(server.router().routes())
+        assertThat(preflight.getHeader("access-control-allow-methods")).isEqualTo("POST");
+        assertThat(server.getRouter().getRoutes())
                 .extracting(Route::path)
                 .containsExactly("/echo", "/healthz", "/hello", "/metrics", "/readyz");
     }
 
     @Test
     void handlerFailureBecomes500WithoutItsMessage() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
-        server.router().get("/bug", TrafficClass.CLIENT, request -> {
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
+        server.getRouter().get("/bug", TrafficClass.CLIENT, request -> {
             throw new IllegalStateException("secret");
         });
-        server.router()
+        server.getRouter()
                 .get(
                         "/busy",
                         TrafficClass.CLIENT,
@@ -180,15 +183,15 @@ class HttpServerTest extends ServerFixture {
                         }));
         HttpResponse bug = sendGet(createTransport(), server, "/bug").join();
         assertThat(bug.status()).isEqualTo(500);
-        assertThat(bug.bodyText()).doesNotContain("secret");
-        assertThat(sendGet(createTransport(), server, "/busy").join().retryAfter())
+        assertThat(bug.getBodyText()).doesNotContain("secret");
+        assertThat(sendGet(createTransport(), server, "/busy").join().getRetryAfter())
                 .contains(Duration.ofSeconds(1));
     }
 
     @Test
     void pipelinedRequestsAreAnsweredInOrder() throws Exception {
         String response = exchangeRawText(
-                startServer(ServerConfig.loopback(0)),
+                startServer(ServerConfig.ofLoopback(0)),
                 "POST /echo HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 5\r\n\r\nfirst"
                         + "GET /hello HTTP/1.1\r\n\r\n".repeat(50)
                         + "POST /echo HTTP/1.1\r\nConnection: close\r\nContent-Length: 4\r\n\r\nlast");
@@ -205,14 +208,14 @@ class HttpServerTest extends ServerFixture {
     void forwardedHeaderIsUsedOnlyWhenConfiguredAndOnlyItsLastAddress() throws Exception {
         String request =
                 "GET /address HTTP/1.0\r\nX-Forwarded-For: 192.0.2.1\r\nX-Forwarded-For: 192.0.2.2, 192.0.2.3\r\n\r\n";
-        HttpServer direct = startServer(ServerConfig.loopback(0));
-        HttpServer proxied = startServer(ServerConfig.loopback(0).withForwardedHeader("X-Forwarded-For"));
+        HttpServer direct = startServer(ServerConfig.ofLoopback(0));
+        HttpServer proxied = startServer(ServerConfig.ofLoopback(0).withForwardedHeader("X-Forwarded-For"));
         for (HttpServer server : List.of(direct, proxied)) {
-            server.router()
+            server.getRouter()
                     .get(
                             "/address",
                             TrafficClass.CLIENT,
-                            received -> Response.text(
+                            received -> Response.ofText(
                                             200, received.clientAddress().getHostAddress())
                                     .toFuture());
         }
@@ -222,13 +225,13 @@ class HttpServerTest extends ServerFixture {
 
     @Test
     void readinessEndpointGivesTheReason() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
         assertThat(sendGet(createTransport(), server, "/readyz").join().status())
                 .isEqualTo(200);
         server.setReadinessCheck(() -> Optional.of("no fresh root"));
         HttpResponse response = sendGet(createTransport(), server, "/readyz").join();
         assertThat(response.status()).isEqualTo(503);
-        assertThat(response.bodyText()).contains("no fresh root");
+        assertThat(response.getBodyText()).contains("no fresh root");
         assertThat(sendGet(createTransport(), server, "/healthz").join().status())
                 .isEqualTo(200);
     }
@@ -236,11 +239,11 @@ class HttpServerTest extends ServerFixture {
     @Test
     void decoratorWrapsEachRoute() throws Exception {
         HttpServer server = startServer(
-                ServerConfig.loopback(0),
+                ServerConfig.ofLoopback(0),
                 runtime.withHandlerDecorator((route, handler) -> request -> handler.handle(request)
-                        .thenApply(response ->
-                                response.withBody(response.body(), route.path().getBytes(UTF_8)))));
-        assertThat(sendGet(createTransport(), server, "/hello").join().bodyText())
+                        .thenApply(response -> response.withBody(
+                                response.getBody(), route.path().getBytes(UTF_8)))));
+        assertThat(sendGet(createTransport(), server, "/hello").join().getBodyText())
                 .isEqualTo("hello/hello");
     }
 
@@ -248,40 +251,40 @@ class HttpServerTest extends ServerFixture {
     void drainCompletesRequestsEndsLongPollsAndRefusesConnections() throws Exception {
         HttpServer server = startServer(createTlsConfig());
         CompletableFuture<Response> writeResponse = new CompletableFuture<>();
-        server.router().get("/write", TrafficClass.WRITE, request -> writeResponse);
-        server.router().get("/poll", TrafficClass.SYNC, request -> new CompletableFuture<>());
+        server.getRouter().get("/write", TrafficClass.WRITE, request -> writeResponse);
+        server.getRouter().get("/poll", TrafficClass.SYNC, request -> new CompletableFuture<>());
         HttpTransport transport = createTransport();
         CompletableFuture<HttpResponse> write = sendGet(transport, server, "/write");
         CompletableFuture<HttpResponse> poll = sendGet(transport, server, "/poll");
         awaitMetric(server, "finchpost_http_active_requests", 2);
 
         CompletableFuture<Void> closed =
-                CompletableFuture.runAsync(() -> server.close(TIMEOUT.multipliedBy(2)), runtime.executor());
+                CompletableFuture.runAsync(() -> server.close(TIMEOUT.multipliedBy(2)), runtime.getExecutor());
         assertThat(poll.join().status()).isEqualTo(503);
-        assertThat(awaitFailure(sendGet(transport, server, "/hello")).reason())
+        assertThat(awaitFailure(sendGet(transport, server, "/hello")).getReason())
                 .isEqualTo(TransportException.Reason.CONNECT_FAILED);
         assertThat(closed).isNotDone();
-        writeResponse.complete(Response.text(200, "saved"));
-        assertThat(write.join().bodyText()).isEqualTo("saved");
+        writeResponse.complete(Response.ofText(200, "saved"));
+        assertThat(write.join().getBodyText()).isEqualTo("saved");
         assertThat(closed).succeedsWithin(TIMEOUT);
     }
 
     @Test
     void drainTimeoutClosesAStalledRequest() throws Exception {
         HttpServer server = startServer(createTlsConfig());
-        server.router().get("/stall", TrafficClass.CLIENT, request -> new CompletableFuture<>());
+        server.getRouter().get("/stall", TrafficClass.CLIENT, request -> new CompletableFuture<>());
         CompletableFuture<HttpResponse> stalled = sendGet(createTransport(), server, "/stall");
         awaitMetric(server, "finchpost_http_active_requests", 1);
         server.close(Duration.ofMillis(100));
-        assertThat(awaitFailure(stalled).reason()).isEqualTo(TransportException.Reason.CONNECTION_LOST);
+        assertThat(awaitFailure(stalled).getReason()).isEqualTo(TransportException.Reason.CONNECTION_LOST);
     }
 
     @Test
     void plainHttpOffLoopbackAndOccupiedPortAreRefusedByName() throws Exception {
         assertThatThrownBy(() -> HttpServer.create(ServerConfig.of("0.0.0.0:0"), directory, runtime))
                 .hasMessageContaining("0.0.0.0:0 is not on loopback");
-        int port = startServer(ServerConfig.loopback(0)).port();
-        assertThatThrownBy(() -> startServer(ServerConfig.loopback(port)))
+        int port = startServer(ServerConfig.ofLoopback(0)).getPort();
+        assertThatThrownBy(() -> startServer(ServerConfig.ofLoopback(port)))
                 .hasMessageContaining("cannot listen on 127.0.0.1:" + port);
     }
 }

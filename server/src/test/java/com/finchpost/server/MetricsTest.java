@@ -9,10 +9,10 @@ class MetricsTest {
     @Test
     void textFormatEscapesLabelsAndAccumulatesBuckets() {
         Metrics metrics = new Metrics();
-        metrics.counter("a_total", "A counter.", "peer", "x\"\\\ny").add(2);
-        metrics.counter("a_total", "A counter.", "peer", "x\"\\\ny").increment();
-        metrics.gauge("b", "A gauge.", () -> Double.POSITIVE_INFINITY);
-        Metrics.Histogram histogram = metrics.histogram("c_seconds", "A histogram.", new double[] {0.5, 1});
+        metrics.registerCounter("a_total", "A counter.", "peer", "x\"\\\ny").add(2);
+        metrics.registerCounter("a_total", "A counter.", "peer", "x\"\\\ny").increment();
+        metrics.registerGauge("b", "A gauge.", () -> Double.POSITIVE_INFINITY);
+        Metrics.Histogram histogram = metrics.registerHistogram("c_seconds", "A histogram.", new double[] {0.5, 1});
         List.of(0.5, 0.75, 3.0).forEach(histogram::observe);
         assertThat(metrics.renderText()).isEqualTo("""
                 # HELP a_total A counter.

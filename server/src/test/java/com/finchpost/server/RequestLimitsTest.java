@@ -33,19 +33,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestLimitsTest extends ServerFixture {
     private static final ServerConfig SHORT_TIMEOUT =
-            ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, null, 1000));
-    private static final Response LARGE_RESPONSE = Response.binary(new byte[16 << 20]);
+            ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 1000));
+    private static final Response LARGE_RESPONSE = Response.ofBinary(new byte[16 << 20]);
     private static final String HELLO = "GET /hello HTTP/1.0\r\n\r\n";
 
     @Test
     void oversizedAndMalformedHttp1RequestsGetANamedError() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
-        server.router()
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
+        server.getRouter()
                 .post(
                         "/small",
                         TrafficClass.CLIENT,
                         10,
-                        request -> Response.noContent().toFuture());
+                        request -> Response.ofNoContent().toFuture());
         assertThat(exchangeRawText(server, "GET /" + "a".repeat(20_000) + " HTTP/1.1\r\n\r\n"))
                 .startsWith("HTTP/1.1 414")
                 .contains("exceeds 16384 bytes");
@@ -67,7 +67,7 @@ class RequestLimitsTest extends ServerFixture {
     @Test
     void refusedBodyIsNotParsedAsARequest() throws Exception {
         String response = exchangeRawText(
-                startServer(ServerConfig.loopback(0)),
+                startServer(ServerConfig.ofLoopback(0)),
                 "GET /healthz HTTP/1.1\r\nContent-Length: " + HELLO.length() + "\r\n\r\n" + HELLO);
         assertThat(response).startsWith("HTTP/1.1 413").doesNotContain("hello");
     }
@@ -78,14 +78,14 @@ class RequestLimitsTest extends ServerFixture {
         HttpTransport transport = createTransport();
         for (int repetition = 0; repetition < 20; repetition++) {
             assertThat(transport
-                            .send(HttpRequest.post(server.localUrl() + "/echo", new byte[8 << 20])
+                            .send(HttpRequest.post(server.getLocalUrl() + "/echo", new byte[8 << 20])
                                     .withTimeout(TIMEOUT))
                             .join()
                             .status())
                     .isEqualTo(413);
         }
         assertThat(transport
-                        .send(HttpRequest.post(server.localUrl() + "/echo", new byte[1 << 20])
+                        .send(HttpRequest.post(server.getLocalUrl() + "/echo", new byte[1 << 20])
                                 .withTimeout(TIMEOUT))
                         .join()
                         .body())
@@ -121,11 +121,11 @@ class RequestLimitsTest extends ServerFixture {
     void clientThatStopsReadingIsDisconnectedWithBoundedBuffering() throws Exception {
         HttpServer server = startServer(SHORT_TIMEOUT);
         CompletableFuture<Boolean> streamClosed = new CompletableFuture<>();
-        server.router()
+        server.getRouter()
                 .get(
                         "/endless",
                         TrafficClass.CLIENT,
-                        request -> Response.stream("text/plain", new BodyStream() {
+                        request -> Response.ofStream("text/plain", new BodyStream() {
                                     @Override
                                     public CompletableFuture<byte[]> readChunk() {
                                         return CompletableFuture.completedFuture(new byte[2048]);
@@ -139,14 +139,14 @@ class RequestLimitsTest extends ServerFixture {
                                 .toFuture());
         openSocket(server, "127.0.0.1").getOutputStream().write("GET /endless HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
         assertThat(streamClosed).succeedsWithin(TIMEOUT);
-        assertThat(server.trafficMeter().sentBytes()).isLessThan(64 << 20);
+        assertThat(server.getTrafficMeter().getSentBytes()).isLessThan(64 << 20);
     }
 
     @Test
     void http2ClientThatResetsStreamsWithoutReadingIsDisconnected() throws Exception {
         HttpServer server =
-                startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, null, 600_000)));
-        server.router().get("/", TrafficClass.CLIENT, request -> LARGE_RESPONSE.toFuture());
+                startServer(ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 600_000)));
+        server.getRouter().get("/", TrafficClass.CLIENT, request -> LARGE_RESPONSE.toFuture());
         OutputStream output = openSocket(server, "127.0.0.1").getOutputStream();
         output.write("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".getBytes(US_ASCII));
         // SETTINGS and WINDOW_UPDATE for 1 GiB windows, then a GET whose response fills the socket buffers.
@@ -171,7 +171,8 @@ class RequestLimitsTest extends ServerFixture {
 
     @Test
     void connectionFloodLeavesRoomForAnotherClient() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(20, null, 60_000)));
+        HttpServer server =
+                startServer(ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(20, null, 60_000)));
         for (int index = 0; index < 50; index++) {
             openSocket(server, "127.0.0.2");
         }
@@ -182,32 +183,32 @@ class RequestLimitsTest extends ServerFixture {
     @Test
     void requestFloodIsShedAndCancellingDoesNotRefundIt() throws Exception {
         HttpServer server =
-                startServer(ServerConfig.loopback(0).withLimits(new ServerConfig.Limits(null, 100, 60_000)));
+                startServer(ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, 100, 60_000)));
         CompletableFuture<Response> slowResponse = new CompletableFuture<>();
-        server.router().get("/slow", TrafficClass.CLIENT, request -> slowResponse);
+        server.getRouter().get("/slow", TrafficClass.CLIENT, request -> slowResponse);
         HttpTransport flooder = createTransport();
         var responses = IntStream.range(0, 500)
                 .mapToObj(index -> sendGet(flooder, server, "/slow"))
                 .toList();
-        assertThat(responses.getLast().join().retryAfter()).contains(Duration.ofSeconds(1));
+        assertThat(responses.getLast().join().getRetryAfter()).contains(Duration.ofSeconds(1));
         awaitMetric(server, "finchpost_http_shed_requests_total", 420);
         assertAnotherClientIsServed(server);
 
         responses.forEach(response -> response.cancel(false));
         assertThat(sendGet(flooder, server, "/hello").join().status()).isEqualTo(429);
         assertThat(sendGet(flooder, server, "/healthz").join().status()).isEqualTo(200);
-        slowResponse.complete(Response.noContent());
+        slowResponse.complete(Response.ofNoContent());
         awaitMetric(server, "finchpost_http_active_requests", 0);
     }
 
     @Test
     void saturatedEventLoopShedsLookupsThenConnectionsAndRecovers() throws Exception {
         HttpServer server =
-                startServer(ServerConfig.loopback(0), closeAfterTest(NodeRuntime.create(EventLoops.create(1))));
-        server.router().get("/costly", TrafficClass.CLIENT, request -> {
+                startServer(ServerConfig.ofLoopback(0), closeAfterTest(NodeRuntime.create(EventLoops.create(1))));
+        server.getRouter().get("/costly", TrafficClass.CLIENT, request -> {
             // Stands for CPU time on the event loop.
             Thread.sleep(request.requireLongParameter("millis"));
-            return Response.noContent().toFuture();
+            return Response.ofNoContent().toFuture();
         });
         Socket peer = openSocket(server, "127.0.0.1");
         peer.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
@@ -215,7 +216,7 @@ class RequestLimitsTest extends ServerFixture {
                 Stream.generate(this::createTransport).limit(3).toList();
         for (var stage : List.of(Map.entry(100, "requests"), Map.entry(300, "connections"))) {
             BooleanSupplier hasShed =
-                    () -> server.metrics().getTotal("finchpost_http_shed_" + stage.getValue() + "_total") > 0;
+                    () -> server.getMetrics().getTotal("finchpost_http_shed_" + stage.getValue() + "_total") > 0;
             var loads = clients.stream()
                     .map(client -> CompletableFuture.runAsync(
                             () -> {
@@ -226,7 +227,7 @@ class RequestLimitsTest extends ServerFixture {
                                             .join();
                                 }
                             },
-                            runtime.executor()))
+                            runtime.getExecutor()))
                     .toList();
             loads.forEach(load -> assertThat(load).succeedsWithin(TIMEOUT));
         }
@@ -241,22 +242,22 @@ class RequestLimitsTest extends ServerFixture {
     @Test
     void fullUplinkShedsLookupsAndServesSync() throws Exception {
         // 100 KB/s, so each response adds 5 s of backlog.
-        HttpServer server = startServer(ServerConfig.loopback(0).withUplinkMbps(0.8));
-        server.router()
+        HttpServer server = startServer(ServerConfig.ofLoopback(0).withUplinkMbps(0.8));
+        server.getRouter()
                 .get(
                         "/page",
                         TrafficClass.CLIENT,
-                        request -> Response.binary(new byte[500_000]).toFuture());
-        server.router()
+                        request -> Response.ofBinary(new byte[500_000]).toFuture());
+        server.getRouter()
                 .get(
                         "/delta",
                         TrafficClass.SYNC,
-                        request -> Response.noContent().toFuture());
+                        request -> Response.ofNoContent().toFuture());
         HttpTransport transport = createTransport();
         HttpResponse shed = await().atMost(TIMEOUT)
                 .until(() -> sendGet(transport, server, "/page").join(), response -> response.status() != 200);
-        assertThat(shed.bodyText()).contains("uplink_mbps");
-        assertThat(shed.header("access-control-expose-headers")).isEqualTo("retry-after");
+        assertThat(shed.getBodyText()).contains("uplink_mbps");
+        assertThat(shed.getHeader("access-control-expose-headers")).isEqualTo("retry-after");
         assertThat(sendGet(transport, server, "/delta").join().status()).isEqualTo(204);
     }
 
@@ -265,32 +266,32 @@ class RequestLimitsTest extends ServerFixture {
         Files.writeString(directory.resolve("monthly-traffic"), "finchpost traffic 1\n2030-96 5\n");
         NodeRuntime afterTenDays =
                 runtime.withClock(Clock.fixed(Instant.parse("2030-06-11T00:00:00Z"), ZoneOffset.UTC));
-        HttpServer server = startServer(ServerConfig.loopback(0).withMonthlyTrafficGb(3.0), afterTenDays);
-        assertThat(server.monthlyTraffic().usedBytes()).isEqualTo(1_000_000_000);
+        HttpServer server = startServer(ServerConfig.ofLoopback(0).withMonthlyTrafficGb(3.0), afterTenDays);
+        assertThat(server.getMonthlyTraffic().getUsedBytes()).isEqualTo(1_000_000_000);
     }
 
     @Test
     void monthlyCapCountsOutgoingRequestsSurvivesRestartAndEndsWithTheMonth() throws Exception {
-        ServerConfig config = ServerConfig.loopback(0).withMonthlyTrafficGb(0.001);
+        ServerConfig config = ServerConfig.ofLoopback(0).withMonthlyTrafficGb(0.001);
         Function<String, NodeRuntime> runtimeAt =
                 date -> runtime.withClock(Clock.fixed(Instant.parse(date + "T00:00:00Z"), ZoneOffset.UTC));
-        HttpServer peer = startServer(ServerConfig.loopback(0));
+        HttpServer peer = startServer(ServerConfig.ofLoopback(0));
         HttpServer capped = startServer(config, runtimeAt.apply("2030-05-10"));
         HttpTransport outgoing = capped.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
         for (HttpServer target : List.of(capped, peer)) {
             HttpTransport source = target.equals(peer) ? outgoing : createTransport();
-            assertThat(source.send(HttpRequest.post(target.localUrl() + "/echo", new byte[260_000]))
+            assertThat(source.send(HttpRequest.post(target.getLocalUrl() + "/echo", new byte[260_000]))
                             .join()
                             .status())
                     .isEqualTo(200);
         }
-        assertThat(awaitFailure(sendGet(outgoing, peer, "/hello")).reason())
+        assertThat(awaitFailure(sendGet(outgoing, peer, "/hello")).getReason())
                 .isEqualTo(TransportException.Reason.TRAFFIC_CAP);
         capped.close();
 
         for (String date : List.of("2030-05-31", "2030-04-30")) {
             HttpServer restarted = startServer(config, runtimeAt.apply(date));
-            assertThat(sendGet(createTransport(), restarted, "/hello").join().bodyText())
+            assertThat(sendGet(createTransport(), restarted, "/hello").join().getBodyText())
                     .contains("monthly_traffic_gb");
             assertThat(sendGet(createTransport(), restarted, "/readyz").join().status())
                     .isEqualTo(503);

@@ -54,7 +54,7 @@ abstract class ServerFixture {
     }
 
     ServerConfig createTlsConfig() throws IOException {
-        return ServerConfig.loopback(0)
+        return ServerConfig.ofLoopback(0)
                 .withTls(authority.issueCertificate(
                         List.of("127.0.0.1"), directory.resolve("certificate.pem"), directory.resolve("key.pem")));
     }
@@ -67,25 +67,26 @@ abstract class ServerFixture {
     HttpServer startServer(ServerConfig config, NodeRuntime nodeRuntime) throws IOException {
         HttpServer server = HttpServer.create(config, directory, nodeRuntime);
         closeAfterTest(() -> server.close(Duration.ZERO));
-        server.router().get("/hello", TrafficClass.CLIENT, Handler.immediate(request -> Response.text(200, "hello")));
-        server.router()
+        server.getRouter()
+                .get("/hello", TrafficClass.CLIENT, Handler.ofImmediate(request -> Response.ofText(200, "hello")));
+        server.getRouter()
                 .post(
                         "/echo",
                         TrafficClass.WRITE,
                         4 << 20,
-                        Handler.blocking(runtime.executor(), request -> Response.binary(request.body())));
+                        Handler.ofBlocking(runtime.getExecutor(), request -> Response.ofBinary(request.body())));
         server.start();
         return server;
     }
 
     HttpTransport createTransport() {
-        return closeAfterTest(runtime.createTransport(authority.certificatePem(), AddressPolicy.ALLOW_PRIVATE));
+        return closeAfterTest(runtime.createTransport(authority.getCertificatePem(), AddressPolicy.ALLOW_PRIVATE));
     }
 
     /** Opens a plain connection from {@code sourceAddress}, any address in 127.0.0.0/8. */
     Socket openSocket(HttpServer server, String sourceAddress) throws IOException {
         Socket socket =
-                new Socket(InetAddress.getLoopbackAddress(), server.port(), InetAddress.ofLiteral(sourceAddress), 0);
+                new Socket(InetAddress.getLoopbackAddress(), server.getPort(), InetAddress.ofLiteral(sourceAddress), 0);
         socket.setSoTimeout((int) TIMEOUT.toMillis());
         return closeAfterTest(socket);
     }
@@ -98,7 +99,7 @@ abstract class ServerFixture {
     }
 
     static CompletableFuture<HttpResponse> sendGet(HttpTransport transport, HttpServer server, String target) {
-        return transport.send(HttpRequest.get(server.localUrl() + target).withTimeout(TIMEOUT));
+        return transport.send(HttpRequest.get(server.getLocalUrl() + target).withTimeout(TIMEOUT));
     }
 
     static TransportException awaitFailure(CompletableFuture<HttpResponse> response) {
@@ -111,6 +112,6 @@ abstract class ServerFixture {
         await().atMost(TIMEOUT)
                 .pollInterval(Duration.ofMillis(10))
                 .untilAsserted(() ->
-                        assertThat(server.metrics().getTotal(name)).as(name).isEqualTo(expected));
+                        assertThat(server.getMetrics().getTotal(name)).as(name).isEqualTo(expected));
     }
 }

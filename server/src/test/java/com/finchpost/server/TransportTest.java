@@ -27,45 +27,45 @@ class TransportTest extends ServerFixture {
     void requestsBeyondTheStreamLimitWaitOnTheSameConnection() throws Exception {
         HttpServer server = startServer(createTlsConfig());
         CompletableFuture<Response> released = new CompletableFuture<>();
-        server.router()
+        server.getRouter()
                 .get(
                         "/poll",
                         TrafficClass.SYNC,
-                        request -> released.thenApply(ignored -> Response.text(200, request.query())));
+                        request -> released.thenApply(ignored -> Response.ofText(200, request.query())));
         HttpTransport transport = createTransport();
-        assertThat(transport.isConnected(server.localUrl())).isFalse();
+        assertThat(transport.isConnected(server.getLocalUrl())).isFalse();
         var responses = IntStream.range(0, 1500)
                 .mapToObj(index -> sendGet(transport, server, "/poll?" + index))
                 .toList();
         awaitMetric(server, "finchpost_http_active_requests", 1024);
-        released.complete(Response.noContent());
+        released.complete(Response.ofNoContent());
         for (int index = 0; index < responses.size(); index++) {
-            assertThat(responses.get(index).join().bodyText()).isEqualTo(Integer.toString(index));
+            assertThat(responses.get(index).join().getBodyText()).isEqualTo(Integer.toString(index));
         }
-        assertThat(transport.isConnected(server.localUrl() + "/any?path")).isTrue();
+        assertThat(transport.isConnected(server.getLocalUrl() + "/any?path")).isTrue();
         awaitMetric(server, "finchpost_http_accepted_connections_total", 1);
     }
 
     @Test
     void endlessAndOversizedBodiesFailButKeepTheConnection() throws Exception {
         HttpServer server = startServer(createTlsConfig());
-        server.router()
+        server.getRouter()
                 .get(
                         "/endless",
                         TrafficClass.CLIENT,
-                        request -> Response.stream(
+                        request -> Response.ofStream(
                                         "text/plain", () -> CompletableFuture.completedFuture(new byte[8192]))
                                 .toFuture());
-        server.router()
+        server.getRouter()
                 .get(
                         "/large",
                         TrafficClass.CLIENT,
-                        request -> Response.binary(new byte[(1 << 20) + 1]).toFuture());
+                        request -> Response.ofBinary(new byte[(1 << 20) + 1]).toFuture());
         HttpTransport transport = createTransport();
         for (int repetition = 0; repetition < 20; repetition++) {
-            assertThat(awaitFailure(sendGet(transport, server, "/endless")).reason())
+            assertThat(awaitFailure(sendGet(transport, server, "/endless")).getReason())
                     .isEqualTo(Reason.RESPONSE_TOO_LARGE);
-            assertThat(awaitFailure(sendGet(transport, server, "/large")).reason())
+            assertThat(awaitFailure(sendGet(transport, server, "/large")).getReason())
                     .isEqualTo(Reason.RESPONSE_TOO_LARGE);
         }
         assertThat(sendGet(transport, server, "/hello").join().status()).isEqualTo(200);
@@ -75,31 +75,31 @@ class TransportTest extends ServerFixture {
 
     @Test
     void timeoutCoversATricklingBody() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
         Executor delayed = CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS);
-        server.router()
+        server.getRouter()
                 .get(
                         "/trickle",
                         TrafficClass.CLIENT,
-                        request -> Response.stream(
+                        request -> Response.ofStream(
                                         "text/plain", () -> CompletableFuture.supplyAsync(() -> new byte[1], delayed))
                                 .toFuture());
         HttpRequest request =
-                HttpRequest.get(server.localUrl() + "/trickle?q=private").withTimeout(Duration.ofMillis(500));
+                HttpRequest.get(server.getLocalUrl() + "/trickle?q=private").withTimeout(Duration.ofMillis(500));
         TransportException failure = awaitFailure(createTransport().send(request));
-        assertThat(failure.reason()).isEqualTo(Reason.TIMEOUT);
+        assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
         assertThat(failure).hasMessageContaining("500 ms").hasMessageNotContaining("private");
         awaitMetric(server, "finchpost_http_active_requests", 0);
     }
 
     @Test
     void cancellingManyRequestsClosesTheirStreamsOnly() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
-        server.router()
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
+        server.getRouter()
                 .get(
                         "/silent",
                         TrafficClass.CLIENT,
-                        request -> Response.stream("text/plain", CompletableFuture::new)
+                        request -> Response.ofStream("text/plain", CompletableFuture::new)
                                 .toFuture());
         HttpTransport transport = createTransport();
         var responses = IntStream.range(0, 1000)
@@ -116,7 +116,7 @@ class TransportTest extends ServerFixture {
     void silentPeerIsDetectedWhileALongPollToALivePeerContinues() throws Exception {
         AtomicBoolean dropInput = new AtomicBoolean();
         HttpServer dead = startServer(
-                ServerConfig.loopback(0),
+                ServerConfig.ofLoopback(0),
                 runtime.withServerCustomizer((channel, address) -> channel.pipeline()
                         .addLast(new ChannelInboundHandlerAdapter() {
                             @Override
@@ -128,9 +128,9 @@ class TransportTest extends ServerFixture {
                                 }
                             }
                         })));
-        HttpServer live = startServer(ServerConfig.loopback(0));
+        HttpServer live = startServer(ServerConfig.ofLoopback(0));
         CompletableFuture<Response> pollResponse = new CompletableFuture<>();
-        live.router().get("/poll", TrafficClass.SYNC, request -> pollResponse);
+        live.getRouter().get("/poll", TrafficClass.SYNC, request -> pollResponse);
         HttpTransport transport = createTransport();
         CompletableFuture<HttpResponse> poll = sendGet(transport, live, "/poll");
         awaitMetric(live, "finchpost_http_active_requests", 1);
@@ -138,10 +138,10 @@ class TransportTest extends ServerFixture {
 
         dropInput.set(true);
         HttpRequest request =
-                HttpRequest.post(dead.localUrl() + "/echo", new byte[1]).withTimeout(TIMEOUT.multipliedBy(2));
-        assertThat(awaitFailure(transport.send(request)).reason()).isEqualTo(Reason.CONNECTION_LOST);
-        assertThat(transport.isConnected(dead.localUrl())).isFalse();
-        pollResponse.complete(Response.noContent());
+                HttpRequest.post(dead.getLocalUrl() + "/echo", new byte[1]).withTimeout(TIMEOUT.multipliedBy(2));
+        assertThat(awaitFailure(transport.send(request)).getReason()).isEqualTo(Reason.CONNECTION_LOST);
+        assertThat(transport.isConnected(dead.getLocalUrl())).isFalse();
+        pollResponse.complete(Response.ofNoContent());
         assertThat(poll.join().status()).isEqualTo(204);
         awaitMetric(live, "finchpost_http_accepted_connections_total", 1);
     }
@@ -152,8 +152,9 @@ class TransportTest extends ServerFixture {
         HttpTransport transport = createTransport();
         assertThat(sendGet(transport, first, "/hello").join().status()).isEqualTo(200);
         first.close(Duration.ZERO);
-        assertThat(awaitFailure(sendGet(transport, first, "/hello")).reason()).isEqualTo(Reason.CONNECT_FAILED);
-        HttpServer second = startServer(createTlsConfig().withListen("127.0.0.1:" + first.port()));
+        assertThat(awaitFailure(sendGet(transport, first, "/hello")).getReason())
+                .isEqualTo(Reason.CONNECT_FAILED);
+        HttpServer second = startServer(createTlsConfig().withListen("127.0.0.1:" + first.getPort()));
         assertThat(sendGet(transport, second, "/hello").join().status()).isEqualTo(200);
     }
 
@@ -161,11 +162,11 @@ class TransportTest extends ServerFixture {
     void onlyTheSameTransportResumesATlsSession() throws Exception {
         HttpServer server = startServer(createTlsConfig());
         ToDoubleFunction<HttpTransport> measureSentBytes = transport -> {
-            long before = server.trafficMeter().sentBytes();
+            long before = server.getTrafficMeter().getSentBytes();
             assertThat(sendGet(transport, server, "/hello").join().status()).isEqualTo(200);
             transport.closeConnections();
             awaitMetric(server, "finchpost_http_connections", 0);
-            return (double) (server.trafficMeter().sentBytes() - before);
+            return (double) (server.getTrafficMeter().getSentBytes() - before);
         };
         HttpTransport returning = createTransport();
         double fullHandshake = measureSentBytes.applyAsDouble(returning);
@@ -180,9 +181,9 @@ class TransportTest extends ServerFixture {
         HttpTransport withoutAuthority = closeAfterTest(runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE));
         assertThat(awaitFailure(sendGet(withoutAuthority, server, "/hello")))
                 .hasMessageContaining("TLS handshake failed");
-        TransportException wrongName =
-                awaitFailure(createTransport().send(HttpRequest.get("https://localhost:" + server.port() + "/hello")));
-        assertThat(wrongName.reason()).isEqualTo(Reason.CONNECT_FAILED);
+        TransportException wrongName = awaitFailure(
+                createTransport().send(HttpRequest.get("https://localhost:" + server.getPort() + "/hello")));
+        assertThat(wrongName.getReason()).isEqualTo(Reason.CONNECT_FAILED);
         awaitMetric(server, "finchpost_http_accepted_connections_total", 2);
         awaitMetric(server, "finchpost_http_requests_total", 0);
     }
@@ -191,10 +192,11 @@ class TransportTest extends ServerFixture {
     void privateAddressIsRefusedInEverySpellingUnlessItsUrlIsExempt() throws Exception {
         HttpServer server = startServer(createTlsConfig());
         HttpTransport transport = closeAfterTest(runtime.createTransport(
-                authority.certificatePem(), AddressPolicy.of(false, List.of(server.localUrl()))));
+                authority.getCertificatePem(), AddressPolicy.of(false, List.of(server.getLocalUrl()))));
         for (String host : List.of("localhost", "[::ffff:127.0.0.1]", "2130706433")) {
-            assertThat(awaitFailure(transport.send(HttpRequest.get("https://" + host + ":" + server.port() + "/hello")))
-                            .reason())
+            assertThat(awaitFailure(transport.send(
+                                    HttpRequest.get("https://" + host + ":" + server.getPort() + "/hello")))
+                            .getReason())
                     .as(host)
                     .isEqualTo(Reason.ADDRESS_REFUSED);
         }
@@ -205,7 +207,7 @@ class TransportTest extends ServerFixture {
     @Test
     void malformedUrlFailsItsFuture() throws Exception {
         String authorityPart =
-                "127.0.0.1:" + startServer(ServerConfig.loopback(0)).port();
+                "127.0.0.1:" + startServer(ServerConfig.ofLoopback(0)).getPort();
         for (String url : List.of(
                 "",
                 authorityPart,
@@ -213,7 +215,7 @@ class TransportTest extends ServerFixture {
                 "http://user@" + authorityPart,
                 "http://" + authorityPart + "/a\r\nb: c")) {
             assertThat(awaitFailure(createTransport().send(HttpRequest.get(url)))
-                            .reason())
+                            .getReason())
                     .as(url)
                     .isEqualTo(Reason.ADDRESS_REFUSED);
         }
@@ -221,14 +223,15 @@ class TransportTest extends ServerFixture {
 
     @Test
     void closeFailsPendingAndLaterRequests() throws Exception {
-        HttpServer server = startServer(ServerConfig.loopback(0));
-        server.router().get("/stall", TrafficClass.CLIENT, request -> new CompletableFuture<>());
+        HttpServer server = startServer(ServerConfig.ofLoopback(0));
+        server.getRouter().get("/stall", TrafficClass.CLIENT, request -> new CompletableFuture<>());
         HttpTransport transport = createTransport();
         CompletableFuture<HttpResponse> pending = sendGet(transport, server, "/stall");
         awaitMetric(server, "finchpost_http_active_requests", 1);
         transport.close();
-        assertThat(awaitFailure(pending).reason()).isEqualTo(Reason.CLOSED);
-        assertThat(awaitFailure(sendGet(transport, server, "/hello")).reason()).isEqualTo(Reason.CLOSED);
+        assertThat(awaitFailure(pending).getReason()).isEqualTo(Reason.CLOSED);
+        assertThat(awaitFailure(sendGet(transport, server, "/hello")).getReason())
+                .isEqualTo(Reason.CLOSED);
         awaitMetric(server, "finchpost_http_connections", 0);
     }
 }

@@ -49,7 +49,7 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
 
     @Override
     public int getBucketBits(TreeId tree) {
-        return getTopTree(tree).bucketBits();
+        return getTopTree(tree).getBucketBits();
     }
 
     @Override

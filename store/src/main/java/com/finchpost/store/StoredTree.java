@@ -36,7 +36,7 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
     }
 
     byte[] encodeBucketKey(KeySpace keySpace, int bucketIndex) {
-        return keySpace.encodeBucketKey(id, topTree.bucketBits(), bucketIndex);
+        return keySpace.encodeBucketKey(id, topTree.getBucketBits(), bucketIndex);
     }
 
     @Nullable

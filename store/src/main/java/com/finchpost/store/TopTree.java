@@ -94,7 +94,7 @@ public final class TopTree implements TopTreeView {
         return builder.build();
     }
 
-    public int bucketBits() {
+    public int getBucketBits() {
         return bucketBits;
     }
 
@@ -102,7 +102,7 @@ public final class TopTree implements TopTreeView {
         return 1 << bucketBits;
     }
 
-    public Hash rootHash() {
+    public Hash getRootHash() {
         return root.hash();
     }
 

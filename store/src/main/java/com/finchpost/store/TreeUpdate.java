@@ -57,7 +57,7 @@ final class TreeUpdate {
 
     void clearBuckets(int fromBucket, int toBucket) {
         Objects.checkFromToIndex(fromBucket, toBucket, uneditedHashes.getBucketCount());
-        int bucketBits = uneditedHashes.bucketBits();
+        int bucketBits = uneditedHashes.getBucketBits();
         cachedTopTree = null;
         buckets.subMap(fromBucket, toBucket).clear();
         int[] storedBuckets =
@@ -86,7 +86,7 @@ final class TreeUpdate {
     }
 
     Bytes readValue(TrieLeaf leaf) {
-        BucketUpdate bucket = buckets.get(leaf.key().partitionHash().getBucketIndex(uneditedHashes.bucketBits()));
+        BucketUpdate bucket = buckets.get(leaf.key().partitionHash().getBucketIndex(uneditedHashes.getBucketBits()));
         return bucket == null ? base.readValue(leaf) : bucket.readValue(leaf);
     }
 
@@ -108,7 +108,8 @@ final class TreeUpdate {
     /** Range deletions go first: the changes that preceded them have already been dropped from this update. */
     void writeChanges(EngineBatch batch) {
         for (BucketRange range : clearedRanges) {
-            KeySpace.deleteBuckets(batch, base.id(), uneditedHashes.bucketBits(), range.fromBucket(), range.toBucket());
+            KeySpace.deleteBuckets(
+                    batch, base.id(), uneditedHashes.getBucketBits(), range.fromBucket(), range.toBucket());
         }
         processBuckets(buckets.values(), BucketUpdate::encodePages);
         buckets.values().forEach(bucket -> bucket.writeValues(batch));
@@ -117,7 +118,7 @@ final class TreeUpdate {
 
     private BucketUpdate selectBucket(Mutation mutation) {
         return buckets.computeIfAbsent(
-                mutation.partitionHash().getBucketIndex(uneditedHashes.bucketBits()),
+                mutation.partitionHash().getBucketIndex(uneditedHashes.getBucketBits()),
                 bucketIndex -> new BucketUpdate(base, bucketIndex, uneditedHashes.getBucketHash(bucketIndex)));
     }
 

@@ -118,7 +118,7 @@ class CrashRecoveryTest {
             for (int index = 0; index < commitCount; index++) {
                 createBatch(index).forEach(mutation -> ReferenceTree.applyMutation(model, mutation));
             }
-            assertThat(snapshot.getTopTree(TreeId.DATA).rootHash())
+            assertThat(snapshot.getTopTree(TreeId.DATA).getRootHash())
                     .isEqualTo(new ReferenceTree(BUCKET_BITS, model).getRoot());
             assertThat(StoreFixtures.readAllRecords(store)).isEqualTo(model);
             return commitCount;

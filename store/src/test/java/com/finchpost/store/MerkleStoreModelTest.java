@@ -157,7 +157,7 @@ class MerkleStoreModelTest {
     private void assertProofsMatch(Version version) throws VerificationException {
         StoreSnapshot snapshot = version.snapshot();
         ReferenceTree expected = version.expected();
-        assertThat(snapshot.getTopTree(TreeId.DATA).rootHash()).isEqualTo(expected.getRoot());
+        assertThat(snapshot.getTopTree(TreeId.DATA).getRootHash()).isEqualTo(expected.getRoot());
         for (int index = 0; index < 8; index++) {
             Query query = new Query(Stream.generate(this::createRange)
                     .limit(1 + random.nextInt(4))

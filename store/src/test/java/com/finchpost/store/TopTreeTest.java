@@ -48,12 +48,12 @@ class TopTreeTest {
         TopTree tree = TopTree.createEmpty(4);
 
         assertThatThrownBy(() -> tree.getBucketHash(16)).isInstanceOf(IndexOutOfBoundsException.class);
-        assertThatThrownBy(() -> tree.withBucketHashes(Map.of(16, tree.rootHash())))
+        assertThatThrownBy(() -> tree.withBucketHashes(Map.of(16, tree.getRootHash())))
                 .isInstanceOf(IndexOutOfBoundsException.class);
     }
 
     private static void assertSameNodes(TopTree actual, ReferenceTree expected) {
-        for (int depth = 0; depth <= actual.bucketBits(); depth++) {
+        for (int depth = 0; depth <= actual.getBucketBits(); depth++) {
             for (int index = 0; index < (1 << depth); index++) {
                 assertThat(actual.getNodeHash(depth, index)).isEqualTo(expected.getNodeHash(depth, index));
             }

@@ -44,7 +44,7 @@ public final class EventLoops implements AutoCloseable {
     }
 
     /** Returns the loops, which also serve as a {@code ScheduledExecutorService} for non-blocking tasks. */
-    public EventLoopGroup group() {
+    public EventLoopGroup getGroup() {
         return group;
     }
 

@@ -16,17 +16,17 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record HttpResponse(int status, Map<String, String> headers, byte[] body) {
-    public @Nullable String header(String name) {
+    public @Nullable String getHeader(String name) {
         return headers.get(name.toLowerCase(Locale.ROOT));
     }
 
-    public String bodyText() {
+    public String getBodyText() {
         return new String(body, UTF_8);
     }
 
     /** Returns {@code Retry-After} if it is a number of seconds. The server is untrusted, so callers cap it. */
-    public Optional<Duration> retryAfter() {
-        return Optional.ofNullable(header("retry-after"))
+    public Optional<Duration> getRetryAfter() {
+        return Optional.ofNullable(getHeader("retry-after"))
                 .map(Ints::tryParse)
                 .filter(seconds -> seconds >= 0)
                 .map(Duration::ofSeconds);

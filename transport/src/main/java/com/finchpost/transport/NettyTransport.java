@@ -75,7 +75,7 @@ public final class NettyTransport implements HttpTransport {
 
     private ConnectionPool createPool(String prefix) {
         Endpoint endpoint = Endpoint.parse(prefix);
-        EventLoop loop = eventLoops.group().next();
+        EventLoop loop = eventLoops.getGroup().next();
         return new ConnectionPool(
                 endpoint, loop, new Connector(endpoint, loop, eventLoops, tls, addressPolicy, customizer));
     }

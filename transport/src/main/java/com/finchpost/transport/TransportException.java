@@ -29,7 +29,7 @@ public final class TransportException extends IOException {
         this.reason = reason;
     }
 
-    public Reason reason() {
+    public Reason getReason() {
         return reason;
     }
 

@@ -83,7 +83,7 @@ final class ClosedLoopLoad {
             }
         }
         CompletableFuture<?> finished = CompletableFuture.allOf(streams.toArray(CompletableFuture<?>[]::new));
-        eventLoops.group().forEach(loop -> busyPollUntil((SingleThreadEventLoop) loop, finished));
+        eventLoops.getGroup().forEach(loop -> busyPollUntil((SingleThreadEventLoop) loop, finished));
         streams.stream().map(CompletableFuture::join).toList().forEach(HttpTransport::close);
         Throwable failure = run.failure;
         if (failure != null) {

@@ -2,8 +2,8 @@ package com.finchpost.benchmark.mirror;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.harness.cluster.Polling;
+import com.finchpost.transport.LoopbackPorts;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;

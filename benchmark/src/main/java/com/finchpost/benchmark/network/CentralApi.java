@@ -67,15 +67,16 @@ final class CentralApi implements SimulatedClient.Factory, Closeable {
         CertificateAuthority authority = CertificateAuthority.create("central API");
         ServerConfig.Tls tls = authority.issueCertificate(
                 List.of("127.0.0.1"), directory.resolve("certificate.pem"), directory.resolve("key.pem"));
-        server = HttpServer.create(ServerConfig.loopback(0).withTls(tls), directory, runtime);
-        server.router()
+        server = HttpServer.create(ServerConfig.ofLoopback(0).withTls(tls), directory, runtime);
+        server.getRouter()
                 .get(
                         "/page",
                         TrafficClass.CLIENT,
-                        Handler.immediate(request -> pages.getOrDefault(request.requireParameter("company"), absence)));
+                        Handler.ofImmediate(
+                                request -> pages.getOrDefault(request.requireParameter("company"), absence)));
         server.start();
-        clientTls = ClientTls.create(authority.certificatePem());
-        address = new NodeAddress("central", server.localUrl(), SERVER_REGION, 1);
+        clientTls = ClientTls.create(authority.getCertificatePem());
+        address = new NodeAddress("central", server.getLocalUrl(), SERVER_REGION, 1);
     }
 
     @Override
@@ -113,7 +114,7 @@ final class CentralApi implements SimulatedClient.Factory, Closeable {
     }
 
     private static Response encodePage(PageBody page) {
-        return Response.binary(CompressedBlock.encode(Json.encode(page)));
+        return Response.ofBinary(CompressedBlock.encode(Json.encode(page)));
     }
 
     private CompanyPage decodePage(String company, HttpResponse response) {

@@ -31,7 +31,7 @@ public final class ProofBenchmark {
         for (int index = 0; index < lookupCount; index++) {
             ProofWorkload.Lookup lookup = lookups.get();
             BucketQuery bucket =
-                    lookup.query().splitByBucket(topTree.bucketBits()).getFirst();
+                    lookup.query().splitByBucket(topTree.getBucketBits()).getFirst();
             long startNanos = System.nanoTime();
             ProofNode proof = prover.apply(bucket);
             long provedNanos = System.nanoTime();

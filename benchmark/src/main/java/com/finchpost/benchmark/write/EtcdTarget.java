@@ -2,8 +2,8 @@ package com.finchpost.benchmark.write;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.transport.LoopbackPorts;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -33,15 +33,15 @@ class ClosedLoopLoadTest {
 
     @Test
     void shedResponsesAreNotCountedAsAnswers() throws IOException {
-        ClosedLoopLoad.Totals totals = runLoad(
-                index -> index % 4 == 0 ? Response.retryLater(503, 1, "overloaded") : Response.text(200, "correct"));
+        ClosedLoopLoad.Totals totals = runLoad(index ->
+                index % 4 == 0 ? Response.ofRetryAfter(503, 1, "overloaded") : Response.ofText(200, "correct"));
         assertThat(totals.answerCount()).isEqualTo(750);
         assertThat(totals.shedCount()).isEqualTo(250);
     }
 
     @Test
     void oneWrongAnswerFailsTheRun() {
-        assertThatThrownBy(() -> runLoad(index -> Response.text(200, index == 500 ? "tampered" : "correct")))
+        assertThatThrownBy(() -> runLoad(index -> Response.ofText(200, index == 500 ? "tampered" : "correct")))
                 .isInstanceOf(IllegalStateException.class)
                 .hasMessageContaining("tampered");
     }
@@ -63,17 +63,17 @@ class ClosedLoopLoadTest {
 
     private ClosedLoopLoad.Totals runLoad(IntFunction<Response> responses) throws IOException {
         try (NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
-                HttpServer server = HttpServer.create(ServerConfig.loopback(0), directory, runtime)) {
+                HttpServer server = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime)) {
             AtomicInteger nextIndex = new AtomicInteger();
-            server.router()
+            server.getRouter()
                     .get(
                             "/",
                             TrafficClass.OPERATIONS,
                             _ -> responses.apply(nextIndex.getAndIncrement()).toFuture());
             server.start();
-            return new ClosedLoopLoad(runtime.eventLoops(), runtime.getClientTls(null))
+            return new ClosedLoopLoad(runtime.getEventLoops(), runtime.getClientTls(null))
                     .runLoad(
-                            new MeasuredServer("test", ProcessHandle.current(), server.localUrl() + "/?q="),
+                            new MeasuredServer("test", ProcessHandle.current(), server.getLocalUrl() + "/?q="),
                             index -> Workload.getReferenceQuery(DATASET, index),
                             (_, body) -> assertThat(body).asString(UTF_8).isEqualTo("correct"),
                             new ClosedLoopLoad.Concurrency(1, 4, Integer.MAX_VALUE),

@@ -38,7 +38,7 @@ final class NodeProber implements AutoCloseable {
 
     void recordRoot(NodeAddress node) throws InterruptedException {
         long start = HistoryWriter.readTime();
-        String root = fetchPath(node, "/v1/root").map(HttpResponse::bodyText).orElse(null);
+        String root = fetchPath(node, "/v1/root").map(HttpResponse::getBodyText).orElse(null);
         history.appendEvent(new Event.Probe(node.id(), start, HistoryWriter.readTime(), root));
     }
 
@@ -54,7 +54,7 @@ final class NodeProber implements AutoCloseable {
 
     void recordLoad(NodeAddress origin) throws InterruptedException {
         fetchPath(origin, "/metrics").ifPresent(response -> {
-            Map<String, Double> metrics = ClusterProbe.parseMetrics(response.bodyText());
+            Map<String, Double> metrics = ClusterProbe.parseMetrics(response.getBodyText());
             long count = Stream.of("client", "forwarded")
                     .map(name -> "finchpost_http_requests_total{class=\"" + name + "\"}")
                     .mapToLong(sample ->

@@ -1,8 +1,8 @@
 package com.finchpost.cli.bench;
 
-import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.benchmark.mirror.MirrorBenchmark;
 import com.finchpost.benchmark.mirror.Workload;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
 import java.io.IOException;
@@ -11,9 +11,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(name = "mirror", description = "Measure lookups per second on one mirror core, against nginx and bare Netty.")
 public final class MirrorBenchCommand extends PrintingCommand implements Callable<Integer> {
@@ -66,7 +64,7 @@ public final class MirrorBenchCommand extends PrintingCommand implements Callabl
                 runCount,
                 Duration.ofSeconds(runSeconds),
                 Duration.ofSeconds(warmupSeconds));
-        Figures figures = MirrorBenchmark.run(settings, spec.commandLine().getErr()::println);
+        Figures figures = MirrorBenchmark.run(settings, getErrorOutput()::println);
         getOutput().println(figures.format(json));
         return 0;
     }

@@ -1,7 +1,7 @@
 package com.finchpost.cli.bench;
 
-import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.benchmark.mirror.ShardBenchmark;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
@@ -10,10 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "shard",

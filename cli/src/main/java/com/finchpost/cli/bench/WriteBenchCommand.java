@@ -2,9 +2,9 @@ package com.finchpost.cli.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.benchmark.write.ClosedLoopWrites;
 import com.finchpost.benchmark.write.WriteBenchmark;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.origin.config.OriginSettings;
@@ -13,9 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "write",
@@ -73,8 +71,7 @@ public final class WriteBenchCommand extends PrintingCommand implements Callable
                     new OriginSettings(versionIntervalMillis, null, null, null),
                     ClosedLoopWrites.parse(originLoad),
                     etcdLoads.stream().map(ClosedLoopWrites::parse).toList());
-            getOutput()
-                    .println(benchmark.run(spec.commandLine().getErr()::println).format(json));
+            getOutput().println(benchmark.run(getErrorOutput()::println).format(json));
         } finally {
             DurableFiles.deleteRecursively(directory);
         }

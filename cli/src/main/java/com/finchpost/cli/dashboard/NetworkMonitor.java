@@ -78,7 +78,7 @@ final class NetworkMonitor implements AutoCloseable {
                         header.networkId(),
                         header.keyEpoch(),
                         header.version(),
-                        runtime.clock().millis() - header.timestampMillis(),
+                        runtime.getClock().millis() - header.timestampMillis(),
                         Limits.MAX_ROOT_AGE_MILLIS);
         return new NetworkSnapshot(root, origins, egressHistory, survey, directoryError);
     }

@@ -38,7 +38,7 @@ final class OriginProbe {
     /** Returns null for the first reading, and after a restart has reset the counter. */
     private @Nullable Double measureEgressMbps() throws ExecutionException, InterruptedException {
         HttpRequest request = HttpRequest.get(url + "/metrics").withTimeout(TIMEOUT);
-        Matcher sample = SENT_BYTES.matcher(transport.send(request).get().bodyText());
+        Matcher sample = SENT_BYTES.matcher(transport.send(request).get().getBodyText());
         if (!sample.find()) {
             return null;
         }

@@ -157,7 +157,7 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
         try (NodeRuntime runtime = NodeRuntime.create();
                 HttpTransport transport =
                         runtime.createTransport(config.caCertificate(), config.createAddressPolicy())) {
-            return new Enroller(config, config.readKey(), transport, runtime.clock())
+            return new Enroller(config, config.readKey(), transport, runtime.getClock())
                     .submitStatement(
                             config.origins().stream().map(NodeAddress::url).toList(), invitationSecret);
         }

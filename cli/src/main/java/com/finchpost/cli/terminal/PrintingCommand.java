@@ -12,4 +12,8 @@ public abstract class PrintingCommand {
     protected final PrintWriter getOutput() {
         return spec.commandLine().getOut();
     }
+
+    protected final PrintWriter getErrorOutput() {
+        return spec.commandLine().getErr();
+    }
 }

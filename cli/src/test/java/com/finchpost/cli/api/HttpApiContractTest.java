@@ -107,7 +107,8 @@ class HttpApiContractTest {
                 HttpResponse response = sendRequest(
                         endpoint.method().equals("GET") ? HttpRequest.get(url) : HttpRequest.post(url, new byte[0]));
 
-                DOCUMENT.checkResponse(endpoint, response.status(), response.header("content-type"), response.body());
+                DOCUMENT.checkResponse(
+                        endpoint, response.status(), response.getHeader("content-type"), response.body());
                 assertThat(response.status()).as(url).isNotEqualTo(500);
                 assertThat(response.status() == 401).as(url).isEqualTo(DOCUMENT.requiresToken(endpoint));
             }
@@ -125,7 +126,10 @@ class HttpApiContractTest {
             Response response = exchange.response();
             DOCUMENT.checkRequest(exchange.endpoint(), exchange.request());
             DOCUMENT.checkResponse(
-                    exchange.endpoint(), response.status(), response.headers().get("content-type"), response.body());
+                    exchange.endpoint(),
+                    response.getStatus(),
+                    response.getHeaders().get("content-type"),
+                    response.getBody());
         }
     }
 
@@ -243,7 +247,7 @@ class HttpApiContractTest {
                     .computeIfAbsent(node, _ -> ConcurrentHashMap.newKeySet())
                     .add(endpoint);
             return request -> handler.handle(request).thenApply(response -> {
-                if (response.status() < 300) {
+                if (response.getStatus() < 300) {
                     successfulExchanges.add(new Exchange(node, endpoint, request, response));
                 }
                 return response;
@@ -253,7 +257,7 @@ class HttpApiContractTest {
 
     private static String fetchText(String nodeId, String target) {
         return sendUntilSuccess(HttpRequest.get(cluster.getNode(nodeId).url() + target))
-                .bodyText();
+                .getBodyText();
     }
 
     private static HttpResponse sendUntilSuccess(HttpRequest request) {

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import com.finchpost.cli.CommandResult;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.files.JsonFiles;
-import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
 import com.finchpost.origin.OriginNode;
@@ -26,6 +25,7 @@ import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.LoopbackPorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -137,7 +137,7 @@ class PrivateAddressTest {
     /** An {@code auditIntervalMillis} of 0 disables audits, which leaves the caller under test as the only one. */
     private ClientConfig startNetwork(int auditIntervalMillis) throws IOException, InterruptedException {
         listener = HttpServer.create(
-                ServerConfig.loopback(0),
+                ServerConfig.ofLoopback(0),
                 directory.resolve("listener"),
                 runtime.withServerCustomizer((_, _) -> connectionCount.incrementAndGet()));
         listener.start();
@@ -146,7 +146,7 @@ class PrivateAddressTest {
                 "origin-0",
                 "europe",
                 "http://127.0.0.1:" + port,
-                ServerConfig.loopback(port),
+                ServerConfig.ofLoopback(port),
                 "127.0.0.1:" + LoopbackPorts.findFreePort(),
                 null,
                 directory.resolve("run").toString());
@@ -179,7 +179,7 @@ class PrivateAddressTest {
         return new DirectoryEntry(
                 id,
                 "europe",
-                listener.localUrl() + "/" + id,
+                listener.getLocalUrl() + "/" + id,
                 40,
                 DirectoryEntry.Status.ONLINE,
                 key.getVerifierKey().toString(),

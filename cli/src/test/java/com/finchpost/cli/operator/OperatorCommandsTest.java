@@ -5,7 +5,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.FinchpostCommand;
 import com.finchpost.files.JsonFiles;
-import com.finchpost.harness.cluster.LoopbackPorts;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
 import com.finchpost.origin.OriginNode;
@@ -21,6 +20,7 @@ import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.LoopbackPorts;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -102,7 +102,7 @@ class OperatorCommandsTest {
         mirror = MirrorNode.start(
                 MirrorConfig.builder("mirror", "europe", directory.resolve("mirror"), client.decodeTrustRoot())
                         .origins(client.origins())
-                        .server(ServerConfig.loopback(mirrorPort))
+                        .server(ServerConfig.ofLoopback(mirrorPort))
                         .allowPrivateAddresses(true)
                         .build(),
                 runtime);
@@ -146,7 +146,7 @@ class OperatorCommandsTest {
     @Test
     void rollingRestartAndKeyRotationsUnderLoadFailNoWriteOrLookup() throws Exception {
         AtomicBoolean finished = new AtomicBoolean();
-        Future<Integer> writer = runtime.executor().submit(() -> {
+        Future<Integer> writer = runtime.getExecutor().submit(() -> {
             int editCount = 0;
             while (!finished.get()) {
                 editCount++;
@@ -156,7 +156,7 @@ class OperatorCommandsTest {
             return editCount;
         });
         await().atMost(TIMEOUT).until(() -> lookupOnMirror().contains("edit-"));
-        Future<?> reader = runtime.executor().submit(() -> {
+        Future<?> reader = runtime.getExecutor().submit(() -> {
             while (!finished.get()) {
                 assertThat(lookupOnMirror())
                         .as("the score and the review of one transaction")
@@ -233,7 +233,7 @@ class OperatorCommandsTest {
                 .findFirst()
                 .orElseThrow();
         JsonFiles.writeFile(directory.resolve("d.json"), createNodeSpec("d"));
-        Future<String> replacement = runtime.executor()
+        Future<String> replacement = runtime.getExecutor()
                 .submit(() -> runCommand("origin replace --directory @network --node @d.json " + leader + ADMIN));
         await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("network/d/origin.json")));
         startOrigins("network", "d");
@@ -307,7 +307,7 @@ class OperatorCommandsTest {
                 id,
                 "europe",
                 "http://127.0.0.1:" + port,
-                ServerConfig.loopback(port),
+                ServerConfig.ofLoopback(port),
                 "127.0.0.1:" + LoopbackPorts.findFreePort(),
                 null,
                 directory.resolve("run-" + id).toString());

@@ -209,7 +209,7 @@ public final class NodeFetcher {
                 throw new IllegalStateException(e.getCause());
             }
             String message = String.valueOf(failure.getMessage());
-            if (failure.reason() == TransportException.Reason.RESPONSE_TOO_LARGE) {
+            if (failure.getReason() == TransportException.Reason.RESPONSE_TOO_LARGE) {
                 throw VerificationException.malformed(message);
             }
             throw AttemptException.ofUnavailable(message, Duration.ZERO);
@@ -220,8 +220,8 @@ public final class NodeFetcher {
         if (response.status() != STATUS_OK) {
             throw AttemptException.ofUnavailable(
                     "HTTP " + response.status() + ": "
-                            + Ascii.truncate(response.bodyText().strip(), MAX_QUOTED_LENGTH, "..."),
-                    response.retryAfter().orElse(Duration.ZERO));
+                            + Ascii.truncate(response.getBodyText().strip(), MAX_QUOTED_LENGTH, "..."),
+                    response.getRetryAfter().orElse(Duration.ZERO));
         }
         return response.body();
     }

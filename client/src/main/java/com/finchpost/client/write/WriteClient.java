@@ -152,7 +152,7 @@ public final class WriteClient implements AutoCloseable {
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof TransportException failure)) {
                 batch.recordUnknown(e.toString());
-            } else if (UNSENT_REASONS.contains(failure.reason())) {
+            } else if (UNSENT_REASONS.contains(failure.getReason())) {
                 batch.recordUnreachable(String.valueOf(failure.getMessage()));
             } else {
                 batch.recordUnknown(String.valueOf(failure.getMessage()));
@@ -172,7 +172,7 @@ public final class WriteClient implements AutoCloseable {
             return;
         }
         String reason = origin + ": HTTP " + response.status() + ": "
-                + Ascii.truncate(response.bodyText().strip(), MAX_QUOTED_LENGTH, "...");
+                + Ascii.truncate(response.getBodyText().strip(), MAX_QUOTED_LENGTH, "...");
         if (PERMANENT_STATUSES.contains(response.status()) || TRANSIENT_STATUSES.contains(response.status())) {
             batch.recordNotProposed(reason);
         } else {

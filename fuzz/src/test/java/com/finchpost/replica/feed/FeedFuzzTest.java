@@ -125,7 +125,7 @@ class FeedFuzzTest {
         try {
             return parser.apply(request);
         } catch (HttpException e) {
-            assertEquals(400, e.status());
+            assertEquals(400, e.getStatus());
             throw VerificationException.malformed(e.getMessage());
         }
     }

@@ -152,10 +152,10 @@ class RepairFuzzTest {
     @MethodSource("listTopTreeResponses")
     @FuzzTest
     void fuzzTopTreeResponse(byte[] input) throws RepairException, InterruptedException {
-        Hash rootHash = TARGET_TOP_TREE.rootHash();
+        Hash rootHash = TARGET_TOP_TREE.getRootHash();
         var client = new RepairClient(new FixedTransport(Bytes.wrap(input)), Seeds.MIRROR.url(), new LongAdder());
-        var header =
-                new VersionHeader(TestNetwork.NETWORK_ID, 1, 1, 0, TARGET_TOP_TREE.bucketBits(), rootHash, Seeds.HASH);
+        var header = new VersionHeader(
+                TestNetwork.NETWORK_ID, 1, 1, 0, TARGET_TOP_TREE.getBucketBits(), rootHash, Seeds.HASH);
         List<TopTreeDiff.Node> differing;
         try {
             differing = TopTreeDiff.fetchDifferences(

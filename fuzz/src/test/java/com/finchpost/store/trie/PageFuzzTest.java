@@ -95,7 +95,8 @@ class PageFuzzTest {
     /** Returns the hash of {@code node}, computed from its leaves and not from the stored branch hashes. */
     private static Hash collectLeaves(TrieNode node, List<TrieLeaf> leaves) {
         if (node instanceof TrieBranch branch) {
-            return TreeHashes.hashBranch(collectLeaves(branch.left(), leaves), collectLeaves(branch.right(), leaves));
+            return TreeHashes.hashBranch(
+                    collectLeaves(branch.getLeft(), leaves), collectLeaves(branch.getRight(), leaves));
         }
         if (leaves.size() == MAX_VISITED_LEAVES) {
             throw new CorruptPageException("trie has more than " + MAX_VISITED_LEAVES + " leaves");

@@ -92,7 +92,7 @@ public final class ClusterCreator {
                 .parallel()
                 .forEach(index -> writeMirrorFiles(mirrors.get(index), mirrorKeys.get(index), client, trustRoot));
         if (authority != null) {
-            Files.writeString(directory.resolve("ca.pem"), authority.certificatePem());
+            Files.writeString(directory.resolve("ca.pem"), authority.getCertificatePem());
         }
         JsonFiles.writeFile(directory.resolve(ClusterTopology.FILE_NAME), topology);
     }
@@ -118,7 +118,7 @@ public final class ClusterCreator {
                 SHARD_COUNT,
                 null,
                 null,
-                authority == null ? null : authority.certificatePem(),
+                authority == null ? null : authority.getCertificatePem(),
                 true,
                 spec.tls,
                 spec.originSettings);

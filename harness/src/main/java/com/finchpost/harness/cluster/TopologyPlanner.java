@@ -3,6 +3,7 @@ package com.finchpost.harness.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.transport.LoopbackPorts;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

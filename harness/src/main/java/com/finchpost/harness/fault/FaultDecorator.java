@@ -84,7 +84,7 @@ final class FaultDecorator implements HandlerDecorator {
                     path.equals(Announcement.PATH)
                             ? honest.handle(request).thenCompose(response -> FaultyResponses.delayValue(response, LAG))
                             : serveOldVersion(
-                                    request, null, getParameters(request).longParameter("min_version", 0));
+                                    request, null, getParameters(request).getLongParameter("min_version", 0));
                 case STALL -> FaultyResponses.stallResponse();
                 case TRICKLE -> honest.handle(request).thenApply(FaultyResponses::trickleBody);
                 case ENDLESS -> FaultyResponses.createEndlessResponse().toFuture();
@@ -100,17 +100,17 @@ final class FaultDecorator implements HandlerDecorator {
         private CompletableFuture<Response> forgeResponse(Request request, Forgery forgery) throws Exception {
             return honest.handle(request).thenApply(response -> {
                 try {
-                    return response.status() != 200
+                    return response.getStatus() != 200
                             ? response
                             : switch (path) {
                                 case LOOKUP_PATH ->
                                     response.withBody(
-                                            forgery.forgeAnswer(response.body(), TreeId.DATA, decodeQuery(request)));
+                                            forgery.forgeAnswer(response.getBody(), TreeId.DATA, decodeQuery(request)));
                                 case DIRECTORY_PATH ->
                                     response.withBody(forgery.forgeAnswer(
-                                            response.body(), TreeId.DIRECTORY, decodeQuery(request)));
+                                            response.getBody(), TreeId.DIRECTORY, decodeQuery(request)));
                                 case SectionHandler.PATH ->
-                                    response.withBody(forgery.forgeSection(response.body(), decodeQuery(request)));
+                                    response.withBody(forgery.forgeSection(response.getBody(), decodeQuery(request)));
                                 case TIME_PATH -> FaultyResponses.flipRandomBit(response);
                                 default -> response;
                             };
@@ -129,7 +129,7 @@ final class FaultDecorator implements HandlerDecorator {
             }
             SignedRoot root = requireNonNullElse(claimedRoot, version.root());
             if (path.equals(ROOT_PATH) || root.getVersion() < minVersion) {
-                return Response.text(
+                return Response.ofText(
                                 path.equals(ROOT_PATH) ? 200 : 409,
                                 root.getEncoded().toUtf8())
                         .toFuture();
@@ -144,7 +144,7 @@ final class FaultDecorator implements HandlerDecorator {
 
     private static Request getParameters(Request request) {
         return request.method().equals("POST")
-                ? request.withQuery(request.bodyText().strip())
+                ? request.withQuery(request.getBodyText().strip())
                 : request;
     }
 }

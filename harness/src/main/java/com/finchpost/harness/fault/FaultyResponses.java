@@ -18,25 +18,25 @@ final class FaultyResponses {
     private FaultyResponses() {}
 
     static CompletableFuture<Response> stallResponse() {
-        return delayValue(Response.retryLater(503, 1, "stalled"), STALL_DURATION);
+        return delayValue(Response.ofRetryAfter(503, 1, "stalled"), STALL_DURATION);
     }
 
     static Response trickleBody(Response response) {
-        ByteBuffer body = ByteBuffer.wrap(response.body());
-        return Response.stream(
+        ByteBuffer body = ByteBuffer.wrap(response.getBody());
+        return Response.ofStream(
                         CONTENT_TYPE,
                         () -> delayValue(
                                 body.hasRemaining() ? new byte[] {body.get()} : new byte[0], Duration.ofMillis(100)))
-                .withStatus(response.status());
+                .withStatus(response.getStatus());
     }
 
     /** Returns a body that is sent at about a small mirror's uplink rate. */
     static Response createEndlessResponse() {
-        return Response.stream(CONTENT_TYPE, () -> delayValue(ENDLESS_CHUNK, Duration.ofMillis(3)));
+        return Response.ofStream(CONTENT_TYPE, () -> delayValue(ENDLESS_CHUNK, Duration.ofMillis(3)));
     }
 
     static Response flipRandomBit(Response response) {
-        byte[] body = response.body();
+        byte[] body = response.getBody();
         if (body.length > 0) {
             body[ThreadLocalRandom.current().nextInt(body.length)] ^= 1;
         }

@@ -29,12 +29,12 @@ record PinnedVersion(SignedRoot root, TopTree topTree, StoreSnapshot snapshot) {
 
     /** Returns this version's correct proof under {@code claimedRoot}, or status 503 if the snapshot lacks a bucket. */
     Response answerQuery(Query query, SignedRoot claimedRoot) {
-        List<BucketQuery> buckets = query.splitByBucket(topTree.bucketBits());
+        List<BucketQuery> buckets = query.splitByBucket(topTree.getBucketBits());
         boolean hasBuckets = buckets.stream()
                 .map(BucketQuery::bucketIndex)
                 .allMatch(index -> snapshot.getBucketHash(TreeId.DATA, index).equals(topTree.getBucketHash(index)));
         if (!hasBuckets || !snapshot.tryRetain()) {
-            return Response.retryLater(503, 1, "node has no source for a queried bucket");
+            return Response.ofRetryAfter(503, 1, "node has no source for a queried bucket");
         }
         try (snapshot) {
             List<byte[]> sections = buckets.stream()
@@ -45,7 +45,7 @@ record PinnedVersion(SignedRoot root, TopTree topTree, StoreSnapshot snapshot) {
                                     bucket.query().ranges()),
                             bucket.query()))
                     .toList();
-            return Response.binary(AnswerEncoder.encodeParts(claimedRoot, TreeId.DATA, topTree, buckets, sections));
+            return Response.ofBinary(AnswerEncoder.encodeParts(claimedRoot, TreeId.DATA, topTree, buckets, sections));
         }
     }
 }

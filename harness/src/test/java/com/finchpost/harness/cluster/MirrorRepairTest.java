@@ -156,7 +156,7 @@ class MirrorRepairTest {
         cluster.killNodes(List.of(mirror.id()));
         try (MerkleStore store = MerkleStore.open(getStoreDirectory(), StoreOptions.forMirror(header.bucketBits()));
                 StoreSnapshot snapshot = store.openSnapshot()) {
-            assertThat(snapshot.getTopTree(TreeId.DATA).rootHash()).isEqualTo(header.dataRoot());
+            assertThat(snapshot.getTopTree(TreeId.DATA).getRootHash()).isEqualTo(header.dataRoot());
             assertThat(IntStream.range(0, 1 << header.bucketBits())
                             .map(bucketIndex -> snapshot.readRecords(TreeId.DATA, bucketIndex)
                                     .size())

@@ -85,9 +85,9 @@ public final class Enroller {
                     return DirectoryEntry.decode(Bytes.wrap(response.body()));
                 }
                 if (response.status() != 429 && response.status() < 500) {
-                    throw new RefusedException(response.bodyText().strip());
+                    throw new RefusedException(response.getBodyText().strip());
                 }
-                failures.add(url + ": " + response.bodyText().strip());
+                failures.add(url + ": " + response.getBodyText().strip());
             } catch (ExecutionException e) {
                 failures.add(url + ": " + requireNonNull(e.getCause()).getMessage());
             }

@@ -57,11 +57,11 @@ public final class HedgedRequester {
     /** Creates a requester whose requests are counted under the label {@code purpose}. */
     public HedgedRequester(String purpose, HttpTransport transport, NodeRuntime runtime, Metrics metrics) {
         this.transport = transport;
-        this.scheduler = runtime.scheduler();
+        this.scheduler = runtime.getScheduler();
         for (PeerOutcome outcome : PeerOutcome.values()) {
             outcomeCounts.put(
                     outcome,
-                    metrics.counter(
+                    metrics.registerCounter(
                             "finchpost_peer_requests_total",
                             "Requests to other nodes on behalf of clients, hedges included.",
                             "purpose",

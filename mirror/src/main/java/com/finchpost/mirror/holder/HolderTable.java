@@ -75,7 +75,7 @@ public final class HolderTable implements AutoCloseable {
         this.transport = transport;
         rankedRevision = peers.getRevision();
         ranking = new HolderRanking(peers);
-        refreshTask = runtime.scheduler()
+        refreshTask = runtime.getScheduler()
                 .scheduleWithFixedDelay(this::refreshHolders, 0, REFRESH_INTERVAL.toMillis(), MILLISECONDS);
     }
 

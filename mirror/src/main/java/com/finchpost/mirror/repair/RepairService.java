@@ -100,7 +100,7 @@ public final class RepairService implements AutoCloseable {
 
         thread = Thread.ofVirtual().name("repair").unstarted(this::runRepairLoop);
 
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_repair_remaining_buckets",
                 "Owned buckets that await repair.",
                 () -> getProgress().remainingBucketCount());
@@ -181,7 +181,7 @@ public final class RepairService implements AutoCloseable {
         if (opened == null) {
             return 0;
         }
-        TreeLayout layout = new TreeLayout(opened.getStoredTree(TreeId.DATA).bucketBits(), shardCount);
+        TreeLayout layout = new TreeLayout(opened.getStoredTree(TreeId.DATA).getBucketBits(), shardCount);
         return opened.getStore().estimateDiskBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1));
     }
 

@@ -96,15 +96,15 @@ final class StoreWriter implements AutoCloseable {
         if (tree == TreeId.DATA) {
             return stored.findDifferingBuckets(newest.topTree(), fromBucket, toBucket);
         }
-        return stored.rootHash().equals(newest.header().directoryRoot()) ? new int[0] : new int[] {0};
+        return stored.getRootHash().equals(newest.header().directoryRoot()) ? new int[0] : new int[] {0};
     }
 
     /** Deletes the records of every shard that is not in {@code shards}. */
     void retainShards(int shardCount, Set<Integer> shards) {
         TopTree stored = getStoredTree(TreeId.DATA);
-        TreeLayout layout = new TreeLayout(stored.bucketBits(), shardCount);
+        TreeLayout layout = new TreeLayout(stored.getBucketBits(), shardCount);
         int shardDepth = Integer.numberOfTrailingZeros(shardCount);
-        Hash emptyShardHash = TopTree.createEmpty(stored.bucketBits()).getNodeHash(shardDepth, 0);
+        Hash emptyShardHash = TopTree.createEmpty(stored.getBucketBits()).getNodeHash(shardDepth, 0);
         for (int shard = 0; shard < shardCount; shard++) {
             if (!shards.contains(shard)
                     && !stored.getNodeHash(shardDepth, shard).equals(emptyShardHash)) {
@@ -239,7 +239,7 @@ final class StoreWriter implements AutoCloseable {
     /** A complete store's own tree equals the network's, so a full mirror keeps only one in memory. */
     private TopTree shareStoredTree(TopTree topTree) {
         TopTree stored = getStoredTree(TreeId.DATA);
-        return stored.rootHash().equals(topTree.rootHash()) ? stored : topTree;
+        return stored.getRootHash().equals(topTree.getRootHash()) ? stored : topTree;
     }
 
     private void commitTransaction(Consumer<WriteTransaction> changes) {

@@ -66,27 +66,29 @@ public final class StatusService {
     }
 
     public void registerRoutes() {
-        server.router()
+        server.getRouter()
                 .get(
                         MirrorStatus.PATH,
                         TrafficClass.OPERATIONS,
-                        Handler.blocking(runtime.executor(), _ -> Response.json(200, Json.encode(buildStatus()))));
-        server.router().get("/", TrafficClass.OPERATIONS, Handler.blocking(runtime.executor(), _ -> buildPage()));
+                        Handler.ofBlocking(
+                                runtime.getExecutor(), _ -> Response.ofJson(200, Json.encode(buildStatus()))));
+        server.getRouter()
+                .get("/", TrafficClass.OPERATIONS, Handler.ofBlocking(runtime.getExecutor(), _ -> buildPage()));
         server.setReadinessCheck(() -> isFresh() ? Optional.empty() : Optional.of("the mirror has no fresh root"));
-        Metrics metrics = server.metrics();
-        metrics.gauge(
+        Metrics metrics = server.getMetrics();
+        metrics.registerGauge(
                 "finchpost_mirror_synced",
                 "1 if the root is fresh and all held shards are ready.",
                 () -> isSynced() ? 1 : 0);
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_mirror_disk_bytes",
                 "Size of the data directory.",
                 () -> diskUsage.get().doubleValue());
-        metrics.gauge("finchpost_mirror_root_age_seconds", "Age of the served root by the local clock.", () -> {
+        metrics.registerGauge("finchpost_mirror_root_age_seconds", "Age of the served root by the local clock.", () -> {
             PublishedVersion active = replica.getActive();
             return active == null
                     ? Double.NaN
-                    : (runtime.clock().millis() - active.header().timestampMillis()) / 1e3;
+                    : (runtime.getClock().millis() - active.header().timestampMillis()) / 1e3;
         });
     }
 
@@ -105,7 +107,7 @@ public final class StatusService {
                 MirrorStatus.FORMAT,
                 config.id(),
                 key.toString(),
-                runtime.clock().millis(),
+                runtime.getClock().millis(),
                 NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
                 active == null ? null : active.getVersion(),
                 active == null ? null : active.header().timestampMillis(),
@@ -115,7 +117,7 @@ public final class StatusService {
                 storage,
                 describeTraffic(),
                 synchronizer.getStatus(),
-                server.certificateExpiry().map(Instant::toEpochMilli).orElse(null),
+                server.getCertificateExpiry().map(Instant::toEpochMilli).orElse(null),
                 List.of());
         return status.withProblems(Diagnostics.findProblems(status, enroller.getLastFailure()));
     }
@@ -139,20 +141,20 @@ public final class StatusService {
     }
 
     private MirrorStatus.Traffic describeTraffic() {
-        MonthlyTraffic monthly = server.monthlyTraffic();
+        MonthlyTraffic monthly = server.getMonthlyTraffic();
         return new MirrorStatus.Traffic(
                 readClientCounter("finchpost_http_requests_total"),
-                (long) server.metrics().getTotal("finchpost_http_shed_requests_total"),
-                server.trafficMeter().sentBytes(),
-                server.trafficMeter().receivedBytes(),
-                monthly.usedBytes(),
-                monthly.capBytes().isPresent() ? monthly.capBytes().getAsLong() : null,
+                (long) server.getMetrics().getTotal("finchpost_http_shed_requests_total"),
+                server.getTrafficMeter().getSentBytes(),
+                server.getTrafficMeter().getReceivedBytes(),
+                monthly.getUsedBytes(),
+                monthly.getCapBytes().isPresent() ? monthly.getCapBytes().getAsLong() : null,
                 monthly.isExhausted());
     }
 
     private long readClientCounter(String name) {
-        return server.metrics()
-                .counter(name, "", "class", TrafficClass.CLIENT.label())
+        return server.getMetrics()
+                .registerCounter(name, "", "class", TrafficClass.CLIENT.getLabel())
                 .sum();
     }
 

@@ -53,7 +53,7 @@ public final class StoreSink implements VersionSink {
     public void applyVersion(VersionManifest manifest, VersionSummary summary, List<Mutation> mutations)
             throws VerificationException {
         TopTree topTree = requireNonNull(appliedTopTree).withBucketHashes(summary.bucketHashes());
-        if (!topTree.rootHash().equals(manifest.header().dataRoot())) {
+        if (!topTree.getRootHash().equals(manifest.header().dataRoot())) {
             throw VerificationException.badProof(
                     "the summary of version " + manifest.getVersion() + " does not yield its data root");
         }
@@ -91,7 +91,7 @@ public final class StoreSink implements VersionSink {
         if (manifest == null) {
             throw new HttpException(503, "the mirror has no version yet");
         }
-        return Response.text(200, manifest.getEncoded().toUtf8());
+        return Response.ofText(200, manifest.getEncoded().toUtf8());
     }
 
     private void finishVersion(VersionManifest manifest) {

@@ -162,7 +162,7 @@ final class Mesh {
                     ? 0
                     : Math.min(unansweredCounts.add(id, 1), MAX_BACKOFF_DOUBLINGS);
             backoffDeadlines.put(id, now + (reason.backoffMillis << doublings));
-            metrics.counter(
+            metrics.registerCounter(
                             Synchronizer.DROPPED_UPSTREAMS_METRIC,
                             "Ended subscriptions to mirrors.",
                             "reason",

@@ -57,8 +57,9 @@ final class PayloadDownloader {
         this.chain = chain;
         this.executor = executor;
         this.pushUpstreamCount = pushUpstreamCount;
-        receivedBytes = metrics.counter(Synchronizer.RECEIVED_BYTES_METRIC, "Bytes of downloaded payload batches.");
-        overtakenDownloads = metrics.counter(
+        receivedBytes =
+                metrics.registerCounter(Synchronizer.RECEIVED_BYTES_METRIC, "Bytes of downloaded payload batches.");
+        overtakenDownloads = metrics.registerCounter(
                 "finchpost_sync_overtaken_downloads_total", "Downloads cancelled because a hedge finished first.");
     }
 

@@ -84,16 +84,16 @@ public final class Synchronizer implements AutoCloseable {
         FeedLog log = new FeedLog(config.retentionVersions(), RETAINED_BYTES);
         var self = new NodeAddress(peers.getOwnId(), "", peers.getOwnRegion(), identity.uplinkMbps());
         subscribers = new SubscriberTable(identity.networkId(), self, log, System::nanoTime);
-        feed = FeedServer.create(log, subscribers, runtime, server.metrics());
-        feed.registerRoutes(server.router());
+        feed = FeedServer.create(log, subscribers, runtime, server.getMetrics());
+        feed.registerRoutes(server.getRouter());
         chain = new VersionChain(log, trustStore);
-        starvation = new StarvationDetector(chain, runtime.clock());
-        mesh = new Mesh(peers, entry -> subscribe(entry, false), server.metrics());
+        starvation = new StarvationDetector(chain, runtime.getClock());
+        mesh = new Mesh(peers, entry -> subscribe(entry, false), server.getMetrics());
         originLinks = new OriginLinks(peers, chain, starvation, entry -> subscribe(entry, true));
-        gapResolver = new GapResolver(chain, runtime.clock());
-        downloader = new PayloadDownloader(chain, executor, config.pushUpstreams(), server.metrics());
-        Metrics.Histogram delays = server.metrics()
-                .histogram(
+        gapResolver = new GapResolver(chain, runtime.getClock());
+        downloader = new PayloadDownloader(chain, executor, config.pushUpstreams(), server.getMetrics());
+        Metrics.Histogram delays = server.getMetrics()
+                .registerHistogram(
                         DELAY_METRIC,
                         "Time from a version's timestamp until it is stored, by the local clock.",
                         DELAY_BOUNDS_SECONDS);
@@ -101,14 +101,15 @@ public final class Synchronizer implements AutoCloseable {
                 log,
                 sink,
                 feed::getRoot,
-                header -> delays.observe((runtime.clock().millis() - header.timestampMillis()) / 1e3));
-        server.metrics()
-                .gauge(
+                header -> delays.observe((runtime.getClock().millis() - header.timestampMillis()) / 1e3));
+        server.getMetrics()
+                .registerGauge(
                         "finchpost_sync_upstreams",
                         "Current subscriptions.",
                         () -> status.upstreams().size());
-        server.metrics()
-                .gauge("finchpost_sync_subscribers", "Mirrors that follow this one.", () -> status.subscriberCount());
+        server.getMetrics()
+                .registerGauge(
+                        "finchpost_sync_subscribers", "Mirrors that follow this one.", () -> status.subscriberCount());
     }
 
     public void start() {

@@ -258,7 +258,7 @@ final class Upstream {
     private void handleCompletion(HttpResponse response, @Nullable Throwable failure, BodyHandler handler) {
         if (failure != null) {
             boolean oversized = failure instanceof TransportException e
-                    && e.reason() == TransportException.Reason.RESPONSE_TOO_LARGE;
+                    && e.getReason() == TransportException.Reason.RESPONSE_TOO_LARGE;
             close(oversized ? DropReason.WITHHELD : DropReason.UNREACHABLE, String.valueOf(failure.getMessage()));
         } else if (response.status() != 200) {
             close(DropReason.REFUSED, "HTTP status " + response.status());

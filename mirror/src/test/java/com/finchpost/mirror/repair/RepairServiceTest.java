@@ -190,6 +190,6 @@ class RepairServiceTest extends FleetTestBase {
     }
 
     private static double getServedBytes(TestServer server) {
-        return server.getHttpServer().metrics().getTotal("finchpost_repair_served_bytes_total");
+        return server.getHttpServer().getMetrics().getTotal("finchpost_repair_served_bytes_total");
     }
 }

@@ -38,8 +38,8 @@ public record TestMirror(
             throws IOException {
         TestServer server = new TestServer(directory, runtime);
         HttpTransport transport = server.getTransport();
-        Metrics metrics = server.getHttpServer().metrics();
-        Replica replica = new Replica(List.of(TestOrigin.NETWORK.trustRoot()), runtime.clock());
+        Metrics metrics = server.getHttpServer().getMetrics();
+        Replica replica = new Replica(List.of(TestOrigin.NETWORK.trustRoot()), runtime.getClock());
         PeerTable peers = new PeerTable(id, region, List.of(), List.of());
         HolderTable holders = new HolderTable(peers, replica, transport, runtime);
         RepairService repair =

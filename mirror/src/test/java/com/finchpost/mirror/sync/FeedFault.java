@@ -112,7 +112,7 @@ enum FeedFault {
                 ? handler
                 : request -> handler.handle(request).thenApply(response -> {
                     try {
-                        return Response.binary(rewrite.apply(response.body()));
+                        return Response.ofBinary(rewrite.apply(response.getBody()));
                     } catch (VerificationException e) {
                         throw new AssertionError(e);
                     }

@@ -55,14 +55,14 @@ final class FeedNetwork implements AutoCloseable {
 
     FeedNetwork(Path directory) throws IOException {
         this.directory = directory;
-        originServer = HttpServer.create(ServerConfig.loopback(0), directory, runtime);
-        feed = new OriginFeed(TestNetwork.NETWORK_ID, "origin", runtime, originServer.metrics());
-        feed.register(originServer.router());
+        originServer = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime);
+        feed = new OriginFeed(TestNetwork.NETWORK_ID, "origin", runtime, originServer.getMetrics());
+        feed.register(originServer.getRouter());
         trustRoots.add(epoch.trustRoot());
         serveTrustChain(originServer, trustRoots);
         originServer.start();
-        origins = List.of(createEntry("origin", "region-0", originServer.localUrl(), List.of()));
-        var _ = runtime.scheduler().scheduleWithFixedDelay(this::sealVersion, 0, 200, MILLISECONDS);
+        origins = List.of(createEntry("origin", "region-0", originServer.getLocalUrl(), List.of()));
+        var _ = runtime.getScheduler().scheduleWithFixedDelay(this::sealVersion, 0, 200, MILLISECONDS);
     }
 
     static DirectoryEntry createEntry(String id, String region, String url, List<Integer> shards) {
@@ -71,11 +71,11 @@ final class FeedNetwork implements AutoCloseable {
     }
 
     static void serveTrustChain(HttpServer server, List<TrustRoot> roots) {
-        server.router()
+        server.getRouter()
                 .get(
                         "/v1/trust",
                         TrafficClass.TIME,
-                        Handler.immediate(request -> Response.binary(new TrustChain(roots)
+                        Handler.ofImmediate(request -> Response.ofBinary(new TrustChain(roots)
                                 .skipThrough(request.requireLongParameter("after"))
                                 .encode())));
     }

@@ -51,10 +51,12 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
         HandlerDecorator switchable =
                 (route, handler) -> request -> fault.decorate(route, handler).handle(request);
         server = HttpServer.create(
-                ServerConfig.loopback(0), Files.createDirectories(directory), runtime.withHandlerDecorator(switchable));
+                ServerConfig.ofLoopback(0),
+                Files.createDirectories(directory),
+                runtime.withHandlerDecorator(switchable));
         FeedNetwork.serveTrustChain(server, trustRoots);
         server.start();
-        entry = FeedNetwork.createEntry(id, region, server.localUrl(), shards);
+        entry = FeedNetwork.createEntry(id, region, server.getLocalUrl(), shards);
         peers = new PeerTable(id, region, List.of(), List.of());
         synchronizer = new Synchronizer(
                 config,
@@ -104,8 +106,8 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     }
 
     long countDrops(DropReason reason) {
-        return server.metrics()
-                .counter(Synchronizer.DROPPED_UPSTREAMS_METRIC, "", "reason", reason.getLabel())
+        return server.getMetrics()
+                .registerCounter(Synchronizer.DROPPED_UPSTREAMS_METRIC, "", "reason", reason.getLabel())
                 .sum();
     }
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SynchronizerTest {
     private static final HandlerDecorator REFUSE_ALL =
-            (_, _) -> _ -> Response.text(503, "down").toFuture();
+            (_, _) -> _ -> Response.ofText(503, "down").toFuture();
 
     @TempDir
     Path directory;
@@ -52,7 +52,7 @@ class SynchronizerTest {
         network.mirrors.subList(8, 11).forEach(mirror -> mirror.fault = FeedFault.FORGED_DELTA.createDecorator());
         network.publishDirectory();
         awaitNewVersions(1, network.mirrors);
-        Metrics metrics = network.originServer.metrics();
+        Metrics metrics = network.originServer.getMetrics();
         double sentBefore = metrics.getTotal(FeedServer.SENT_BYTES_METRIC);
         double streamBefore = metrics.getTotal(FeedServer.STREAM_BYTES_METRIC);
 
@@ -97,7 +97,7 @@ class SynchronizerTest {
         subject.followMirrors(stallingUpstream, honest);
 
         awaitNewVersions(1, List.of(subject));
-        assertThat(subject.server.metrics().getTotal("finchpost_sync_overtaken_downloads_total"))
+        assertThat(subject.server.getMetrics().getTotal("finchpost_sync_overtaken_downloads_total"))
                 .isPositive();
         subject.assertEditsAreExact();
     }

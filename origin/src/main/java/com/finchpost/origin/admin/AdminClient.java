@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -200,7 +199,7 @@ public final class AdminClient implements AutoCloseable {
         if (response.status() < 300) {
             return response.body();
         }
-        String message = response.bodyText().strip() + " (status " + response.status() + ")";
+        String message = response.getBodyText().strip() + " (status " + response.status() + ")";
         if (response.status() == 429 || response.status() >= 500) {
             throw new IOException(message);
         }

@@ -40,14 +40,14 @@ public final class AdminEndpoints {
     }
 
     public void registerRoutes(Router router, Executor executor) {
-        router.get(AdminApi.OVERVIEW_PATH, TrafficClass.OPERATIONS, Handler.blocking(executor, this::getOverview));
+        router.get(AdminApi.OVERVIEW_PATH, TrafficClass.OPERATIONS, Handler.ofBlocking(executor, this::getOverview));
         Map.<String, Handler.Synchronous>of(
                         AdminApi.COMMANDS_PATH, this::executeCommand,
                         AdminApi.KEYS_PATH, this::rotateKey,
                         AdminApi.MEMBERS_PATH, this::changeMembers,
                         AdminApi.GATE_OVERRIDE_PATH, this::overrideGate)
                 .forEach((path, handler) -> router.post(
-                        path, TrafficClass.OPERATIONS, MAX_BODY_BYTES, Handler.blocking(executor, handler)));
+                        path, TrafficClass.OPERATIONS, MAX_BODY_BYTES, Handler.ofBlocking(executor, handler)));
     }
 
     private Response getOverview(Request request) {
@@ -70,7 +70,7 @@ public final class AdminEndpoints {
     private Response executeCommand(Request request) throws InterruptedException {
         Credential operator = state.authenticate(request, Credential.Role.OPERATOR);
         state.commitCommand(JsonBodies.decodeRequest(request, OperatorCommand.class), operator);
-        return Response.noContent();
+        return Response.ofNoContent();
     }
 
     private Response rotateKey(Request request) throws InterruptedException {
@@ -79,7 +79,7 @@ public final class AdminEndpoints {
         KeyEpoch next = JsonBodies.validateInput(() -> KeyEpoch.of(
                 KeyEpoch.parseTrustRoot(change.trustRoot()), SigningKey.parsePrivate(change.onlineKey()), secret));
         state.commitCommand(new ControlCommand.RotateKey(next), operator);
-        return Response.noContent();
+        return Response.ofNoContent();
     }
 
     /** Both steps are idempotent, so a caller that times out while a new node copies the data repeats the request. */
@@ -95,13 +95,13 @@ public final class AdminEndpoints {
             throw new HttpException(503, requireNonNull(e.getCause()).getMessage());
         }
         state.commitCommand(new ControlCommand.SetOrigins(membership.origins()));
-        return Response.noContent();
+        return Response.ofNoContent();
     }
 
     /** A gated node has no quorum, so this accepts the credentials that its own disk knows. */
     private Response overrideGate(Request request) {
         Authenticator.requireRole(request, state.machine().getControl(), Credential.Role.OPERATOR);
         state.log().overrideGate();
-        return Response.noContent();
+        return Response.ofNoContent();
     }
 }

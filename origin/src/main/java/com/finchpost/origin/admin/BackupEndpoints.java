@@ -43,11 +43,12 @@ public final class BackupEndpoints {
     }
 
     public void registerRoutes(Router router, Executor executor) {
-        router.post(AdminApi.BACKUPS_PATH, TrafficClass.OPERATIONS, 0, Handler.blocking(executor, this::createBackup));
+        router.post(
+                AdminApi.BACKUPS_PATH, TrafficClass.OPERATIONS, 0, Handler.ofBlocking(executor, this::createBackup));
         router.get(
                 AdminApi.BACKUPS_PATH + "/{id}/{file}",
                 TrafficClass.OPERATIONS,
-                Handler.blocking(executor, this::readChunk));
+                Handler.ofBlocking(executor, this::readChunk));
     }
 
     public void deleteIdleBackups() throws IOException {
@@ -76,8 +77,8 @@ public final class BackupEndpoints {
     private Response readChunk(Request request) throws IOException {
         Authenticator.requireRole(request, state.requireControl(), Credential.Role.OPERATOR);
         Download download = downloads.computeIfPresent(
-                request.pathParameter("id"), (_, known) -> new Download(known.backup(), System.nanoTime()));
-        String fileName = request.pathParameter("file");
+                request.getPathParameter("id"), (_, known) -> new Download(known.backup(), System.nanoTime()));
+        String fileName = request.getPathParameter("file");
         Long fileSize = download == null ? null : download.backup().fileSizes().get(fileName);
         long offset = request.requireLongParameter("offset");
         if (download == null || fileSize == null || offset > fileSize) {
@@ -86,7 +87,7 @@ public final class BackupEndpoints {
         try (InputStream input =
                 Files.newInputStream(directory.resolve(download.backup().id()).resolve(fileName))) {
             input.skipNBytes(offset);
-            return Response.binary(input.readNBytes(AdminApi.BACKUP_CHUNK_BYTES));
+            return Response.ofBinary(input.readNBytes(AdminApi.BACKUP_CHUNK_BYTES));
         }
     }
 }

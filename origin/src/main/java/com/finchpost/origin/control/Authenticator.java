@@ -13,7 +13,7 @@ public final class Authenticator {
 
     /** Throws status 401 or 403 unless the request's credential has at least the {@code required} role. */
     public static Credential requireRole(Request request, ControlState state, Credential.Role required) {
-        String header = request.header("authorization");
+        String header = request.getHeader("authorization");
         if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new HttpException(401, "the header 'Authorization: Bearer TOKEN' is missing");
         }

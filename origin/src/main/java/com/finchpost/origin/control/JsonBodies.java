@@ -25,6 +25,6 @@ public final class JsonBodies {
     }
 
     public static Response createResponse(Object value) {
-        return Response.json(200, Json.encode(value));
+        return Response.ofJson(200, Json.encode(value));
     }
 }

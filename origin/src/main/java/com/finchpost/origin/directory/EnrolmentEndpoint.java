@@ -51,7 +51,7 @@ public final class EnrolmentEndpoint {
                 EnrolmentRequest.PATH,
                 TrafficClass.SYNC,
                 EnrolmentRequest.MAX_BODY_BYTES,
-                Handler.blocking(executor, this::handleEnrolment));
+                Handler.ofBlocking(executor, this::handleEnrolment));
     }
 
     private Response handleEnrolment(Request request) throws InterruptedException {

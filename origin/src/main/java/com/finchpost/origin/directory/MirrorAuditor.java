@@ -72,7 +72,7 @@ public final class MirrorAuditor {
         intervalNanos = interval.toNanos();
         auditCounts = Maps.toMap(
                 List.of(DirectoryEntry.Status.values()),
-                status -> metrics.counter(
+                status -> metrics.registerCounter(
                         "finchpost_origin_audits_total",
                         "Audits of mirrors by this node.",
                         "result",

@@ -83,7 +83,8 @@ public final class NodeProvisioner {
                 requireNonNullElse(node.runtimeDirectory(), "/dev/shm/finchpost-" + clusterId + "-" + node.id()),
                 null);
         PeerTls tls = files.getPeerTls();
-        DurableFiles.writeFile(tls.caCertificate(), authority.certificatePem().getBytes(UTF_8));
+        DurableFiles.writeFile(
+                tls.caCertificate(), authority.getCertificatePem().getBytes(UTF_8));
         authority.issueCertificate(
                 List.of(HostAndPort.fromString(node.peerAddress()).getHost()), tls.certificate(), tls.privateKey());
         secret.writeFile(files.getClusterSecretFile());

@@ -105,8 +105,8 @@ final class VersionBuilder implements AutoCloseable {
                 head.version() + 1,
                 timestampMillis,
                 store.layout().bucketBits(),
-                transaction.computeTopTree(TreeId.DATA).rootHash(),
-                transaction.computeTopTree(TreeId.DIRECTORY).rootHash());
+                transaction.computeTopTree(TreeId.DATA).getRootHash(),
+                transaction.computeTopTree(TreeId.DIRECTORY).getRootHash());
         VersionManifest manifest = VersionManifest.sign(
                 header,
                 head.manifestHash(),

@@ -40,12 +40,12 @@ public final class WriteEndpoint {
         batcher = new WriteBatcher(state.log(), executor);
         outcomeCounts = Maps.toMap(
                 List.of(WriteResult.Outcome.values()),
-                outcome -> metrics.counter(
+                outcome -> metrics.registerCounter(
                         "finchpost_origin_transactions_total",
                         "Transactions that this node answered.",
                         "outcome",
                         outcome.name().toLowerCase(Locale.ROOT)));
-        latency = metrics.histogram(
+        latency = metrics.registerHistogram(
                 "finchpost_origin_write_seconds", "Time from a write request to its response.", LATENCY_BOUNDS_SECONDS);
     }
 

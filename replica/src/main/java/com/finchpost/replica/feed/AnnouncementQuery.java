@@ -22,7 +22,7 @@ public record AnnouncementQuery(long keyEpoch, Map<Integer, Long> nextVersions, 
                 : new AnnouncementQuery(
                         request.requireLongParameter("epoch"),
                         Topics.parseVersions(request),
-                        request.longParameter("root", IGNORE_ROOTS));
+                        request.getLongParameter("root", IGNORE_ROOTS));
     }
 
     /** Returns the path and query of the request. */

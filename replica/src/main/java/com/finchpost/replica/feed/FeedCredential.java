@@ -30,7 +30,7 @@ public record FeedCredential(String mirrorId, String signature) {
     }
 
     static FeedCredential parseRequest(Request request) {
-        Matcher matcher = SYNTAX.matcher(String.valueOf(request.header(HEADER)));
+        Matcher matcher = SYNTAX.matcher(String.valueOf(request.getHeader(HEADER)));
         if (!matcher.matches()) {
             throw new HttpException(400, "header " + HEADER + " must hold a mirror id and a base64url signature");
         }

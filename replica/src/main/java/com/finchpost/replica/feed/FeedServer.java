@@ -49,16 +49,16 @@ public final class FeedServer {
     private @Nullable SignedRoot root;
     private @Nullable Future<?> delayedAnnouncement;
     private Announcement announcement = new Announcement(0, null, Map.of());
-    private volatile Response announcementResponse = Response.binary(announcement.encode());
+    private volatile Response announcementResponse = Response.ofBinary(announcement.encode());
 
     FeedServer(FeedLog log, FeedPolicy policy, NodeRuntime runtime, Metrics metrics) {
         this.log = log;
         this.policy = policy;
-        this.scheduler = runtime.scheduler();
+        this.scheduler = runtime.getScheduler();
         String help = "Body bytes of feed responses.";
-        announcementBytes = metrics.counter(SENT_BYTES_METRIC, help, "kind", "announcement");
-        payloadBytes = metrics.counter(SENT_BYTES_METRIC, help, "kind", "payload");
-        metrics.counter(
+        announcementBytes = metrics.registerCounter(SENT_BYTES_METRIC, help, "kind", "announcement");
+        payloadBytes = metrics.registerCounter(SENT_BYTES_METRIC, help, "kind", "payload");
+        metrics.registerCounter(
                 STREAM_BYTES_METRIC, "Compressed bytes of one copy of the followed topics.", log::getAppendedBytes);
     }
 
@@ -104,7 +104,7 @@ public final class FeedServer {
                 delayedAnnouncement = null;
             }
             announcement = new Announcement(keyEpoch, root, log.getRanges());
-            announcementResponse = Response.binary(announcement.encode());
+            announcementResponse = Response.ofBinary(announcement.encode());
             polls.values().stream()
                     .filter(poll -> poll.condition().getAsBoolean())
                     .forEach(satisfiedPolls::add);
@@ -129,7 +129,7 @@ public final class FeedServer {
                         () -> !query.longPoll()
                                 || !log.readBatch(query.firstVersions(), 0).isEmpty())
                 .thenCompose(_ -> policy.readBatch(credential, query.firstVersions()))
-                .thenApply(batch -> countResponse(Response.binary(Payload.encodeBatch(batch)), payloadBytes));
+                .thenApply(batch -> countResponse(Response.ofBinary(Payload.encodeBatch(batch)), payloadBytes));
     }
 
     /** Completes with true when {@code condition} holds, or with false on a timeout or a newer poll of the same key. */
@@ -156,7 +156,7 @@ public final class FeedServer {
     }
 
     private static Response countResponse(Response response, LongAdder counter) {
-        counter.add(response.contentLength());
+        counter.add(response.getContentLength());
         return response;
     }
 }

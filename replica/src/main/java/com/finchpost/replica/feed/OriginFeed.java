@@ -29,9 +29,9 @@ public final class OriginFeed {
 
     public OriginFeed(String networkId, String ownNodeId, NodeRuntime runtime, Metrics metrics) {
         log = new FeedLog(RETAINED_VERSIONS, RETAINED_BYTES);
-        policy = new OriginPolicy(networkId, ownNodeId, log, runtime.scheduler());
+        policy = new OriginPolicy(networkId, ownNodeId, log, runtime.getScheduler());
         server = new FeedServer(log, policy, runtime, metrics);
-        editBytes = metrics.counter(EDIT_BYTES_METRIC, "Uncompressed bytes of all shard deltas.");
+        editBytes = metrics.registerCounter(EDIT_BYTES_METRIC, "Uncompressed bytes of all shard deltas.");
     }
 
     public void register(Router router) {

@@ -18,7 +18,7 @@ public record PayloadQuery(Map<Integer, Long> firstVersions, boolean longPoll) {
     }
 
     static PayloadQuery parseRequest(Request request) {
-        return new PayloadQuery(Topics.parseVersions(request), request.longParameter("wait", 0) != 0);
+        return new PayloadQuery(Topics.parseVersions(request), request.getLongParameter("wait", 0) != 0);
     }
 
     /** Returns whether {@code payload} is the first requested version of its topic. */

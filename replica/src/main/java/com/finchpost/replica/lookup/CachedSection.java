@@ -73,9 +73,9 @@ final class CachedSection {
 
     private @Nullable Response encodeAnswer(PublishedVersion version) {
         TopTree topTree = version.topTree();
-        int anchorDepth = Math.max(0, topTree.bucketBits() - CACHED_LEVEL_COUNT);
+        int anchorDepth = Math.max(0, topTree.getBucketBits() - CACHED_LEVEL_COUNT);
         Hash anchorHash =
-                topTree.getNodeHash(anchorDepth, bucket.bucketIndex() >>> (topTree.bucketBits() - anchorDepth));
+                topTree.getNodeHash(anchorDepth, bucket.bucketIndex() >>> (topTree.getBucketBits() - anchorDepth));
         LowerPath path = lowerPath;
         if (path == null || !path.anchorHash().equals(anchorHash)) {
             if (!bucketHash.equals(topTree.getBucketHash(bucket.bucketIndex()))) {
@@ -88,14 +88,15 @@ final class CachedSection {
         TopTreeView siblings = (depth, index) -> depth <= anchorDepth
                 ? topTree.getNodeHash(depth, index)
                 : Hash.read(siblingHashes, (depth - anchorDepth - 1) * Hash.BYTES);
-        return Response.binary(AnswerEncoder.encodeParts(
+        return Response.ofBinary(AnswerEncoder.encodeParts(
                 requireNonNull(version.root()), TreeId.DATA, siblings, List.of(bucket), List.of(section)));
     }
 
     private byte[] readSiblingHashes(TopTree topTree, int anchorDepth) {
         ByteWriter writer = new ByteWriter(CACHED_LEVEL_COUNT * Hash.BYTES);
-        for (int depth = anchorDepth + 1; depth <= topTree.bucketBits(); depth++) {
-            writer.writeHash(topTree.getNodeHash(depth, (bucket.bucketIndex() >>> (topTree.bucketBits() - depth)) ^ 1));
+        for (int depth = anchorDepth + 1; depth <= topTree.getBucketBits(); depth++) {
+            writer.writeHash(
+                    topTree.getNodeHash(depth, (bucket.bucketIndex() >>> (topTree.getBucketBits() - depth)) ^ 1));
         }
         return writer.toByteArray();
     }

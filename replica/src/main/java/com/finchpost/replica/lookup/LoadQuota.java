@@ -24,7 +24,7 @@ final class LoadQuota {
     /** Shrinks the capacity while the disk queue is slow, since clients would leave before their turn. */
     private static final int BACKLOG_COST_FACTOR = 16;
 
-    private static final Response OVERLOADED = Response.retryLater(503, 1, "node has too many pending section loads");
+    private static final Response OVERLOADED = Response.ofRetryAfter(503, 1, "node has too many pending section loads");
 
     private final FairQuota quota = new FairQuota(CAPACITY);
     private final ClientKey clientKey = new ClientKey();

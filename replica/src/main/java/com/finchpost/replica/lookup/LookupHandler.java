@@ -37,8 +37,8 @@ public final class LookupHandler implements Handler {
     /** Holders that lack the newest state of a bucket may have the previous one. Older states must be local. */
     private static final int MAX_FORWARDED_VERSIONS = 2;
 
-    private static final Response NO_FRESH_ROOT = Response.retryLater(503, 1, "node has no fresh signed root");
-    private static final Response NO_SOURCE = Response.retryLater(503, 1, "node has no source for a queried bucket");
+    private static final Response NO_FRESH_ROOT = Response.ofRetryAfter(503, 1, "node has no fresh signed root");
+    private static final Response NO_SOURCE = Response.ofRetryAfter(503, 1, "node has no source for a queried bucket");
 
     private final TreeId tree;
     private final Replica replica;
@@ -55,7 +55,7 @@ public final class LookupHandler implements Handler {
     @Override
     public CompletableFuture<Response> handle(Request request) {
         String encodedQuery = request.requireParameter("q");
-        long minVersion = request.longParameter("min_version", 0);
+        long minVersion = request.getLongParameter("min_version", 0);
         if (!hasActiveVersion(minVersion) && activateClientRoot(request, minVersion) && !hasActiveVersion(minVersion)) {
             return replica.waitUntil(() -> hasActiveVersion(minVersion), MIN_VERSION_TIMEOUT)
                     .thenComposeAsync(_ -> answerQuery(request, encodedQuery, minVersion), eventLoops);
@@ -78,7 +78,7 @@ public final class LookupHandler implements Handler {
 
     /** Returns whether the request has a valid root, whose version is therefore active or about to be published. */
     private boolean activateClientRoot(Request request, long minVersion) {
-        String encodedRoot = request.parameter("root");
+        String encodedRoot = request.getParameter("root");
         if (encodedRoot == null || minVersion - MAX_AWAITED_VERSIONS > replica.getLatestVersion()) {
             return false;
         }
@@ -100,7 +100,7 @@ public final class LookupHandler implements Handler {
             return NO_FRESH_ROOT.toFuture();
         }
         if (version.getVersion() < minVersion) {
-            return Response.text(
+            return Response.ofText(
                             409, requireNonNull(version.root()).getEncoded().toUtf8())
                     .toFuture();
         }
@@ -157,7 +157,7 @@ public final class LookupHandler implements Handler {
     }
 
     private Response encodeAnswer(PublishedVersion version, List<BucketQuery> buckets, List<byte[]> encodedSections) {
-        return Response.binary(AnswerEncoder.encodeParts(
+        return Response.ofBinary(AnswerEncoder.encodeParts(
                 requireNonNull(version.root()), tree, version.topTree(), buckets, encodedSections));
     }
 }

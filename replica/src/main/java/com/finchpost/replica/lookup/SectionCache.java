@@ -80,7 +80,7 @@ public final class SectionCache {
         storeCount = createCounter(metrics, "store");
         forwardedCount = createCounter(metrics, "forwarded");
         var eviction = entries.policy().eviction().orElseThrow();
-        metrics.gauge("finchpost_section_cache_bytes", "Estimated size of the section cache.", () ->
+        metrics.registerGauge("finchpost_section_cache_bytes", "Estimated size of the section cache.", () ->
                 (double) eviction.weightedSize().orElse(0));
     }
 
@@ -178,6 +178,7 @@ public final class SectionCache {
     }
 
     private static LongAdder createCounter(Metrics metrics, String source) {
-        return metrics.counter("finchpost_sections_total", "Bucket sections requested, by source.", "source", source);
+        return metrics.registerCounter(
+                "finchpost_sections_total", "Bucket sections requested, by source.", "source", source);
     }
 }

@@ -62,6 +62,6 @@ public final class SectionHandler implements Handler {
                         request.clientAddress(),
                         1,
                         () -> sections.getSection(TreeId.DATA, bucket, bucketHash, false)
-                                .thenApply(Response::binary));
+                                .thenApply(Response::ofBinary));
     }
 }

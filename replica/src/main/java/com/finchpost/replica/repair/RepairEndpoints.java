@@ -37,7 +37,8 @@ public final class RepairEndpoints {
     public RepairEndpoints(Replica replica, Executor executor, Metrics metrics) {
         this.replica = replica;
         this.executor = executor;
-        sentBytes = metrics.counter("finchpost_repair_served_bytes_total", "Body bytes of repair responses sent.");
+        sentBytes =
+                metrics.registerCounter("finchpost_repair_served_bytes_total", "Body bytes of repair responses sent.");
     }
 
     public void registerRoutes(Router router) {
@@ -46,7 +47,7 @@ public final class RepairEndpoints {
                     method.getPath(),
                     method.getTrafficClass(),
                     RepairMethod.MAX_REQUEST_BYTES,
-                    Handler.blocking(executor, request -> handleRequest(method, new ByteReader(request.body()))));
+                    Handler.ofBlocking(executor, request -> handleRequest(method, new ByteReader(request.body()))));
         }
     }
 
@@ -79,7 +80,7 @@ public final class RepairEndpoints {
         try {
             byte[] body = encoder.call();
             sentBytes.add(body.length);
-            return Response.binary(body);
+            return Response.ofBinary(body);
         } finally {
             permits.release();
         }
@@ -96,7 +97,7 @@ public final class RepairEndpoints {
     private Optional<TopTree> findTopTree(Hash dataRoot) {
         return replica.getVersions().stream()
                 .map(PublishedVersion::topTree)
-                .filter(tree -> tree.rootHash().equals(dataRoot))
+                .filter(tree -> tree.getRootHash().equals(dataRoot))
                 .findFirst();
     }
 }

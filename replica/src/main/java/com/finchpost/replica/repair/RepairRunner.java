@@ -34,7 +34,7 @@ public final class RepairRunner {
     public RepairRunner(HttpTransport transport, Metrics metrics) {
         this.transport = transport;
         this.metrics = metrics;
-        transferredBytes = metrics.counter(
+        transferredBytes = metrics.registerCounter(
                 "finchpost_repair_transferred_bytes_total",
                 "Body bytes of this node's repair requests and their responses.");
     }
@@ -71,7 +71,7 @@ public final class RepairRunner {
                     Future<PeerOutcome> finished = completions.poll(POLL_INTERVAL_MILLIS, MILLISECONDS);
                     if (finished != null) {
                         runningCount--;
-                        metrics.counter(
+                        metrics.registerCounter(
                                         "finchpost_repair_steps_total",
                                         "Repair steps, by outcome.",
                                         "outcome",

@@ -63,7 +63,7 @@ public final class StoreRestorer {
         }
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             for (TreeId tree : TreeId.values()) {
-                if (!snapshot.getTopTree(tree).rootHash().equals(header.getRoot(tree))) {
+                if (!snapshot.getTopTree(tree).getRootHash().equals(header.getRoot(tree))) {
                     throw new IOException("store is corrupt: its " + tree + " tree differs from version "
                             + header.version() + " after repair");
                 }

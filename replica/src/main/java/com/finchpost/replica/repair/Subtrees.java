@@ -24,8 +24,8 @@ final class Subtrees {
         while (!pending.isEmpty()) {
             TrieNode node = pending.pop();
             if (visitor.visitNode(node, rank) && node instanceof TrieBranch branch) {
-                pending.push(branch.right());
-                pending.push(branch.left());
+                pending.push(branch.getRight());
+                pending.push(branch.getLeft());
             } else {
                 rank += node.leafCount();
             }

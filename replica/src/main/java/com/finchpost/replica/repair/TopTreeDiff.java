@@ -71,7 +71,7 @@ final class TopTreeDiff {
     /** Answers a request whose version and data root have been read and name {@code topTree}. */
     static byte[] answerRequest(ByteReader request, Fingerprinter fingerprinter, TopTree topTree)
             throws VerificationException {
-        int depth = request.readVarint(topTree.bucketBits() - 1);
+        int depth = request.readVarint(topTree.getBucketBits() - 1);
         int stepBits = getStepBits(topTree, depth);
         ByteWriter response = new ByteWriter();
         for (int remaining = request.readVarint(MAX_NODES); remaining > 0; remaining--) {
@@ -94,7 +94,7 @@ final class TopTreeDiff {
 
     /** Only the first step is shorter, where there are fewest nodes. */
     private static int getStepBits(TopTree tree, int depth) {
-        return (tree.bucketBits() - depth - 1) % MAX_STEP_BITS + 1;
+        return (tree.getBucketBits() - depth - 1) % MAX_STEP_BITS + 1;
     }
 
     private static Hash hashSubtree(Hash[] hashes, int offset, int count) {

@@ -24,9 +24,9 @@ public final class TopTreeJob implements RepairJob {
     /** Creates a job for {@code header}, which the caller has authenticated. */
     public TopTreeJob(VersionHeader header, TopTree base) {
         checkArgument(
-                base.bucketBits() == header.bucketBits(),
+                base.getBucketBits() == header.bucketBits(),
                 "store has bucket_bits %s; the network has %s",
-                base.bucketBits(),
+                base.getBucketBits(),
                 header.bucketBits());
         this.header = header;
         this.topTree = base;
@@ -42,7 +42,7 @@ public final class TopTreeJob implements RepairJob {
 
     @Override
     public boolean isComplete() {
-        return getTopTree().rootHash().equals(header.dataRoot());
+        return getTopTree().getRootHash().equals(header.dataRoot());
     }
 
     @Override

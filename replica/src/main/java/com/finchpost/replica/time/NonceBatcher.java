@@ -44,8 +44,8 @@ public final class NonceBatcher {
     public NonceBatcher(TimeSource source, ScheduledExecutorService scheduler, Metrics metrics) {
         this.source = source;
         this.scheduler = scheduler;
-        nonceCount = metrics.counter("finchpost_time_nonces_total", "Nonces received for time proofs.");
-        batchCount = metrics.counter("finchpost_time_batches_total", "Nonce batches signed or relayed.");
+        nonceCount = metrics.registerCounter("finchpost_time_nonces_total", "Nonces received for time proofs.");
+        batchCount = metrics.registerCounter("finchpost_time_batches_total", "Nonce batches signed or relayed.");
     }
 
     public CompletableFuture<TimeProof> proveNonce(Hash nonce) {

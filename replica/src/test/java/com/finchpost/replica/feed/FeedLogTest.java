@@ -37,7 +37,7 @@ class FeedLogTest {
                 .extracting(Payload::topic, Payload::version)
                 .containsExactly(tuple(1, 4L), tuple(0, 5L), tuple(1, 5L));
         assertThat(Payload.decodeBatch(
-                        Response.binary(Payload.encodeBatch(batch)).body()))
+                        Response.ofBinary(Payload.encodeBatch(batch)).getBody()))
                 .isEqualTo(batch);
     }
 

@@ -98,8 +98,8 @@ class RangeProofReaderTest extends OriginTestBase {
                         .writeVarintPrefixed(target.readValue(TreeId.DATA, leaf)));
             }
             case TrieBranch branch -> {
-                for (byte[] left : listEncodings(target, branch.left(), range)) {
-                    for (byte[] right : listEncodings(target, branch.right(), range)) {
+                for (byte[] left : listEncodings(target, branch.getLeft(), range)) {
+                    for (byte[] right : listEncodings(target, branch.getRight(), range)) {
                         encodings.add(new ByteWriter()
                                 .writeU8(RangeProof.BRANCH)
                                 .writeBytes(left)

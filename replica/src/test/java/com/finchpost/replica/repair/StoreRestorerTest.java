@@ -120,7 +120,7 @@ class StoreRestorerTest extends OriginTestBase {
         restorer.restoreVersion(copy, root.header());
         try (StoreSnapshot snapshot = copy.openSnapshot()) {
             for (TreeId tree : TreeId.values()) {
-                assertThat(snapshot.getTopTree(tree).rootHash())
+                assertThat(snapshot.getTopTree(tree).getRootHash())
                         .isEqualTo(root.header().getRoot(tree));
             }
         }

@@ -38,7 +38,7 @@ public final class TestOrigin implements AutoCloseable {
     private long version;
 
     public TestOrigin(Path directory, NodeRuntime runtime) throws IOException {
-        replica = new Replica(List.of(NETWORK.trustRoot()), runtime.clock());
+        replica = new Replica(List.of(NETWORK.trustRoot()), runtime.getClock());
         server = new TestServer(directory, runtime);
         store = MerkleStore.open(directory.resolve("store"), StoreOptions.forMirror(BUCKET_BITS));
         ReplicaEndpoints.registerOrigin(server.getHttpServer(), runtime, replica, 1 << 20, TestOrigin::signTime);
@@ -99,7 +99,7 @@ public final class TestOrigin implements AutoCloseable {
                 ++version,
                 System.currentTimeMillis(),
                 BUCKET_BITS,
-                topTree.rootHash(),
+                topTree.getRootHash(),
                 snapshot.getBucketHash(TreeId.DIRECTORY, 0));
         replica.publish(header, topTree, snapshot);
         return SignedRoot.sign(header, NETWORK.onlineKey());

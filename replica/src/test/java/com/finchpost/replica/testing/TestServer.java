@@ -49,7 +49,7 @@ public final class TestServer implements AutoCloseable {
 
     public TestServer(Path directory, NodeRuntime runtime) throws IOException {
         server = HttpServer.create(
-                ServerConfig.loopback(0),
+                ServerConfig.ofLoopback(0),
                 Files.createDirectories(directory),
                 runtime.withHandlerDecorator((route, handler) -> request -> {
                     requestCounts
@@ -72,7 +72,7 @@ public final class TestServer implements AutoCloseable {
     }
 
     public String getUrl() {
-        return server.localUrl();
+        return server.getLocalUrl();
     }
 
     public void setFault(Fault newFault) {
@@ -95,7 +95,7 @@ public final class TestServer implements AutoCloseable {
     public String lookUpValue(RecordKey key) throws VerificationException {
         Query query = Query.of(KeyRange.ofPoint(key));
         HttpResponse response = sendLookup(query, "").join();
-        assertThat(response.status()).as(response::bodyText).isEqualTo(200);
+        assertThat(response.status()).as(response::getBodyText).isEqualTo(200);
         Answer answer = Answer.decode(response.body());
         String value = answer.verifyProof(TreeId.DATA, query)
                 .getFirst()
@@ -115,7 +115,7 @@ public final class TestServer implements AutoCloseable {
             case NONE -> handler.handle(request);
             case TAMPER ->
                 handler.handle(request).thenApply(response -> {
-                    byte[] body = response.body();
+                    byte[] body = response.getBody();
                     if (body.length > 0) {
                         body[body.length / 2] ^= 1;
                     }
@@ -123,10 +123,10 @@ public final class TestServer implements AutoCloseable {
                 });
             case STALL -> new CompletableFuture<>();
             case ENDLESS_BODY ->
-                Response.stream("application/octet-stream", () -> CompletableFuture.completedFuture(new byte[65_536]))
+                Response.ofStream("application/octet-stream", () -> CompletableFuture.completedFuture(new byte[65_536]))
                         .toFuture();
-            case WITHHOLD -> Response.text(404, "withheld").toFuture();
-            case BUSY -> Response.retryLater(503, 1, "busy").toFuture();
+            case WITHHOLD -> Response.ofText(404, "withheld").toFuture();
+            case BUSY -> Response.ofRetryAfter(503, 1, "busy").toFuture();
         };
     }
 }

@@ -84,18 +84,19 @@ public final class AdmissionController {
                             new FairQuota(BODY_MEMORY_BYTES),
                             new RecentDemand(nanoTime.getAsLong()),
                             new ConcurrentHashMap<>()));
-            metrics.gauge(
+            metrics.registerGauge(
                     "finchpost_http_active_requests",
                     "Requests in progress.",
                     () -> (double) requests.getTotal(),
                     "class",
-                    trafficClass.label());
+                    trafficClass.getLabel());
         }
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_http_connections", "Open incoming connections.", () -> (double) connections.getTotal());
-        acceptedConnectionCount = metrics.counter("finchpost_http_accepted_connections_total", "Connections accepted.");
-        refusedConnectionCount =
-                metrics.counter("finchpost_http_refused_connections_total", "Connections closed by admission control.");
+        acceptedConnectionCount =
+                metrics.registerCounter("finchpost_http_accepted_connections_total", "Connections accepted.");
+        refusedConnectionCount = metrics.registerCounter(
+                "finchpost_http_refused_connections_total", "Connections closed by admission control.");
     }
 
     /** Returns the top of the class's band of load levels. */
@@ -180,11 +181,11 @@ public final class AdmissionController {
                 .shedCounts()
                 .computeIfAbsent(
                         rejection,
-                        key -> metrics.counter(
+                        key -> metrics.registerCounter(
                                 "finchpost_http_shed_requests_total",
                                 "Requests shed by admission control.",
                                 "class",
-                                trafficClass.label(),
+                                trafficClass.getLabel(),
                                 "reason",
                                 key.name().toLowerCase(Locale.ROOT)))
                 .increment();
@@ -196,7 +197,7 @@ public final class AdmissionController {
         boolean hasOtherClients = false;
         for (ClassState other : states.values()) {
             other.demand().applyDecay(nowNanos);
-            nodeBytes += other.demand().totalBytes();
+            nodeBytes += other.demand().getTotalBytes();
             clientPriorityBytes +=
                     other.maxLoad() >= state.maxLoad() ? other.demand().getClientBytes(clientSlot) : 0;
             hasOtherClients |=

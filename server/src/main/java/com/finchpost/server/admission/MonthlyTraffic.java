@@ -83,29 +83,29 @@ public final class MonthlyTraffic {
     }
 
     public void registerMetrics(Metrics metrics) {
-        metrics.gauge("finchpost_monthly_traffic_bytes", "Bytes sent and received in this UTC month.", () ->
-                (double) usedBytes());
-        capBytes()
-                .ifPresent(cap -> metrics.gauge(
+        metrics.registerGauge("finchpost_monthly_traffic_bytes", "Bytes sent and received in this UTC month.", () ->
+                (double) getUsedBytes());
+        getCapBytes()
+                .ifPresent(cap -> metrics.registerGauge(
                         "finchpost_monthly_traffic_cap_bytes", "monthly_traffic_gb in bytes.", () -> (double) cap));
     }
 
-    public long usedBytes() {
+    public long getUsedBytes() {
         return period.offsetBytes() + meteredBytes.getAsLong();
     }
 
-    public OptionalLong capBytes() {
+    public OptionalLong getCapBytes() {
         return capBytes == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(capBytes);
     }
 
     /** Returns whether the node has stopped serving and sending requests for the rest of the month. */
     public boolean isExhausted() {
-        return capBytes != Long.MAX_VALUE && usedBytes() >= capBytes * SERVICE_FRACTION;
+        return capBytes != Long.MAX_VALUE && getUsedBytes() >= capBytes * SERVICE_FRACTION;
     }
 
     /** Returns whether no bytes are left even for refusing requests. */
     boolean isExceeded() {
-        return capBytes != Long.MAX_VALUE && usedBytes() >= capBytes;
+        return capBytes != Long.MAX_VALUE && getUsedBytes() >= capBytes;
     }
 
     /** Starts a new count if the month has changed, and saves the count if it has grown enough. May block. */
@@ -115,14 +115,14 @@ public final class MonthlyTraffic {
         if (!month.equals(period.month()) && !month.plusMonths(1).equals(period.month())) {
             period = new Period(month, -meteredBytes.getAsLong());
             saveCount();
-        } else if (usedBytes() - savedBytes > Math.min(SAVE_AFTER_BYTES, capBytes / 1000)) {
+        } else if (getUsedBytes() - savedBytes > Math.min(SAVE_AFTER_BYTES, capBytes / 1000)) {
             saveCount();
         }
     }
 
     /** Saves the count for the last time. */
     public synchronized void close() {
-        if (usedBytes() != savedBytes) {
+        if (getUsedBytes() != savedBytes) {
             saveCount();
         }
         closed = true;
@@ -132,7 +132,7 @@ public final class MonthlyTraffic {
         if (closed) {
             return;
         }
-        savedBytes = usedBytes();
+        savedBytes = getUsedBytes();
         try {
             DurableFiles.writeFile(file, (FILE_HEADER + period.month() + " " + savedBytes + "\n").getBytes(US_ASCII));
         } catch (IOException e) {

@@ -63,7 +63,7 @@ final class RecentDemand {
         return bytesBySlot[clientSlot];
     }
 
-    float totalBytes() {
+    float getTotalBytes() {
         return totalBytes;
     }
 

@@ -15,7 +15,7 @@ public enum Rejection {
     private final Response response;
 
     Rejection(int status, int retryAfterSeconds, String message) {
-        response = Response.retryLater(status, retryAfterSeconds, message);
+        response = Response.ofRetryAfter(status, retryAfterSeconds, message);
     }
 
     public Response getResponse() {

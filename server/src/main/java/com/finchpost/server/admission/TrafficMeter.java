@@ -50,11 +50,11 @@ public final class TrafficMeter implements ChannelCustomizer {
         this.nanoTime = nanoTime;
         backlogEndNanos = new AtomicLong(nanoTime.getAsLong());
         handshakeBacklogEndNanos = new AtomicLong(nanoTime.getAsLong());
-        sentBytes = metrics.counter(
+        sentBytes = metrics.registerCounter(
                 "finchpost_network_sent_bytes_total", "Bytes sent on all HTTP connections, TLS included.");
-        receivedBytes = metrics.counter(
+        receivedBytes = metrics.registerCounter(
                 "finchpost_network_received_bytes_total", "Bytes received on all HTTP connections, TLS included.");
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_uplink_backlog_seconds",
                 "Bytes sent in excess of uplink_mbps, as transmission time.",
                 () -> getBacklogNanos(nanoTime.getAsLong()) / 1e9);
@@ -76,16 +76,16 @@ public final class TrafficMeter implements ChannelCustomizer {
         receivedBytes.add(byteCount);
     }
 
-    public long sentBytes() {
+    public long getSentBytes() {
         return sentBytes.sum();
     }
 
-    public long receivedBytes() {
+    public long getReceivedBytes() {
         return receivedBytes.sum();
     }
 
-    public long totalBytes() {
-        return sentBytes() + receivedBytes();
+    public long getTotalBytes() {
+        return getSentBytes() + getReceivedBytes();
     }
 
     /** Returns whether the uplink can afford a TLS handshake. Infrequent clients have a larger burst, so they win. */

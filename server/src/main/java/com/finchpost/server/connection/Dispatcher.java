@@ -26,7 +26,7 @@ public final class Dispatcher {
     static final int MAX_HEADER_BYTES = 16 * 1024;
 
     private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-    private static final Response NOT_FOUND = Response.text(404, "no route has this path\n");
+    private static final Response NOT_FOUND = Response.ofText(404, "no route has this path\n");
 
     /** A transfer's timeout grows by 1 s per 8 KiB, which any real link exceeds. */
     private static final long TIMEOUT_NANOS_PER_BYTE = TimeUnit.SECONDS.toNanos(1) / 8192;
@@ -46,17 +46,20 @@ public final class Dispatcher {
         this.admission = admission;
         this.forwardedHeader = config.forwardedHeader();
         this.requestTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(config.limits().requestTimeoutMillis());
-        shedConnectionCount = metrics.counter(
+        shedConnectionCount = metrics.registerCounter(
                 "finchpost_http_shed_connections_total", "Established connections closed under CPU overload.");
         for (TrafficClass trafficClass : TrafficClass.values()) {
-            String[] labels = {"class", trafficClass.label()};
+            String[] labels = {"class", trafficClass.getLabel()};
             counters.put(
                     trafficClass,
                     new Counters(
-                            metrics.counter("finchpost_http_requests_total", "Requests, shed ones included.", labels),
-                            metrics.counter("finchpost_http_internal_errors_total", "Responses of status 500.", labels),
-                            metrics.counter("finchpost_http_request_bytes_total", "Bytes of request bodies.", labels),
-                            metrics.counter(
+                            metrics.registerCounter(
+                                    "finchpost_http_requests_total", "Requests, shed ones included.", labels),
+                            metrics.registerCounter(
+                                    "finchpost_http_internal_errors_total", "Responses of status 500.", labels),
+                            metrics.registerCounter(
+                                    "finchpost_http_request_bytes_total", "Bytes of request bodies.", labels),
+                            metrics.registerCounter(
                                     "finchpost_http_response_bytes_total", "Bytes of response bodies.", labels)));
         }
     }
@@ -76,12 +79,12 @@ public final class Dispatcher {
             return NOT_FOUND;
         }
         if (method.equals("OPTIONS")) {
-            return Response.noContent()
+            return Response.ofNoContent()
                     .withHeader("access-control-allow-methods", methods)
                     .withHeader("access-control-allow-headers", "authorization, content-type")
                     .withHeader("access-control-max-age", "86400");
         }
-        return Response.text(405, "this path allows only " + methods + "\n").withHeader("allow", methods);
+        return Response.ofText(405, "this path allows only " + methods + "\n").withHeader("allow", methods);
     }
 
     /** Logs an unexpected failure, at most once a second and without the request's query or address. */
@@ -99,6 +102,6 @@ public final class Dispatcher {
         if (now - next >= 0 && nextErrorLogNanos.compareAndSet(next, now + TimeUnit.SECONDS.toNanos(1))) {
             LOG.error("Handler of {} {} failed", route.method(), route.path(), cause);
         }
-        return Response.text(500, "internal error; see the node's log\n");
+        return Response.ofText(500, "internal error; see the node's log\n");
     }
 }

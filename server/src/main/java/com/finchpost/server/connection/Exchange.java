@@ -139,7 +139,7 @@ final class Exchange {
             return;
         }
         if (state == State.READING) {
-            sendResponse(Response.text(408, "request body did not arrive within request_timeout_millis\n"));
+            sendResponse(Response.ofText(408, "request body did not arrive within request_timeout_millis\n"));
         } else if (state == State.WRITING) {
             // Resetting one HTTP/2 stream would not free the bytes that are already queued for the socket.
             connection.abort();
@@ -224,7 +224,8 @@ final class Exchange {
     }
 
     private void refuseLargeBody(Router.Match match) {
-        sendResponse(Response.text(413, "request body exceeds " + match.route().maxBodyBytes() + " bytes\n"));
+        sendResponse(
+                Response.ofText(413, "request body exceeds " + match.route().maxBodyBytes() + " bytes\n"));
     }
 
     private void callHandler(Router.Match match, Request request) {
@@ -253,12 +254,12 @@ final class Exchange {
 
     private void completeHandler(Response response) {
         if (state != State.HANDLING) {
-            Optional.ofNullable(response.bodyStream()).ifPresent(BodyStream::close);
+            Optional.ofNullable(response.getBodyStream()).ifPresent(BodyStream::close);
             if (state == State.FINISHED) {
                 releaseQuotas();
             }
-        } else if (response.contentLength() <= SMALL_RESPONSE_BYTES
-                || tryReserveMemory(response.contentLength())
+        } else if (response.getContentLength() <= SMALL_RESPONSE_BYTES
+                || tryReserveMemory(response.getContentLength())
                 // These requests may have taken effect, so a 429 would misreport their outcome.
                 || trafficClass == TrafficClass.WRITE
                 || trafficClass == TrafficClass.OPERATIONS) {
@@ -270,12 +271,12 @@ final class Exchange {
 
     private void sendResponse(Response response) {
         upload = null;
-        bodyStream = response.bodyStream();
-        if (response.status() == 500) {
+        bodyStream = response.getBodyStream();
+        if (response.getStatus() == 500) {
             dispatcher.getCounters(trafficClass).errors().increment();
         }
-        boolean includeBody = !headOnly && response.status() != 204;
-        startWrite(includeBody ? response.contentLength() : 0);
+        boolean includeBody = !headOnly && response.getStatus() != 204;
+        startWrite(includeBody ? response.getContentLength() : 0);
         if (bodyStream != null && includeBody) {
             writer.writeStreamHead(response).addListener(written -> continueStream(written.isSuccess()));
         } else {

@@ -104,23 +104,25 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Connec
     public ChannelFuture writeResponse(Response response, boolean includeBody) {
         HttpResponse message = new DefaultFullHttpResponse(
                 HttpVersion.HTTP_1_1,
-                HttpResponseStatus.valueOf(response.status()),
-                includeBody ? Unpooled.wrappedBuffer(response.parts().toArray(byte[][]::new)) : Unpooled.EMPTY_BUFFER);
-        HttpUtil.setContentLength(message, response.contentLength());
+                HttpResponseStatus.valueOf(response.getStatus()),
+                includeBody
+                        ? Unpooled.wrappedBuffer(response.getParts().toArray(byte[][]::new))
+                        : Unpooled.EMPTY_BUFFER);
+        HttpUtil.setContentLength(message, response.getContentLength());
         return writeHead(message, response);
     }
 
     @Override
     public ChannelFuture writeStreamHead(Response response) {
         HttpResponse message =
-                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
+                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.getStatus()));
         HttpUtil.setTransferEncodingChunked(message, chunkedAllowed);
         return writeHead(message, response);
     }
 
     private ChannelFuture writeHead(HttpResponse message, Response response) {
         keepAlive &= requestComplete;
-        response.headers().forEach(message.headers()::set);
+        response.getHeaders().forEach(message.headers()::set);
         HttpUtil.setKeepAlive(message, keepAlive);
         return channel.writeAndFlush(message);
     }
@@ -213,10 +215,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Connec
         }
         Response response = switch (cause) {
             case TooLongHttpLineException _ ->
-                Response.text(414, "request line exceeds " + Dispatcher.MAX_HEADER_BYTES + " bytes\n");
+                Response.ofText(414, "request line exceeds " + Dispatcher.MAX_HEADER_BYTES + " bytes\n");
             case TooLongHttpHeaderException _ ->
-                Response.text(431, "request headers exceed " + Dispatcher.MAX_HEADER_BYTES + " bytes\n");
-            default -> Response.text(400, "malformed HTTP/1.1 request\n");
+                Response.ofText(431, "request headers exceed " + Dispatcher.MAX_HEADER_BYTES + " bytes\n");
+            default -> Response.ofText(400, "malformed HTTP/1.1 request\n");
         };
         requestComplete = false;
         writeResponse(response, true);

@@ -19,20 +19,20 @@ final class Http2HeaderCache {
     private AsciiString[] namesAndValues = {};
 
     Http2Headers convertHeaders(Response response) {
-        if (!source.equals(response.headers())) {
-            source = response.headers();
+        if (!source.equals(response.getHeaders())) {
+            source = response.getHeaders();
             namesAndValues = source.entrySet().stream()
                     .flatMap(header -> Stream.of(header.getKey(), header.getValue()))
                     .map(AsciiString::of)
                     .toArray(AsciiString[]::new);
         }
         AsciiString[] fields = namesAndValues;
-        if (response.bodyStream() == null && response.status() != 204) {
+        if (response.getBodyStream() == null && response.getStatus() != 204) {
             fields = Arrays.copyOf(fields, fields.length + 2);
             fields[fields.length - 2] = HttpHeaderNames.CONTENT_LENGTH;
-            fields[fields.length - 1] = AsciiString.of(Integer.toString(response.contentLength()));
+            fields[fields.length - 1] = AsciiString.of(Integer.toString(response.getContentLength()));
         }
         return ReadOnlyHttp2Headers.serverHeaders(
-                false, HttpResponseStatus.valueOf(response.status()).codeAsText(), fields);
+                false, HttpResponseStatus.valueOf(response.getStatus()).codeAsText(), fields);
     }
 }

@@ -184,11 +184,11 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
 
         @Override
         public ChannelFuture writeResponse(Response response, boolean includeBody) {
-            if (!includeBody || response.contentLength() == 0) {
+            if (!includeBody || response.getContentLength() == 0) {
                 return writeHeaders(response, true);
             }
             writeHeaders(response, false);
-            return writeData(Unpooled.wrappedBuffer(response.parts().toArray(byte[][]::new)), true);
+            return writeData(Unpooled.wrappedBuffer(response.getParts().toArray(byte[][]::new)), true);
         }
 
         @Override

@@ -53,12 +53,12 @@ public final class Listener {
         this.customizer = customizer;
         this.tls = tls;
         this.dispatcher = dispatcher;
-        this.channels = new DefaultChannelGroup(eventLoops.group().next());
+        this.channels = new DefaultChannelGroup(eventLoops.getGroup().next());
     }
 
     public void bind(InetSocketAddress address) throws BindException {
         ChannelFuture bound = new ServerBootstrap()
-                .group(eventLoops.group())
+                .group(eventLoops.getGroup())
                 .channel(EpollServerSocketChannel.class)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
@@ -91,7 +91,7 @@ public final class Listener {
     public void close(Duration drainTimeout) {
         closed = true;
         Channel listening = serverChannel;
-        if (listening == null || eventLoops.group().isShuttingDown()) {
+        if (listening == null || eventLoops.getGroup().isShuttingDown()) {
             return;
         }
         listening.close().awaitUninterruptibly();

@@ -66,7 +66,7 @@ public final class AcmeClient {
     }
 
     /** Returns the file with both the key and the chain, which a renewal can therefore replace atomically. */
-    public Path certificateFile() {
+    public Path getCertificateFile() {
         return directory.resolve("certificate.pem");
     }
 
@@ -92,7 +92,7 @@ public final class AcmeClient {
     private double computeElapsedLifetimeFraction() {
         try {
             X509Certificate certificate =
-                    Pem.readCertificates(certificateFile()).getFirst();
+                    Pem.readCertificates(getCertificateFile()).getFirst();
             List<Identifier> covered = certificate.getSubjectAlternativeNames().stream()
                     .map(name -> createIdentifier((String) name.get(1)))
                     .toList();
@@ -132,7 +132,7 @@ public final class AcmeClient {
                     .map(Pem::formatCertificate)
                     .collect(Collectors.joining());
             DurableFiles.writePrivateFile(
-                    certificateFile(), (Pem.formatPrivateKey(keys.getPrivate()) + chain).getBytes(US_ASCII));
+                    getCertificateFile(), (Pem.formatPrivateKey(keys.getPrivate()) + chain).getBytes(US_ASCII));
         } catch (AcmeException | GeneralSecurityException | IOException | RuntimeException e) {
             throw new IOException(
                     "cannot get a certificate for %s from %s: %s"

@@ -74,7 +74,7 @@ public final class CertificateAuthority {
     }
 
     /** Returns what clients and nodes configure as {@code ca_certificate}. */
-    public String certificatePem() {
+    public String getCertificatePem() {
         return Pem.formatCertificate(certificate);
     }
 

@@ -42,7 +42,7 @@ public final class ServerTls {
     public ServerTls(Path certificateFile, Path keyFile, Metrics metrics) {
         this.certificateFile = certificateFile;
         this.keyFile = keyFile;
-        metrics.gauge(
+        metrics.registerGauge(
                 "finchpost_certificate_expiry_timestamp_seconds", "When the served TLS certificate expires.", () ->
                         (double) getExpiry().orElse(Instant.EPOCH).getEpochSecond());
     }

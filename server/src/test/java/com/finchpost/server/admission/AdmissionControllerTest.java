@@ -142,7 +142,7 @@ class AdmissionControllerTest {
         Metrics metrics = new Metrics();
         TrafficMeter meter = new TrafficMeter(40.0, metrics, () -> nowNanos);
         MonthlyTraffic monthly =
-                MonthlyTraffic.open(directory.resolve("traffic"), null, meter::totalBytes, Clock.systemUTC());
+                MonthlyTraffic.open(directory.resolve("traffic"), null, meter::getTotalBytes, Clock.systemUTC());
         AdmissionController controller =
                 new AdmissionController(ServerConfig.Limits.DEFAULT, meter, monthly, metrics, () -> nowNanos);
         EventLoopDelay idleLoop = new EventLoopDelay(probe -> {}, () -> nowNanos);

@@ -1,13 +1,9 @@
 package com.finchpost.store.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.files.DurableFiles;
 import com.finchpost.store.StoreException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** Directory operations that fail with {@link StoreException}, like every other operation of the store. */
 public final class Directories {

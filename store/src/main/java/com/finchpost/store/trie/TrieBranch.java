@@ -36,11 +36,11 @@ public final class TrieBranch implements TrieNode {
         this.loader = loader;
     }
 
-    public TrieNode left() {
+    public TrieNode getLeft() {
         return getChildren().left();
     }
 
-    public TrieNode right() {
+    public TrieNode getRight() {
         return getChildren().right();
     }
 

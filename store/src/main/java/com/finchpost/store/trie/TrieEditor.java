@@ -92,14 +92,14 @@ public final class TrieEditor {
         while (subtree instanceof TrieBranch branch && branch.splitBit() < prefixBits) {
             discardBranch(branch);
             ancestors.push(branch);
-            subtree = branch.selectsRight(key) ? branch.right() : branch.left();
+            subtree = branch.selectsRight(key) ? branch.getRight() : branch.getLeft();
         }
         TrieNode node = replacer.apply(subtree);
         for (TrieBranch branch : ancestors) {
             if (branch.selectsRight(key)) {
-                node = node == null ? branch.left() : new TrieBranch(branch.splitBit(), branch.left(), node);
+                node = node == null ? branch.getLeft() : new TrieBranch(branch.splitBit(), branch.getLeft(), node);
             } else {
-                node = node == null ? branch.right() : new TrieBranch(branch.splitBit(), node, branch.right());
+                node = node == null ? branch.getRight() : new TrieBranch(branch.splitBit(), node, branch.getRight());
             }
         }
         return node;
@@ -112,8 +112,8 @@ public final class TrieEditor {
                 discardBranch(branch);
                 // A branch that shrank in this transaction may still have pages below it, whatever its size now.
                 if (!branch.isPageRoot() || PageFormat.mayHaveChildPages(branch.leafCount())) {
-                    pending.push(branch.left());
-                    pending.push(branch.right());
+                    pending.push(branch.getLeft());
+                    pending.push(branch.getRight());
                 }
             }
         }

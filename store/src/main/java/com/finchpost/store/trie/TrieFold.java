@@ -28,7 +28,7 @@ final class TrieFold {
             T result = visitor.visitNode(parent, node);
             if (result == null) {
                 parent = (TrieBranch) node;
-                node = parent.left();
+                node = parent.getLeft();
             } else {
                 Frame<T> frame = frames.poll();
                 for (; frame != null && frame.leftResult != null; frame = frames.poll()) {
@@ -38,7 +38,7 @@ final class TrieFold {
                     return result;
                 }
                 parent = frame.branch;
-                node = parent.right();
+                node = parent.getRight();
             }
             frames.push(new Frame<>(parent, result));
         }

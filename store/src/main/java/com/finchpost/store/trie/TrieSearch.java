@@ -13,7 +13,7 @@ public final class TrieSearch {
     public static TrieLeaf findClosestLeaf(TrieNode root, RecordKey key) {
         TrieNode node = root;
         while (node instanceof TrieBranch branch) {
-            node = branch.selectsRight(key) ? branch.right() : branch.left();
+            node = branch.selectsRight(key) ? branch.getRight() : branch.getLeft();
         }
         return (TrieLeaf) node;
     }
@@ -27,10 +27,10 @@ public final class TrieSearch {
         TrieNode node = root;
         while (node instanceof TrieBranch branch && branch.splitBit() < splitBit) {
             if (branch.selectsRight(key)) {
-                rank += branch.left().leafCount();
-                node = branch.right();
+                rank += branch.getLeft().leafCount();
+                node = branch.getRight();
             } else {
-                node = branch.left();
+                node = branch.getLeft();
             }
         }
         // All keys under node agree with closestKey through splitBit, so they lie on the same side of key.
@@ -41,10 +41,10 @@ public final class TrieSearch {
         int remaining = rank;
         TrieNode node = root;
         while (node instanceof TrieBranch branch) {
-            node = branch.left();
+            node = branch.getLeft();
             if (remaining >= node.leafCount()) {
                 remaining -= node.leafCount();
-                node = branch.right();
+                node = branch.getRight();
             }
         }
         return (TrieLeaf) node;
@@ -55,7 +55,7 @@ public final class TrieSearch {
         RecordKey key = new RecordKey(partitionHash, Bytes.EMPTY);
         TrieNode node = root;
         while (node instanceof TrieBranch branch && branch.splitBit() < TriePath.PARTITION_BITS) {
-            node = branch.selectsRight(key) ? branch.right() : branch.left();
+            node = branch.selectsRight(key) ? branch.getRight() : branch.getLeft();
         }
         return getLeaf(node, 0).key().partitionHash().equals(partitionHash) ? node : null;
     }

@@ -184,7 +184,7 @@ class BulkImportTest {
     private Hash readRootHash(int bucketBits) {
         try (MerkleStore store = MerkleStore.open(getStoreDirectory(), StoreOptions.forMirror(bucketBits));
                 StoreSnapshot snapshot = store.openSnapshot()) {
-            return snapshot.getTopTree(TreeId.DATA).rootHash();
+            return snapshot.getTopTree(TreeId.DATA).getRootHash();
         }
     }
 

@@ -83,7 +83,7 @@ final class LmdbStore implements AutoCloseable {
         if (bucketHash.equals(TreeHashes.EMPTY_BUCKET)) {
             return new ProofNode.EmptyBucket();
         }
-        byte[] rootPageKey = KeySpace.PAGES.encodeBucketKey(TreeId.DATA, topTree.bucketBits(), bucket.bucketIndex());
+        byte[] rootPageKey = KeySpace.PAGES.encodeBucketKey(TreeId.DATA, topTree.getBucketBits(), bucket.bucketIndex());
         try (Txn<ByteBuffer> transaction = environment.txnRead()) {
             PageSource pages = new PageSource() {
                 @Override

@@ -1,4 +1,4 @@
-package com.finchpost.harness.cluster;
+package com.finchpost.transport;
 
 import java.io.IOException;
 import java.net.InetAddress;
