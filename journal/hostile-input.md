@@ -9,7 +9,7 @@ must agree. The method and the current totals are in [docs/security.md](../docs/
 |---|---|---|
 | A small zstd section decodes to millions of leaves | Reading | At most 384 leaves per section |
 | `FAẞ.example` is `fass.example` in Node 20 and `faß.example` in Java: two different companies | Differential test | TypeScript maps U+1E9E itself |
-| After a few thousand calls, Node 20's `URL.canParse` rejects Latin-1 hosts such as `ü` | Differential test at 5,000 hosts; 1,000 missed it | Open: use `new URL` |
+| After a few thousand calls, Node 20's `URL.canParse` rejects Latin-1 hosts such as `ü` | Differential test at 5,000 hosts; 1,000 missed it | `new URL`; the test uses 20,000 |
 | The Node client exempted the mirrors in `client.json` from the private-address check | Comparing the clients | Only origins are exempt |
 | A host that grows during mapping (300 times `㍿`) raised an undeclared ICU exception | Reading; confirmed by a seed | A named error |
 | A log entry with invalid JSON raised an undeclared exception | Reading | `malformed` |

@@ -16,8 +16,15 @@ export function normalizeCompanyHost(input: string): string | undefined {
   // percent-encoding and parse a port, none of which is part of the rule.
   // Engines from before Unicode 15.1 map the capital sharp s to "ss", which is another company.
   const url = `http://${unicodeHost.replaceAll('\u1e9e', '\u00df')}/`;
-  if (/[\p{Cc}%:]/u.test(unicodeHost) || !URL.canParse(url)) return undefined;
-  const labels = new URL(url).hostname.replace(/\.$/, '').split('.');
+  if (/[\p{Cc}%:]/u.test(unicodeHost)) return undefined;
+  let hostname;
+  try {
+    // Not URL.canParse: once V8 optimises that call, Node 20 misreads Latin-1 strings.
+    ({ hostname } = new URL(url));
+  } catch {
+    return undefined;
+  }
+  const labels = hostname.replace(/\.$/, '').split('.');
 
   const firstIndex = labels.findIndex(
     (label, index) => label !== 'www' || labels.length - index <= 2,

@@ -40,6 +40,10 @@ class DifferentialTest {
     private static final Path WEB_DIRECTORY = Path.of(System.getProperty("finchpost.home"), "web");
     private static final long SEED = Long.getLong("finchpost.differential.seed", 1);
     private static final int CASE_COUNT = Integer.getInteger("finchpost.differential.cases", 1000);
+
+    /** Enough calls for V8 to optimise them, after which Node 20's {@code URL.canParse} rejects Latin-1 hosts. */
+    private static final int INTERNATIONAL_HOST_COUNT = 20 * CASE_COUNT;
+
     private static final List<String> ASCII_FRAGMENTS = List.of(
             "shop",
             "Example",
@@ -192,6 +196,7 @@ class DifferentialTest {
     void internationalHostsNeverNameDifferentCompanies() throws Exception {
         compareVerdicts(
                 "international hosts",
+                INTERNATIONAL_HOST_COUNT,
                 () -> generateHost(UNICODE_FRAGMENTS),
                 vector -> normalizeHost(vector.input()),
                 (javaVerdict, typeScriptVerdict) -> javaVerdict.equals(Verdict.INVALID_HOST)
@@ -229,12 +234,16 @@ class DifferentialTest {
     }
 
     private <T> void compareVerdicts(String groupName, Callable<T> generator, Verifier<T> verifier) throws Exception {
-        compareVerdicts(groupName, generator, verifier, (_, _) -> false);
+        compareVerdicts(groupName, CASE_COUNT, generator, verifier, (_, _) -> false);
     }
 
     /** Streams the cases through files, so that memory does not depend on their number. */
     private <T> void compareVerdicts(
-            String groupName, Callable<T> generator, Verifier<T> verifier, BiPredicate<Verdict, Verdict> areEquivalent)
+            String groupName,
+            int caseCount,
+            Callable<T> generator,
+            Verifier<T> verifier,
+            BiPredicate<Verdict, Verdict> areEquivalent)
             throws Exception {
         Path caseFile = directory.resolve("cases.jsonl");
         Path javaFile = directory.resolve("java.jsonl");
@@ -242,7 +251,7 @@ class DifferentialTest {
         Map<String, Integer> countsByLabel = new TreeMap<>();
         try (var cases = Files.newBufferedWriter(caseFile);
                 var verdicts = Files.newBufferedWriter(javaFile)) {
-            for (int index = 0; index < CASE_COUNT; index++) {
+            for (int index = 0; index < caseCount; index++) {
                 T vector = generator.call();
                 Verdict verdict = computeVerdict(verifier, vector);
                 countsByLabel.merge(verdict.getLabel(), 1, Integer::sum);
