@@ -56,7 +56,9 @@ public final class StatusFormatter {
                                 storage.heldShards().size(),
                                 storage.heldShards()));
         rows.put("Disk", formatUsage(storage.usedBytes(), storage.quotaBytes()));
-        rows.put("Upstreams", upstreamIds.isEmpty() ? "none" : String.join(", ", upstreamIds));
+        rows.put(
+                "Upstreams",
+                upstreamIds.isEmpty() ? "none; updates are requested from the origin" : String.join(", ", upstreamIds));
         rows.put("Subscribers", Integer.toString(status.sync().subscriberCount()));
         rows.put(
                 "Traffic",

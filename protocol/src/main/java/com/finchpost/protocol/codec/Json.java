@@ -51,7 +51,7 @@ public final class Json {
             checkArgument(value != null, "expected a JSON object, found null");
             return value;
         } catch (JacksonException e) {
-            throw new IllegalArgumentException(JsonErrors.describeError(e), e);
+            throw new IllegalArgumentException(JsonErrors.describeError(e, json), e);
         }
     }
 

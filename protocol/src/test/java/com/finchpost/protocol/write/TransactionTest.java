@@ -21,6 +21,8 @@ class TransactionTest {
             {"operations": [                                                          | invalid JSON
             null                                                                      | expected a JSON object
             {}                                                                        | operations: required member is missing
+            {"operation": []}                                                         | found ["operation"]
+            {"operations": [{"op": "put", "compny": {"a": [1]}}, !                    | found ["op","compny"]
             {"operations": []} {}                                                     | text after the JSON value
             []                                                                        | expected an object
             {"operations": []}                                                        | operations is empty
