@@ -99,3 +99,26 @@ heads). Why it is not closer to the full rate is unexplained. A variant that wid
 did not help: all mirrors widened at the start, stayed level with each other, and so never narrowed again.
 
 Leases at the source were rejected: requesters are anonymous, so anyone could hold them all.
+
+## A shard that never finished seeding
+
+With 1,400 mirror processes (one shard each, about 70 live holders per shard, 40 Mbit/s), fifteen shards seeded in
+about 90 s. Shard 12 was late when 150,000 lookups/s began, and then did not finish. It contains the largest
+bucket, and 54 of its holders had exactly one bucket left. Forwarded lookups saturated its dozen ready holders,
+and the origin served another 2,700 per second. Fleet-wide, repair steps per second were 175 `unavailable`,
+17 `busy` and 6 `verified`. Too few holders caused the overload that prevented new holders.
+
+| Cause | Change |
+|---|---|
+| Repair was shed above load level 0.3, and forwarded lookups held the level near 1. Ready holders sent at most 5 MB of repair data among about 340 MB in 70 s | Repair keeps about a quarter of a saturated uplink |
+| A large bucket has one step at a time, and predecessors always came first. With eight of them, a poll was nearly always due, so ready holders and the origin were rarely considered | After 4 s without progress, predecessors have priority once per second |
+| Any verified step restarted the stall timeout of up to about 40 s, and a typical holder had a small one every 12 s | Only 256 KiB of verified steps count as progress |
+| One known ready holder excluded the origin until it shed 30 steps in a row | Busy holders extend the stall timeout from 8 to 20 s |
+
+The first cause was measured; the others follow from the code and agree with the step counts. Each has a test
+that fails without these changes: `AdmissionControllerTest` simulates one 40 Mbit/s uplink, and `ShardSourcesTest`
+selects among two to five loopback mirrors with simulated step outcomes. These tests do not show the recovery
+time or the origin's share of bytes at 1,400 mirrors.
+
+Passing on part of a bucket would let large buckets use the pipeline too. It was not built: a partial copy
+cannot prove its records against the current bucket hash.

@@ -89,7 +89,7 @@ public final class Holder {
         return !lookupPenalty.isActive();
     }
 
-    /** Returns true for a node that is merely busy: it has the data, so the origin is not needed. */
+    /** Returns true for a node that is merely busy: it has the data, and is retried after a delay. */
     public synchronized boolean acceptsRepair() {
         return !repairPenalty.isActive();
     }
@@ -100,7 +100,7 @@ public final class Holder {
             return null;
         }
         repairStepCount++;
-        return new RepairSource(url, this::recordRepairOutcome);
+        return new RepairSource(url, (outcome, _) -> recordRepairOutcome(outcome));
     }
 
     /** Returns the last probe's result, or null if the node was unreachable or had no recent version. */

@@ -36,6 +36,12 @@ final class ShardSources {
     /** Exceeds a first penalty, so mirrors that have the data but timed out are retried before the origin is asked. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
 
+    /** Applies while a ready holder is merely busy, which is usual when many mirrors catch up at once. */
+    private static final Duration BUSY_STALL_TIMEOUT = Duration.ofSeconds(20);
+
+    /** The verified bytes that restart the timeouts. Small steps also succeed while a large bucket is unavailable. */
+    private static final int MIN_PROGRESS_BYTES = 256 * 1024;
+
     /** In a stalled pipeline, the earliest mirror asks the origin first, which restarts the flow to the others. */
     private static final Duration STALL_TIMEOUT_PER_RANK = Duration.ofMillis(500);
 
@@ -51,6 +57,10 @@ final class ShardSources {
     private int width = PIPELINE_WIDTH;
     private long widthChangedNanos;
     private long pipelineProgressNanos;
+    private long nextPriorityPollNanos = System.nanoTime();
+    private long verifiedBytesSinceProgress;
+    private int readyHolderStepCount;
+    private boolean hasReadyHolder;
     private boolean holderWasReady;
     private @Nullable Long stalledSinceNanos;
 
@@ -62,14 +72,15 @@ final class ShardSources {
 
     /** Returns whether a source is expected soon, so that polling for other shards would only waste requests. */
     synchronized boolean isSourceImminent() {
-        return stalledSinceNanos != null && isRecent(stalledSinceNanos);
+        return !hasReadyHolder && stalledSinceNanos != null && isRecent(stalledSinceNanos);
     }
 
     /** Reserves a source for {@code shard} of the holder table. */
     synchronized @Nullable RepairSource acquireSource(int shard) {
         HolderTable.Selection ready =
                 holders.selectHolders(shard, RepairRunner.MAX_PARALLEL_STEPS, Holder::acceptsRepair);
-        holderWasReady |= !ready.usable().isEmpty();
+        hasReadyHolder = !ready.usable().isEmpty();
+        holderWasReady |= hasReadyHolder;
         if (!ready.unprobed().isEmpty()
                 && ready.usable().isEmpty()
                 && stalledSinceNanos == null
@@ -83,26 +94,22 @@ final class ShardSources {
         }
         HolderTable.Selection predecessors = holders.selectPredecessors(shard);
         boolean isHead = predecessors.usable().size() + predecessors.unprobed().size() < PIPELINE_WIDTH;
-        source = acquirePredecessor(predecessors.usable());
-        // While a pipeline flows, the few ready holders are its heads, whose uplinks their successors need.
-        if (source == null && (isHead || !isRecent(pipelineProgressNanos))) {
+        // While a pipeline advances, the few ready holders are its heads, whose uplinks their successors need.
+        if (!isHead && (pollDelaysByUrl.isEmpty() || isRecent(pipelineProgressNanos))) {
+            source = acquirePredecessor(predecessors.usable());
+            return source != null || hasReadyHolder ? source : acquireOriginIfStalled(shard, false);
+        }
+        // A large bucket has one step at a time, so unsuccessful polls would otherwise exclude all other sources.
+        if (System.nanoTime() - nextPriorityPollNanos >= 0) {
+            source = acquirePredecessor(predecessors.usable());
+        }
+        if (source == null) {
             source = acquireReadyHolder(shard, ready);
         }
-        if (source != null || !ready.usable().isEmpty()) {
-            return source;
+        if (source == null) {
+            source = acquireOriginIfStalled(shard, isHead);
         }
-        holders.moveSearchWindow(shard);
-        if (stalledSinceNanos == null) {
-            stalledSinceNanos = System.nanoTime();
-        }
-
-        Duration timeout = STALL_TIMEOUT.plus(
-                STALL_TIMEOUT_PER_RANK.multipliedBy(Math.min(holders.getSeedingRank(shard), MAX_STALL_RANK)));
-        long stalledNanos =
-                Math.min(System.nanoTime() - stalledSinceNanos, System.nanoTime() - lastProgressNanos.get());
-        return (isHead && !holderWasReady) || stalledNanos >= timeout.toNanos()
-                ? RepairSources.acquireLeastLoaded(holders.listReadyOrigins())
-                : null;
+        return source != null ? source : acquirePredecessor(predecessors.usable());
     }
 
     /** Ends a repair, so that the next one waits for mirrors again before it asks the origin. */
@@ -111,11 +118,36 @@ final class ShardSources {
         pollDelaysByUrl.clear();
     }
 
+    private @Nullable RepairSource acquireOriginIfStalled(int shard, boolean isHead) {
+        if (readyHolderStepCount > 0) {
+            return null;
+        }
+        holders.moveSearchWindow(shard);
+        if (stalledSinceNanos == null) {
+            stalledSinceNanos = System.nanoTime();
+        }
+
+        Duration timeout = (hasReadyHolder ? BUSY_STALL_TIMEOUT : STALL_TIMEOUT)
+                .plus(STALL_TIMEOUT_PER_RANK.multipliedBy(Math.min(holders.getSeedingRank(shard), MAX_STALL_RANK)));
+        long stalledNanos =
+                Math.min(System.nanoTime() - stalledSinceNanos, System.nanoTime() - lastProgressNanos.get());
+        return (isHead && !holderWasReady) || stalledNanos >= timeout.toNanos()
+                ? RepairSources.acquireLeastLoaded(holders.listReadyOrigins())
+                : null;
+    }
+
     private @Nullable RepairSource acquireReadyHolder(int shard, HolderTable.Selection ready) {
         RepairSource source = RepairSources.acquireReadyMirror(holders, shard, ready);
-        return source == null
-                ? null
-                : new RepairSource(source.url(), source.release().andThen(this::recordOutcome));
+        if (source == null) {
+            return null;
+        }
+        readyHolderStepCount++;
+        return new RepairSource(source.url(), source.release().andThen(this::recordReadyHolderOutcome));
+    }
+
+    private synchronized void recordReadyHolderOutcome(PeerOutcome outcome, long byteCount) {
+        readyHolderStepCount--;
+        var _ = recordProgress(outcome, byteCount);
     }
 
     private @Nullable RepairSource acquirePredecessor(List<Holder> predecessors) {
@@ -133,22 +165,26 @@ final class ShardSources {
             return null;
         }
         int distance = Iterables.indexOf(predecessors, holder -> holder.getUrl().equals(source.url())) + 1;
-        return new RepairSource(source.url(), outcome -> {
+        return new RepairSource(source.url(), (outcome, byteCount) -> {
             // A predecessor has not claimed to be ready, so lacking the buckets is no fault.
-            source.release().accept(outcome == PeerOutcome.UNAVAILABLE ? PeerOutcome.VERIFIED : outcome);
-            recordPollOutcome(source.url(), distance, outcome);
+            source.release().accept(outcome == PeerOutcome.UNAVAILABLE ? PeerOutcome.VERIFIED : outcome, byteCount);
+            recordPollOutcome(source.url(), distance, outcome, byteCount);
         });
     }
 
-    private synchronized void recordPollOutcome(String url, int distance, PeerOutcome outcome) {
+    private synchronized void recordPollOutcome(String url, int distance, PeerOutcome outcome, long byteCount) {
+        if (outcome == PeerOutcome.VERIFIED) {
+            getPollDelay(url).resetDelay();
+        } else {
+            nextPriorityPollNanos = System.nanoTime() + MAX_POLL_DELAY.toNanos();
+        }
         if (outcome == PeerOutcome.UNAVAILABLE) {
             getPollDelay(url).startNextDelay(MIN_POLL_DELAY, MAX_POLL_DELAY);
-        } else if (outcome == PeerOutcome.VERIFIED) {
-            getPollDelay(url).resetDelay();
+        }
+        if (recordProgress(outcome, byteCount)) {
             setWidth(Math.min(width, distance));
             pipelineProgressNanos = System.nanoTime();
         }
-        recordOutcome(outcome);
     }
 
     private Backoff getPollDelay(String url) {
@@ -164,10 +200,15 @@ final class ShardSources {
         return System.nanoTime() - nanoTime < IDLE_TIMEOUT.toNanos();
     }
 
-    private synchronized void recordOutcome(PeerOutcome outcome) {
-        if (outcome == PeerOutcome.VERIFIED) {
-            lastProgressNanos.set(System.nanoTime());
-            stalledSinceNanos = null;
+    /** Counts a step that went to a mirror, and returns whether it completes {@link #MIN_PROGRESS_BYTES}. */
+    private boolean recordProgress(PeerOutcome outcome, long byteCount) {
+        verifiedBytesSinceProgress += outcome == PeerOutcome.VERIFIED ? byteCount : 0;
+        if (verifiedBytesSinceProgress < MIN_PROGRESS_BYTES) {
+            return false;
         }
+        verifiedBytesSinceProgress = 0;
+        lastProgressNanos.set(System.nanoTime());
+        stalledSinceNanos = null;
+        return true;
     }
 }

@@ -8,7 +8,6 @@ import com.finchpost.transport.HttpTransport;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.LongAdder;
 
 /** Sends the blocking requests of one repair step to one source, each with a deadline and a size limit. */
 public final class RepairClient {
@@ -18,17 +17,20 @@ public final class RepairClient {
 
     private final HttpTransport transport;
     private final String baseUrl;
-    private final LongAdder transferredBytes;
     private final Fingerprinter fingerprinter = Fingerprinter.createRandom();
+    private long transferredBytes;
 
-    RepairClient(HttpTransport transport, String baseUrl, LongAdder transferredBytes) {
+    RepairClient(HttpTransport transport, String baseUrl) {
         this.transport = transport;
         this.baseUrl = baseUrl;
-        this.transferredBytes = transferredBytes;
     }
 
     Fingerprinter getFingerprinter() {
         return fingerprinter;
+    }
+
+    long getTransferredBytes() {
+        return transferredBytes;
     }
 
     ByteWriter startRequest() {
@@ -37,14 +39,14 @@ public final class RepairClient {
 
     byte[] sendRequest(RepairMethod method, ByteWriter body, int maxResponseBytes)
             throws RepairException, InterruptedException {
-        transferredBytes.add(body.size());
+        transferredBytes += body.size();
         CompletableFuture<HttpResponse> pending =
                 transport.send(HttpRequest.post(baseUrl + method.getPath(), body.toByteArray())
                         .withMaxResponseBytes(Math.max(maxResponseBytes, MAX_ERROR_BYTES))
                         .withTimeout(BASE_TIMEOUT.plusMillis(maxResponseBytes / MIN_BYTES_PER_MILLISECOND)));
         try {
             HttpResponse response = pending.get();
-            transferredBytes.add(response.body().length);
+            transferredBytes += response.body().length;
             if (response.status() != 200) {
                 throw new RepairException(PeerOutcome.ofErrorStatus(response.status()), "status " + response.status());
             }

@@ -93,7 +93,7 @@ public final class RepairRunner {
         try {
             return job.takeStep();
         } catch (RuntimeException e) {
-            source.release().accept(PeerOutcome.BUSY);
+            source.release().accept(PeerOutcome.BUSY, 0L);
             throw e;
         }
     }
@@ -101,8 +101,9 @@ public final class RepairRunner {
     private PeerOutcome runStep(RepairJob.Step step, RepairSource source) throws InterruptedException {
         // A local failure is not the source's fault, and BUSY carries no penalty.
         PeerOutcome outcome = PeerOutcome.BUSY;
+        RepairClient client = new RepairClient(transport, source.url());
         try {
-            step.run(new RepairClient(transport, source.url(), transferredBytes));
+            step.run(client);
             outcome = PeerOutcome.VERIFIED;
         } catch (RepairException e) {
             LOG.debug("Repair request to {} failed: {}", source.url(), e.getMessage());
@@ -111,7 +112,8 @@ public final class RepairRunner {
             LOG.warn("Repair data from {} is invalid: {}", source.url(), e.getMessage());
             outcome = PeerOutcome.INVALID;
         } finally {
-            source.release().accept(outcome);
+            transferredBytes.add(client.getTransferredBytes());
+            source.release().accept(outcome, client.getTransferredBytes());
         }
         return outcome;
     }

@@ -1,11 +1,14 @@
 package com.finchpost.replica.repair;
 
 import com.finchpost.replica.PeerOutcome;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node that is reserved for one repair step. {@code release} is called once, with the step's outcome. */
-public record RepairSource(String url, Consumer<PeerOutcome> release) {
+/**
+ * A node that is reserved for one repair step. {@code release} is called once, with the step's outcome and the body bytes
+ * of its requests and responses.
+ */
+public record RepairSource(String url, BiConsumer<PeerOutcome, Long> release) {
     /** Chooses the source of each step. */
     @FunctionalInterface
     public interface Selector {

@@ -87,7 +87,7 @@ public final class StoreRestorer {
             String url = idleUrls.poll();
             return url == null
                     ? null
-                    : new RepairSource(url, outcome -> {
+                    : new RepairSource(url, (outcome, _) -> {
                         if (outcome == PeerOutcome.VERIFIED) {
                             failureCounts.remove(url);
                             idleUrls.add(url);

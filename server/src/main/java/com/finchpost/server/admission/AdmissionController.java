@@ -42,6 +42,15 @@ public final class AdmissionController {
     /** The band for a client beyond that share: so low that one large response leaves the level below the others'. */
     private static final double DEMOTED_MAX_LOAD = 0.25;
 
+    /**
+     * Repair outranks lookups while it has less than this share of what the node serves. Otherwise a shard with too few
+     * ready holders is overloaded by forwarded lookups, and can never gain another.
+     */
+    private static final double RESERVED_REPAIR_SHARE = 0.25;
+
+    /** Just above the band of forwarded lookups, so that one large response leaves the level below that of time proofs. */
+    private static final double RESERVED_REPAIR_MAX_LOAD = 1.15;
+
     /** A client below this rank connects at most half as often as the mean. */
     private static final double INFREQUENT_RANK = 1.0 / 3;
 
@@ -158,7 +167,7 @@ public final class AdmissionController {
         }
         double uplinkLoad = trafficMeter.measureLoad(nowNanos);
         double load = Math.max(uplinkLoad, cpuLoad);
-        if (load > BAND_WIDTH && load > computeMaxLoad(state, clientSlot, nowNanos)) {
+        if (load > BAND_WIDTH && load > computeMaxLoad(trafficClass, clientSlot, nowNanos)) {
             return uplinkLoad > cpuLoad ? Rejection.UPLINK : Rejection.CPU;
         }
         if (!state.requests().tryAcquire(clientSlot, 1)) {
@@ -191,7 +200,8 @@ public final class AdmissionController {
                 .increment();
     }
 
-    private double computeMaxLoad(ClassState state, int clientSlot, long nowNanos) {
+    private double computeMaxLoad(TrafficClass trafficClass, int clientSlot, long nowNanos) {
+        ClassState state = getState(trafficClass);
         double nodeBytes = 0;
         double clientPriorityBytes = 0;
         boolean hasOtherClients = false;
@@ -203,9 +213,14 @@ public final class AdmissionController {
             hasOtherClients |=
                     other.maxLoad() <= state.maxLoad() && other.demand().hasOtherClients(clientSlot);
         }
+        // One request at a time, because a response counts towards the share only when it is written.
+        boolean usesReservedShare = trafficClass == TrafficClass.REPAIR
+                && state.requests().getTotal() == 0
+                && state.demand().getTotalBytes() < RESERVED_REPAIR_SHARE * nodeBytes;
+        double classMaxLoad = usesReservedShare ? RESERVED_REPAIR_MAX_LOAD : state.maxLoad();
         double maxLoad = hasOtherClients && clientPriorityBytes > MAX_PRIORITY_SHARE * nodeBytes
                 ? DEMOTED_MAX_LOAD
-                : state.maxLoad();
+                : classMaxLoad;
         return maxLoad - BAND_WIDTH * state.demand().computeRank(clientSlot);
     }
 

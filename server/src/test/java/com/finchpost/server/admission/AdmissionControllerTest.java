@@ -138,6 +138,19 @@ class AdmissionControllerTest {
         assertThat(clients.uplinkShare()).isBetween(0.35, 0.45);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"FORWARDED", "CLIENT"})
+    void repairKeepsAMinorityShareUnderLookupOverload(TrafficClass lookupClass) throws IOException {
+        Source lookups = new Source(lookupClass, 0, 300, 2000, 10_000);
+        Source repair = new Source(TrafficClass.REPAIR, 300, 20, 10, 1_000_000);
+        Source sync = new Source(TrafficClass.SYNC, 400, 8, 16, 25_000);
+        Source time = new Source(TrafficClass.TIME, 0, 300, 100, 500);
+        simulateTraffic(lookups, repair, sync, time);
+        assertThat(repair.uplinkShare()).isBetween(0.2, 0.4);
+        assertThat(lookups.uplinkShare()).isGreaterThan(0.5);
+        assertThat(List.of(sync, time)).extracting(Source::admittedRatio).containsOnly(1.0);
+    }
+
     private void simulateTraffic(Source... sources) throws IOException {
         Metrics metrics = new Metrics();
         TrafficMeter meter = new TrafficMeter(40.0, metrics, () -> nowNanos);
