@@ -16,7 +16,7 @@ public enum TrafficClass {
     FORWARDED,
     /** Lookups and other requests by clients. */
     CLIENT,
-    /** Bulk transfers to a node that catches up. They use the capacity that the other classes leave. */
+    /** Bulk transfers to a node that catches up. They use a reserved share and whatever the other classes leave. */
     REPAIR;
 
     /** Returns the value of the {@code class} label in metrics. */

@@ -13,6 +13,7 @@ import com.finchpost.checker.HistoryChecker;
 import com.finchpost.checker.HistoryWriter;
 import com.finchpost.checker.Report;
 import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
@@ -27,19 +28,14 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "chaos",
         description =
                 "Run a seeded fault schedule on a new local cluster, and check the promises. Exits 1 unless all hold.")
-public final class ChaosCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
-
+public final class ChaosCommand extends PrintingCommand implements Callable<Integer> {
     @Option(
             names = "--directory",
             paramLabel = "DIR",
@@ -94,7 +90,7 @@ public final class ChaosCommand implements Callable<Integer> {
                 mirrorCoverage,
                 loopDisks);
         Path outputDirectory = directory == null ? Files.createTempDirectory("finchpost-chaos") : directory;
-        PrintWriter progress = spec.commandLine().getErr();
+        PrintWriter progress = getErrorOutput();
         progress.println("Writing to " + outputDirectory);
         try (var run = new ChaosRun(outputDirectory, options)) {
             ShutdownHooks.closeOnExit(run);
@@ -165,7 +161,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private int printReport(Report report, boolean json) {
-        spec.commandLine().getOut().println(json ? report.formatJson() : report.formatText());
+        getOutput().println(json ? report.formatJson() : report.formatText());
         return report.passed() ? 0 : 1;
     }
 }
