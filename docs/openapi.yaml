@@ -664,6 +664,7 @@ components:
       required: [starved, starved_shards, upstreams, subscriber_count]
       properties:
         newest_version: {type: integer, format: int64}
+        newest_timestamp_millis: {type: integer, format: int64}
         starved: {type: boolean}
         starved_shards: {$ref: '#/components/schemas/ShardIndexes'}
         upstreams: {type: array, items: {$ref: '#/components/schemas/Upstream'}}
