@@ -1,0 +1,53 @@
+# Running the fleet on separate machines
+
+## Problem
+
+One machine can run 1,400 mirrors, but not at 150,000 lookups/s, and not with real sockets between
+hosts. We worked up from 56 mirror processes. Most steps failed first, each for another reason.
+Current figures are in `docs/performance/fleet.md`.
+
+| Fleet | Load | Result | Cause |
+|---|---|---|---|
+| 56, seven JVMs per 2 vCPUs | 6,000/s | 0.07% answered; 29 attempts per lookup | Saturated mirrors did not shed, and clients hedged without bound |
+| The same | 1,400/s | 77% answered; 42 attempts per lookup | The generator ran out of file descriptors |
+| The same | 300/s | p99 132 ms | |
+| 56, nine JVMs per 8 vCPUs | 6,000/s | p99 143 ms | |
+| The same | 12,000, 18,000, 24,000/s | 91%, 68%, 39% answered | Uplinks full; 1.5 handshakes per lookup at 12,000/s; mirrors sent 48 of 40 Mbit/s |
+| 1,400, 6M records | 150,000/s | 8% answered, on the half of the load hosts whose results we have | The generators collapsed in their ramp |
+| 140 | 15,000 to 30,000/s | All answered | |
+| 1,400, 2M records | 150,000/s | p99 288 ms | One shard never finished seeding |
+| 350, 2M records, after the seeding fix | 37,500/s | p99 154 ms | |
+
+## What we learned
+
+**We guessed that the second collapse was the mirrors' CPU again.** The clients counted 1.1M failed
+attempts, but all mirrors together had seen about 100,000 requests. Each simulated client kept a
+connection to every mirror that it had ever hedged to, and 700 clients times 29 mirrors is the descriptor
+limit. A client now keeps three idle connections, and `load report` names the causes of failed attempts.
+
+**Overload fed itself through handshakes.** A shed request sent its client to a new mirror, whose
+certificate used the same full uplink. Mirrors now close connections before TLS when their uplink is
+saturated, and clients retry a busy mirror on the open connection. Before both changes, 56 mirrors failed
+at twice their share of peak; after them, 140 mirrors answered everything at twice theirs. The two fleets
+also differ in coverage and data size, so this does not isolate the gain.
+
+**Seeding in timed waves did not scale.** With 1,120 empty mirrors, the origin sent nearly every top tree
+itself (over 16 GB), and after 110 s only 1% of the mirrors had their shard. Finishing took seven minutes,
+with the uplink caps lifted by hand. With the pipeline of `journal/repair.md`, 70% of a sample had
+synced after about 90 s with the caps in place, on a third of the data.
+
+**The generator's ramp was not the reference traffic.** It grew the population faster than the rate, so
+nearly every early lookup came from a new client, which races 16 handshakes. The population now grows
+only through the 2% of lookups that are from new clients. We lost that run's write log, so its answers
+were verified by the clients but never compared with the expected data.
+
+**A huge, busy bucket stalled seeding.** In the last run we started the load before the slowest shard was
+ready. Its holders had everything except the largest company's bucket, which changed in every version,
+and kept asking peers that did not have it either. The few ready holders were saturated by forwarded
+lookups, and shed repair requests first. `journal/repair.md` has the fix; the 1,400-mirror figures
+predate it. With the fix and the same data, all 279 running mirrors of a 350-mirror fleet had synced
+when the measurement began. We did not run that size without the fix.
+
+**Our power-loss test first tested itself.** After the power was cut, no mirror came back: their
+configuration files had been copied without fsync, and were empty. With those files restored, all 56
+restarted from their unsynced stores within 33 s, and the history checker passed.
