@@ -59,3 +59,12 @@ together and were not timed separately; 20 samples do not establish their gain.
 `RandomFaultTest` with `-Dfinchpost.faultRounds=12` ran 84 faults each on 3 and on 5 nodes under writes: old and empty disks with
 and without markers, isolation, and restarts of the whole group. All 8,451 acknowledged entries kept their index, and none of
 151,584 refused ones appeared. Nodes there stop in an orderly way inside one JVM, so it says nothing about the fsyncs.
+
+## A replacement node that exited
+
+In one run of the test that replaces the leader, the new node exited 0.2 s after the old one. Ratis admits a joining node
+on a heartbeat reply, the two remaining members commit the change, and the leader stops. If the membership entry has not
+reached the new node by then, its election timer finds it outside its own membership, and Ratis closes it. That sequence is
+inferred from the timestamps. A first reproduction, which stalled the change with a second, absent member, failed: the timer
+starts only on admission. Sending the node one ordinary heartbeat gives the same exit. A node that has not been a member since
+its start now reloads its log instead.

@@ -44,6 +44,7 @@ final class NodeLifecycle {
     private volatile @Nullable GuardedServer running;
     private volatile boolean empty;
     private volatile boolean overrideRequested;
+    private volatile boolean joined;
     private volatile @Nullable CheckpointOffer offer;
     private volatile Progress progress = new Progress(GateState.AWAITING_PEERS, "starting");
 
@@ -71,10 +72,18 @@ final class NodeLifecycle {
         GuardedServer current = running;
         CheckpointOffer offered = offer;
         offer = null;
+        if (!joined && current != null) {
+            joined = current.server().isRunningMember();
+        }
         if (empty) {
             fetchFirstCheckpoint();
         } else if (current == null) {
             startServer();
+        } else if (needsRestart(current.server())) {
+            if (current.server().isClosed()) {
+                LOG.info("Node {} lost its leader before it became a member; reloading its log", config.nodeId());
+                stopServer();
+            }
         } else if (current.gate().getFloor() == null || overrideRequested) {
             surveyPeers(current);
         } else if (offered != null && current.server().getCommitIndex() < offered.firstLogIndex()) {
@@ -82,6 +91,11 @@ final class NodeLifecycle {
         } else if (progress.gateState() != GateState.OPEN) {
             checkCatchUp(current, proposer);
         }
+    }
+
+    /** Ratis closes a server whose election timer expires before its log has the entry that makes it a member. */
+    boolean needsRestart(RatisServer server) {
+        return !joined && !server.getDivision().getInfo().isAlive();
     }
 
     private void fetchFirstCheckpoint() throws IOException {

@@ -119,7 +119,7 @@ final class RaftNode implements ReplicatedLog {
             }
         } catch (IOException e) {
             // The lifecycle withdraws a server before it stops it on purpose.
-            if (server.equals(getServer())) {
+            if (!lifecycle.needsRestart(server.get()) && server.equals(getServer())) {
                 throw e;
             }
         }

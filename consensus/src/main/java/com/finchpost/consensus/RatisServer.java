@@ -28,6 +28,7 @@ import org.apache.ratis.server.RaftServer.Division;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a Ratis server, from loading the log until it is closed. As a {@link RaftHandler} it is unguarded. */
@@ -140,6 +141,16 @@ final class RatisServer implements RaftHandler, AutoCloseable {
 
     Division getDivision() {
         return division;
+    }
+
+    boolean isRunningMember() {
+        return division.getRaftConf().getPeer(server.getId()) != null
+                && division.getInfo().isAlive();
+    }
+
+    /** Returns false while the server is still closing and holds its files. */
+    boolean isClosed() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
     }
 
     boolean isLeader() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.protocol.codec.Json;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +14,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.util.ProtoUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +147,48 @@ class ReplicationTest {
 
             assertThat(group.awaitIdenticalEntries()).contains("before");
             assertThat(group.awaitLeader().log.getStatus().members()).isEqualTo(members);
+        }
+    }
+
+    /** A leader that removes itself can commit the change and stop before the new member has received any entry. */
+    @Test
+    void joiningNodeSurvivesAnElectionTimeoutBeforeItsMembershipEntry() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            Node joining = group.addNode();
+            joining.start();
+            joining.awaitWaitReason("waiting for a leader");
+
+            sendHeartbeat(leader, joining);
+            awaitCondition().until(() -> joining.log.getStatus().leaderId() == null);
+
+            List<Member> members = group.members.stream().map(Node::toMember).toList();
+            var change = leader.log.changeMembers(members);
+            awaitCondition().until(() -> change.isDone() || joining.state.fatalError.isDone());
+            assertThat(joining.state.fatalError).isNotDone();
+            group.append("after");
+            assertThat(group.awaitIdenticalEntries()).contains("after");
+        }
+    }
+
+    private static void sendHeartbeat(Node leader, Node follower) throws Exception {
+        try (PeerClient peers = new PeerClient(leader.createConfig(), Runnable::run)) {
+            Duration timeout = Duration.ofSeconds(30);
+            LogReport report = Json.decode(
+                    peers.call(follower.id, PeerMethod.REPORT_LOG, new byte[0], timeout)
+                            .get(),
+                    LogReport.class);
+            var heartbeat = AppendEntriesRequestProto.newBuilder()
+                    .setLeaderTerm(leader.log.getStatus().term())
+                    .setServerRequest(RaftRpcRequestProto.newBuilder()
+                            .setRequestorId(RaftPeerId.valueOf(leader.id).toByteString())
+                            .setReplyId(RaftPeerId.valueOf(follower.id).toByteString())
+                            .setRaftGroupId(
+                                    ProtoUtils.toRaftGroupIdProtoBuilder(RaftGroupId.valueOf(report.historyId()))))
+                    .build();
+            peers.call(follower.id, PeerMethod.APPEND_ENTRIES, heartbeat.toByteArray(), timeout)
+                    .get();
         }
     }
 }
