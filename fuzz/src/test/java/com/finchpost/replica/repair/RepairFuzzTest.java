@@ -36,7 +36,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -153,7 +152,7 @@ class RepairFuzzTest {
     @FuzzTest
     void fuzzTopTreeResponse(byte[] input) throws RepairException, InterruptedException {
         Hash rootHash = TARGET_TOP_TREE.getRootHash();
-        var client = new RepairClient(new FixedTransport(Bytes.wrap(input)), Seeds.MIRROR.url(), new LongAdder());
+        var client = new RepairClient(new FixedTransport(Bytes.wrap(input)), Seeds.MIRROR.url());
         var header = new VersionHeader(
                 TestNetwork.NETWORK_ID, 1, 1, 0, TARGET_TOP_TREE.getBucketBits(), rootHash, Seeds.HASH);
         List<TopTreeDiff.Node> differing;
