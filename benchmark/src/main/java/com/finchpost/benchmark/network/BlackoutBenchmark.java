@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * On top of the reference faults, the mirrors of whole regions fall silent under load, and the clients there restart:
@@ -25,6 +26,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * fifth of the measured time, and the others after half of it.
  */
 public final class BlackoutBenchmark {
+    private static final double FIRST_LOSS_SHARE = 0.2;
+    private static final double LAST_LOSS_SHARE = 0.5;
+
     private final FleetSettings settings;
     private final Fleet fleet;
     private final Set<String> lostRegions = ConcurrentHashMap.newKeySet();
@@ -34,14 +38,19 @@ public final class BlackoutBenchmark {
         this.fleet = fleet;
     }
 
-    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount)
+    /** {@code originUplinkMbps} caps the uplink of each origin node, unless it is null. */
+    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount, @Nullable Double originUplinkMbps)
             throws IOException, InterruptedException, ExecutionException {
         checkArgument(
                 lostRegionCount >= 1 && lostRegionCount <= settings.regionCount(),
                 "lost region count is %s; expected 1 to %s",
                 lostRegionCount,
                 settings.regionCount());
-        try (Fleet fleet = Fleet.start(settings.createClusterSpec().referenceFaults())) {
+        checkArgument(
+                originUplinkMbps == null || originUplinkMbps > 0,
+                "origin uplink is %s Mbit/s; expected more than 0",
+                originUplinkMbps);
+        try (Fleet fleet = Fleet.start(settings.createClusterSpec().referenceFaults(), originUplinkMbps)) {
             return new BlackoutBenchmark(settings, fleet).measureBlackout(settings.startSchedule(), lostRegionCount);
         }
     }
@@ -49,17 +58,19 @@ public final class BlackoutBenchmark {
     private BenchmarkResult measureBlackout(LoadSchedule schedule, int lostRegionCount)
             throws IOException, InterruptedException, ExecutionException {
         FutureTask<Set<String>> faults = new FutureTask<>(() -> {
-            loseRegions(fleet.regions.subList(0, 1), schedule, 0.2);
-            loseRegions(fleet.regions.subList(1, lostRegionCount), schedule, 0.5);
+            loseRegions(fleet.regions.subList(0, 1), schedule, FIRST_LOSS_SHARE);
+            loseRegions(fleet.regions.subList(1, lostRegionCount), schedule, LAST_LOSS_SHARE);
             return lostRegions;
         });
         Thread.startVirtualThread(faults);
-        LoadReport report = fleet.runLoad(settings, schedule, createRestartingClients());
+        OriginMonitor origins = new OriginMonitor(fleet.network.directory().getOrigins(), schedule, LAST_LOSS_SHARE);
+        LoadReport report = fleet.runLoad(settings, schedule, createRestartingClients(origins));
         faults.get();
         Figures figures = report.summarize()
                 .putRounded(
                         "worst_1s_p99_ms",
                         report.findWorstWindow(1, second -> second.computeWaitMillis(99, ClientClass.values())));
+        origins.putFigures(figures);
         return BenchmarkResult.of(figures, report);
     }
 
@@ -75,20 +86,22 @@ public final class BlackoutBenchmark {
         lostRegions.addAll(regions);
     }
 
-    private SimulatedClient.Factory createRestartingClients() {
+    private SimulatedClient.Factory createRestartingClients(OriginMonitor origins) {
         VerifyingClientFactory clients = fleet.createClientFactory(settings)
                 .withOptions((builder, clientIndex) ->
                         builder.clock(new RestartingClock(fleet.getClientRegion(clientIndex))));
         return (clientIndex, recorder) -> {
             String region = fleet.getClientRegion(clientIndex);
             AtomicBoolean restarted = new AtomicBoolean(lostRegions.contains(region));
-            SimulatedClient client = clients.createClient(clientIndex, recorder);
+            SimulatedClient client = clients.createClient(clientIndex, recorder, origins);
             return new SimulatedClient(
                     company -> {
                         if (lostRegions.contains(region) && !restarted.getAndSet(true)) {
                             client.transport().closeConnections();
                         }
-                        return client.lookup().apply(company);
+                        var page = client.lookup().apply(company);
+                        var _ = page.thenAccept(origins::recordPage);
+                        return page;
                     },
                     client.transport(),
                     client.resources());

@@ -13,6 +13,7 @@ import com.finchpost.harness.load.ReadLoad;
 import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.harness.load.WriteLoad;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import java.io.Closeable;
@@ -25,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 
 /** A running cluster in a temporary directory, for one measurement. It is also removed if the JVM is interrupted. */
 final class Fleet implements Closeable {
@@ -49,7 +52,15 @@ final class Fleet implements Closeable {
 
     /** Returns when every node is ready. If the start fails, the directory stays, for its logs. */
     static Fleet start(ClusterSpec spec) throws IOException {
+        return start(spec, null);
+    }
+
+    /** {@code originUplinkMbps} caps the uplink of each origin node, unless it is null. */
+    static Fleet start(ClusterSpec spec, @Nullable Double originUplinkMbps) throws IOException {
         Fleet fleet = new Fleet(spec);
+        if (originUplinkMbps != null) {
+            fleet.capOriginUplinks(originUplinkMbps);
+        }
         Runtime.getRuntime().addShutdownHook(fleet.shutdownHook);
         try {
             fleet.cluster.startAll();
@@ -111,6 +122,15 @@ final class Fleet implements Closeable {
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
         eventLoops.close();
         removeCluster();
+    }
+
+    private void capOriginUplinks(double uplinkMbps) throws IOException {
+        for (ClusterNode origin : cluster.getOrigins()) {
+            Path configFile = directory.resolve(origin.id()).resolve("origin.json");
+            JsonNode config = Json.MAPPER.readTree(Files.readAllBytes(configFile));
+            config.withObjectProperty("server").put("uplink_mbps", uplinkMbps);
+            Files.writeString(configFile, Json.encodeLine(config));
+        }
     }
 
     private LoadResult writeEdits(Dataset dataset, LoadSchedule schedule, int editsPerSecond)

@@ -2,6 +2,7 @@ package com.finchpost.cli.bench;
 
 import com.finchpost.benchmark.network.BlackoutBenchmark;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -14,8 +15,11 @@ public final class BlackoutBenchCommand implements Callable<Integer> {
     @Option(names = "--lost-regions", description = "Regions to lose. With all of them, only the origin remains.")
     private int lostRegionCount = 2;
 
+    @Option(names = "--origin-uplink-mbps", description = "Uplink cap of each origin node. Default: no cap.")
+    private @Nullable Double originUplinkMbps;
+
     @Override
     public Integer call() throws Exception {
-        return options.printResult(BlackoutBenchmark.run(options.createSettings(), lostRegionCount));
+        return options.printResult(BlackoutBenchmark.run(options.createSettings(), lostRegionCount, originUplinkMbps));
     }
 }

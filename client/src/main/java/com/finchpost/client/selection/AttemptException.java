@@ -50,7 +50,8 @@ public final class AttemptException extends Exception {
         return retryAfter.isPositive() && retryAfter.compareTo(MAX_BUSY_DELAY) <= 0;
     }
 
-    Duration getRetryAfter() {
+    /** Returns the response's {@code Retry-After}, or zero if there was none. */
+    public Duration getRetryAfter() {
         return retryAfter;
     }
 }

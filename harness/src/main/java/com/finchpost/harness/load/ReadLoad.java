@@ -27,6 +27,9 @@ public final class ReadLoad {
     /** Beyond this backlog an arrival counts as a failure at once, so that the generator keeps its sockets and recovers. */
     private static final double MAX_BACKLOG_SECONDS = 2;
 
+    /** Keeps a low rate open-loop while every lookup waits over {@link #MAX_BACKLOG_SECONDS}, as in a failover. */
+    private static final int MIN_BACKLOG_LIMIT = 2_000;
+
     private static final int MIN_RAMP_CONCURRENCY = 16;
     private static final double MAX_RAMP_WAIT_SECONDS = 0.25;
 
@@ -75,6 +78,8 @@ public final class ReadLoad {
 
     private int scheduleLookups(ClientPopulation population) throws IOException, InterruptedException {
         long startNanos = schedule.computeStartNanos();
+        double backlogLimit =
+                MIN_RAMP_CONCURRENCY + Math.max(MIN_BACKLOG_LIMIT, traffic.lookupsPerSecond() * MAX_BACKLOG_SECONDS);
         int lookupCount = 0;
         for (double offsetSeconds = 0; offsetSeconds < schedule.getTotalSeconds(); ) {
             double rampSeconds = RAMP_SHARE_OF_WARMUP * schedule.warmupSeconds();
@@ -85,7 +90,7 @@ public final class ReadLoad {
             double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
             // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
-            if (pendingCount > MIN_RAMP_CONCURRENCY + traffic.lookupsPerSecond() * MAX_BACKLOG_SECONDS) {
+            if (pendingCount > backlogLimit) {
                 recorder.getSecond(schedule.startSecond() + (long) offsetSeconds)
                         .recordFailure(drawClientClass(false));
             } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {

@@ -38,21 +38,29 @@ public record VerifyingClientFactory(
 
     @Override
     public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
+        return createClient(clientIndex, recorder, AttemptListener.NONE);
+    }
+
+    /** Creates a client that reports its attempts to both {@code recorder} and {@code listener}. */
+    public SimulatedClient createClient(int clientIndex, LoadRecorder recorder, AttemptListener listener)
+            throws IOException {
         HttpTransport transport = network.createTransport(
                 eventLoops, networkPath.apply(clientIndex).andThen(recorder.createTrafficCounter()));
         ClientBuilder builder = FinchpostClient.builder(network)
                 .inMemoryState()
                 .transport(transport)
-                .listener(new AttemptCounter(recorder, network.directory().getOrigins()));
+                .listener(new AttemptCounter(recorder, network.directory().getOrigins(), listener));
         options.accept(builder, clientIndex);
         FinchpostClient client = builder.build();
         return new SimulatedClient(
                 company -> client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE), transport, client);
     }
 
-    private record AttemptCounter(LoadRecorder recorder, List<NodeAddress> origins) implements AttemptListener {
+    private record AttemptCounter(LoadRecorder recorder, List<NodeAddress> origins, AttemptListener delegate)
+            implements AttemptListener {
         @Override
         public void onAttemptStarted(Purpose purpose, NodeAddress node) {
+            delegate.onAttemptStarted(purpose, node);
             recorder.addCount(purpose == Purpose.LOOKUP ? LoadCounter.LOOKUP_ATTEMPTS : LoadCounter.TIME_ATTEMPTS, 1);
             if (origins.contains(node)) {
                 recorder.addCount(LoadCounter.ORIGIN_ATTEMPTS, 1);
@@ -61,11 +69,13 @@ public record VerifyingClientFactory(
 
         @Override
         public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {
+            delegate.onAttemptFailed(purpose, node, failure);
             recorder.recordFailedAttempt(purpose, failure);
         }
 
         @Override
         public void onAttemptAccepted(Purpose purpose, NodeAddress node, Duration responseTime) {
+            delegate.onAttemptAccepted(purpose, node, responseTime);
             if (purpose == Purpose.LOOKUP && origins.contains(node)) {
                 recorder.addCount(LoadCounter.ORIGIN_ANSWERS, 1);
             }
