@@ -26,7 +26,7 @@ public record FleetSettings(
         RacePolicy racePolicy,
         boolean regionIsKnown) {
     private static final int MIN_PROCESS_COUNT = 4;
-    private static final int MAX_MIRRORS_PER_PROCESS = 50;
+    static final int MAX_MIRRORS_PER_PROCESS = 50;
 
     /** Returns the fleet without faults. */
     ClusterSpec createClusterSpec() {

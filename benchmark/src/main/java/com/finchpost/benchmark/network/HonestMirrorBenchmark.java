@@ -66,7 +66,11 @@ public final class HonestMirrorBenchmark {
                     1,
                     Integer::sum);
         }
+        // A silent mirror is only a socket, whereas each further JVM repeats the JIT compiler's work.
+        int runningCount = mirrorCount - counts.getOrDefault(Behavior.OFFLINE, 0);
+        int processCount = Math.ceilDiv(runningCount, FleetSettings.MAX_MIRRORS_PER_PROCESS);
         try (Fleet fleet = Fleet.start(FleetSettings.createWideAreaSpec(mirrorCount, REGION_COUNT, DATASET)
+                .mirrorsPerProcess(Math.ceilDiv(mirrorCount, processCount))
                 .faulty(counts))) {
             return new HonestMirrorBenchmark(fleet).measureSearches(clientCount);
         }
