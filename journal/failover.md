@@ -47,6 +47,40 @@ worst 10 s: two misses. Counting round trips explained both:
 Together these gave 762 ms and no request to the origin, in one run each on a quiet machine. Their
 separate gains were not measured.
 
+## Every mirror gone
+
+One run each, on a busy machine: 16 mirrors, 3 origin nodes, 150 lookups/s and 30 edits/s.
+
+The first run reported that 3.2% of lookups failed, which we misread as waits of over 10 s. The generator
+also counts an arrival as a failure, without sending it, once its backlog exceeds 2 s of arrivals. Clients
+wait at least 2 s before they first ask the origin, so this scenario must reach that limit. With a floor of
+2,000 pending lookups under the limit, all 4,326 lookups succeeded. The median wait after the loss is 2 to
+3.6 s, and the worst second's p99 is 7 s. A second run without the floor failed 4.2%, all of them arrivals
+in the third to fifth second after the loss.
+
+To overload the origin, we capped each node's uplink at 1 Mbit/s (`--origin-uplink-mbps`). In the 25 s after
+the last mirror was lost:
+
+| Outcome of a lookup attempt at the origin | Count |
+|---|---|
+| Served and verified, none wrong | 807 |
+| Shed with `Retry-After` | 5,340 |
+| An HTTP error without `Retry-After` | 0 |
+| Any other failure | 15,903 |
+
+The origin signed 1.0 versions/s and acknowledged every edit, with a p99 of 1.0 s. **Only a quarter of the
+failed attempts received a `Retry-After`.** We attribute the rest to the server's rule of closing new
+connections before TLS, but did not count them by cause. A client does not defer an origin node after such a
+close, so 150 lookups/s became about 1,250 origin attempts/s, time requests included. Deferring it is untried.
+
+## One honest mirror among 1,400
+
+With 140 liars, the benchmark stalled during start-up. It ran 50 mirrors per process, silent ones included, so
+28 JVMs each warmed up for five running mirrors. They saturated 9 processors, and the first
+synchronisations timed out. The process count now follows the running mirrors, which gives 3 JVMs, and the
+run ends in about 3 minutes on the same processors. The number of liars hardly changes the search: its
+median was 33 s with 7 and 34 s with 140.
+
 ## Rejected without building
 
 - **Asking the origin after a count of failures.** A region that refuses connections produces 32
