@@ -33,4 +33,8 @@ bytes, so its 40.1% means only "not counted as failed" and is an upper bound. It
 The two comparisons that followed in that run completed, with p99s of 182 ms and 458 ms.
 
 The failures were consecutive, but host contention is not established: the vCPUs waited for the host for
-172, 233, 20, 148, 256 and 148 s in total, in the table's order. We have not rerun the two seeds.
+172, 233, 20, 148, 256 and 148 s in total, in the table's order. To see whether the
+fleet's layout was the cause, we ran seed 341038 once more, at `2bea663` on another machine: every lookup
+succeeded, with a p99 of 154 ms. That does not explain the failure, which stays in the figures. Zero attempts
+suggest that the generator's JVM stalled, as a process with many mirrors once did on class loading in virtual
+threads; that is a guess.
