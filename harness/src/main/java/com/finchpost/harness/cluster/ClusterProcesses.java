@@ -90,10 +90,17 @@ final class ClusterProcesses {
         return new NodeDirectory(directory, node.process());
     }
 
-    /** An orphan stays a zombie with one thread until init reaps it, which some containers never do. */
+    /**
+     * An orphan stays a zombie until init reaps it, which some containers never do. Its files are closed only when
+     * the main thread is a zombie and no other thread remains.
+     */
     private static boolean hasExited(ProcessHandle process) {
-        String[] threads = Path.of("/proc/" + process.pid() + "/task").toFile().list();
-        return threads == null || threads.length <= 1;
+        try {
+            String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+            return status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n");
+        } catch (IOException _) {
+            return true;
+        }
     }
 
     /** A killed JVM leaves the native libraries that it extracted, so each process gets its own directory for them. */
