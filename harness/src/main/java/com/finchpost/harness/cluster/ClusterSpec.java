@@ -8,7 +8,6 @@ import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.network.RoundTrips;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.config.OriginSettings;
-import com.finchpost.store.bulk.ImportProgress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class ClusterSpec {
     List<String> originHosts = List.of();
     List<String> mirrorHosts = List.of();
     Consumer<MirrorConfig.Builder> mirrorCustomizer = _ -> {};
-    Consumer<ImportProgress> progressListener = _ -> {};
+
     RecordSource records = InputStream::nullInputStream;
 
     @Nullable
@@ -161,10 +160,5 @@ public final class ClusterSpec {
 
     public ClusterSpec dataset(Dataset dataset) {
         return records(() -> DatasetWriter.openStream(dataset));
-    }
-
-    public ClusterSpec progressListener(Consumer<ImportProgress> listener) {
-        progressListener = listener;
-        return this;
     }
 }

@@ -60,7 +60,7 @@ public final class LocalCluster implements Closeable {
     /** Creates the keys, data and configuration of a cluster, without starting it. */
     public static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
         try (InputStream records = spec.records.openStream()) {
-            new ClusterCreator(directory, spec).createCluster(records, spec.progressListener);
+            new ClusterCreator(directory, spec).createCluster(records, _ -> {});
         }
         return open(directory);
     }

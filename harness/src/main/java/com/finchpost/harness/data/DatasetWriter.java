@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -22,12 +20,6 @@ public final class DatasetWriter {
     private static final long PERMUTATION_PRIME = 2_654_435_761L;
 
     private DatasetWriter() {}
-
-    public static void writeFile(Dataset dataset, Path file) throws IOException {
-        try (OutputStream output = Files.newOutputStream(file)) {
-            writeRecords(dataset, output);
-        }
-    }
 
     public static void writeRecords(Dataset dataset, OutputStream output) throws IOException {
         openStream(dataset).transferTo(output);
