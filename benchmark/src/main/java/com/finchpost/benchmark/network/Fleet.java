@@ -104,7 +104,7 @@ final class Fleet implements Closeable {
         writeResults.add(writeEdits(dataset, LoadSchedule.startNow(0, seconds), editsPerSecond));
     }
 
-    /** Runs the read load and the write load together, and checks the answers. */
+    /** Runs the read load and the write load together, and checks the answers. Fails if the host disturbed the run. */
     LoadReport runLoad(FleetSettings settings, LoadSchedule schedule, SimulatedClient.Factory clients)
             throws IOException, InterruptedException, ExecutionException {
         FutureTask<LoadResult> writes =
@@ -113,8 +113,13 @@ final class Fleet implements Closeable {
         long editCount = countWrittenEdits() + WriteLoad.countEdits(schedule, settings.editsPerSecond());
         LoadResult reads = ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, editCount);
         writeResults.add(writes.get());
-        return new LoadReport(
+        LoadReport report = new LoadReport(
                 Stream.concat(Stream.of(reads), writeResults.stream()).toList());
+        if (!report.listDisturbances().isEmpty()) {
+            throw new IOException("the measurement is invalid: " + String.join("; ", report.listDisturbances())
+                    + ". Its figures were " + report.summarize().format(true) + " with " + report.listFailureCauses());
+        }
+        return report;
     }
 
     @Override

@@ -36,7 +36,7 @@ final class LoadOptions {
     LoadSchedule createSchedule() {
         return startSecond == null
                 ? LoadSchedule.startNow(warmupSeconds, durationSeconds)
-                : new LoadSchedule(startSecond, warmupSeconds, durationSeconds);
+                : LoadSchedule.startAt(startSecond, warmupSeconds, durationSeconds);
     }
 
     /** Is called before the run, so that a wrong path does not lose its result. */

@@ -55,6 +55,9 @@ final class LoadReportCommand implements Callable<Integer> {
         spec.commandLine().getOut().println(report.summarize().format(json));
         report.listFailureCauses()
                 .forEach(cause -> spec.commandLine().getErr().println(TerminalText.escapeControls(cause)));
+        report.listDisturbances()
+                .forEach(text ->
+                        spec.commandLine().getErr().println("disturbance: " + TerminalText.escapeControls(text)));
         report.listMismatches().stream()
                 .limit(MAX_PRINTED_MISMATCHES)
                 .forEach(mismatch -> spec.commandLine().getErr().println("wrong answer: " + mismatch));

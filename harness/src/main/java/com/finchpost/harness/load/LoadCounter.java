@@ -17,5 +17,9 @@ public enum LoadCounter {
     HANDSHAKES,
     /** TCP payload, so TLS and HTTP framing are included. */
     BYTES_RECEIVED,
-    BYTES_SENT
+    BYTES_SENT,
+    /** The CPU time of the generator's process, compiler and garbage collector included. */
+    GENERATOR_CPU_MICROS,
+    /** The mean time from a lookup's arrival until it runs, summed over the generators. It is part of each wait. */
+    GENERATOR_DELAY_MILLIS
 }

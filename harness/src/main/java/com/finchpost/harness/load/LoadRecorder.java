@@ -6,7 +6,9 @@ import com.finchpost.protocol.RejectionReason;
 import com.finchpost.transport.ChannelCustomizer;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,11 +19,14 @@ public final class LoadRecorder {
     private static final Pattern VARIABLE_TEXT = Pattern.compile("https?://\\S+|(?<!HTTP )\\b\\d+");
 
     private final Map<String, Long> failureCounts = new ConcurrentHashMap<>();
+    private final Queue<String> disturbances = new ConcurrentLinkedQueue<>();
+    private final LoadSchedule schedule;
     private final long firstSecond;
     private final List<IntervalStatistics> seconds;
     private final IntervalStatistics unmeasured = new IntervalStatistics();
 
     LoadRecorder(LoadSchedule schedule) {
+        this.schedule = schedule;
         firstSecond = schedule.getFirstMeasuredSecond();
         seconds = Stream.generate(IntervalStatistics::new)
                 .limit(schedule.durationSeconds())
@@ -35,7 +40,7 @@ public final class LoadRecorder {
 
     /** Adds to the counter of the current second. */
     void addCount(LoadCounter counter, long amount) {
-        getSecond(System.currentTimeMillis() / 1000).addCount(counter, amount);
+        getSecond(schedule.readMillis() / 1000).addCount(counter, amount);
     }
 
     /** Counts a wrong answer in the nearest measured second, so that one during the warm-up also fails the run. */
@@ -51,6 +56,15 @@ public final class LoadRecorder {
                 .map(RejectionReason::getWireName)
                 .orElseGet(() -> VARIABLE_TEXT.matcher(failure.getMessage()).replaceAll("#"));
         failureCounts.merge(purpose + " " + cause, 1L, Long::sum);
+    }
+
+    void recordDisturbance(String description) {
+        disturbances.add(
+                "at second " + (schedule.readMillis() / 1000 - schedule.startSecond()) + " of the run, " + description);
+    }
+
+    List<String> exportDisturbances() {
+        return List.copyOf(disturbances);
     }
 
     /** Returns the failed attempts by cause, the warm-up's included. */

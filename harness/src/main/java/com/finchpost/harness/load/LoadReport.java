@@ -25,10 +25,12 @@ public final class LoadReport {
             LoadCounter.LOOKUP_ATTEMPTS,
             LoadCounter.TIME_ATTEMPTS,
             LoadCounter.CONNECTS,
-            LoadCounter.HANDSHAKES);
+            LoadCounter.HANDSHAKES,
+            LoadCounter.GENERATOR_CPU_MICROS);
 
     private final NavigableMap<Long, List<IntervalStatistics.Stored>> seconds;
     private final List<WrittenEdit> edits;
+    private final List<String> disturbances;
     private final IntervalStatistics total;
     private final long countedWrongAnswers;
     private final long toSecond;
@@ -49,6 +51,10 @@ public final class LoadReport {
                 .flatMap(result -> result.seconds().stream())
                 .collect(Collectors.groupingBy(IntervalStatistics.Stored::second, TreeMap::new, Collectors.toList()));
         edits = results.stream().flatMap(result -> result.edits().stream()).toList();
+        disturbances = results.stream()
+                .flatMap(result -> Stream.ofNullable(result.disturbances()))
+                .flatMap(List::stream)
+                .toList();
         results.forEach(result ->
                 result.failureCounts().forEach((cause, count) -> failureCounts.merge(cause, count, Long::sum)));
         countedWrongAnswers = mergeSeconds(Long.MIN_VALUE, Long.MAX_VALUE).getCount(LoadCounter.WRONG_ANSWERS);
@@ -79,6 +85,11 @@ public final class LoadReport {
                 .limit(10)
                 .map(cause -> cause.getValue() + " failed attempts: " + cause.getKey())
                 .toList();
+    }
+
+    /** Describes the clock steps and stalls of the generators. With any, the waits do not describe the network. */
+    public List<String> listDisturbances() {
+        return disturbances;
     }
 
     public List<String> listMismatches() {

@@ -24,6 +24,7 @@ public record LoadResult(
         Dataset dataset,
         List<IntervalStatistics.Stored> seconds,
         Map<String, Long> failureCounts,
+        @Nullable List<String> disturbances,
         @Nullable StoredAnswers answers,
         List<WrittenEdit> edits) {
     private static final int FORMAT = 1;
@@ -34,11 +35,17 @@ public record LoadResult(
 
     static LoadResult ofReads(Dataset dataset, LoadRecorder recorder, StoredAnswers answers) {
         return new LoadResult(
-                FORMAT, dataset, recorder.exportSeconds(), recorder.exportFailureCounts(), answers, List.of());
+                FORMAT,
+                dataset,
+                recorder.exportSeconds(),
+                recorder.exportFailureCounts(),
+                recorder.exportDisturbances(),
+                answers,
+                List.of());
     }
 
     static LoadResult ofWrites(Dataset dataset, List<WrittenEdit> edits) {
-        return new LoadResult(FORMAT, dataset, List.of(), Map.of(), null, edits);
+        return new LoadResult(FORMAT, dataset, List.of(), Map.of(), null, null, edits);
     }
 
     public static LoadResult readFile(Path file) throws IOException {

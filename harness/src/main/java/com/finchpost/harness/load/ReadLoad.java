@@ -4,8 +4,10 @@ import com.finchpost.client.CompanyPage;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.check.AnswerLog;
 import com.finchpost.protocol.Limits;
+import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -17,18 +19,14 @@ import org.jspecify.annotations.Nullable;
  * generator itself. During the warm-up the rate and the population grow gradually, which gives the JIT compiler time.
  */
 public final class ReadLoad {
+    /** Ends every lookup, so it also limits the backlog to the arrivals of 10 s. */
     private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final double RAMP_SHARE_OF_WARMUP = 0.7;
     private static final double INITIAL_RATE_SHARE = 0.01;
 
     /** Builds the population. Much more would overload the fleet with handshakes before the measurement. */
     private static final double RAMP_NEW_SHARE = 0.03;
-
-    /** Beyond this backlog an arrival counts as a failure at once, so that the generator keeps its sockets and recovers. */
-    private static final double MAX_BACKLOG_SECONDS = 2;
-
-    /** Keeps a low rate open-loop while every lookup waits over {@link #MAX_BACKLOG_SECONDS}, as in a failover. */
-    private static final int MIN_BACKLOG_LIMIT = 2_000;
 
     private static final int MIN_RAMP_CONCURRENCY = 16;
     private static final double MAX_RAMP_WAIT_SECONDS = 0.25;
@@ -40,6 +38,9 @@ public final class ReadLoad {
     private final AnswerLog answers = new AnswerLog();
     private final RandomGenerator random = new SplittableRandom();
     private final Semaphore finishedLookups = new Semaphore(0);
+
+    /** The scheduled time of the next arrival, after the schedule's start. Infinite while there is none. */
+    private volatile long nextArrivalOffsetNanos = Long.MAX_VALUE;
 
     /** {@code minVersion} is the highest version that the client had returned when the lookup started. */
     private record Lookup(
@@ -70,27 +71,31 @@ public final class ReadLoad {
             long editLimit)
             throws IOException, InterruptedException {
         ReadLoad load = new ReadLoad(dataset, traffic, schedule);
-        try (ClientPopulation population = new ClientPopulation(clients, load.recorder)) {
+        try (ClientPopulation population = new ClientPopulation(clients, load.recorder);
+                var monitor =
+                        new GeneratorMonitor(load.recorder, InstantSource.system(), load::measureArrivalDelayNanos)) {
+            monitor.start();
             load.finishedLookups.acquire(load.scheduleLookups(population));
         }
         return LoadResult.ofReads(dataset, load.recorder, load.answers.compact(dataset, editLimit));
     }
 
     private int scheduleLookups(ClientPopulation population) throws IOException, InterruptedException {
-        long startNanos = schedule.computeStartNanos();
-        double backlogLimit =
-                MIN_RAMP_CONCURRENCY + Math.max(MIN_BACKLOG_LIMIT, traffic.lookupsPerSecond() * MAX_BACKLOG_SECONDS);
         int lookupCount = 0;
-        for (double offsetSeconds = 0; offsetSeconds < schedule.getTotalSeconds(); ) {
+        // A generator that starts late joins the warm-up in progress.
+        double firstOffsetSeconds =
+                Math.clamp((System.nanoTime() - schedule.startNanos()) / 1e9, 0, schedule.warmupSeconds());
+        for (double offsetSeconds = firstOffsetSeconds; offsetSeconds < schedule.getTotalSeconds(); ) {
             double rampSeconds = RAMP_SHARE_OF_WARMUP * schedule.warmupSeconds();
             double progress = offsetSeconds >= rampSeconds ? 1 : offsetSeconds / rampSeconds;
-            long scheduledNanos = startNanos + (long) (offsetSeconds * 1e9);
+            nextArrivalOffsetNanos = (long) (offsetSeconds * 1e9);
+            long scheduledNanos = schedule.startNanos() + nextArrivalOffsetNanos;
             LoadSchedule.waitUntil(scheduledNanos);
 
             double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
             // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
-            if (pendingCount > backlogLimit) {
+            if (measureArrivalDelayNanos() > DEADLINE_NANOS) {
                 recorder.getSecond(schedule.startSecond() + (long) offsetSeconds)
                         .recordFailure(drawClientClass(false));
             } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
@@ -102,7 +107,12 @@ public final class ReadLoad {
             }
             offsetSeconds += random.nextExponential() / rate;
         }
+        nextArrivalOffsetNanos = Long.MAX_VALUE;
         return lookupCount;
+    }
+
+    private long measureArrivalDelayNanos() {
+        return LongMath.saturatedSubtract(System.nanoTime() - schedule.startNanos(), nextArrivalOffsetNanos);
     }
 
     private ClientClass drawClientClass(boolean isRamp) {

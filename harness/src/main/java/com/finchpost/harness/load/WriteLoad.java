@@ -37,16 +37,15 @@ public final class WriteLoad {
             Dataset dataset, AdminConfig config, LoadSchedule schedule, int editsPerSecond, long firstEditIndex)
             throws InterruptedException {
         List<Future<List<WrittenEdit>>> requests = new ArrayList<>();
-        long startNanos = schedule.computeStartNanos();
         try (EventLoops eventLoops = EventLoops.create(1);
                 WriteClient client = WriteClient.create(config, eventLoops, RETRY_DURATION);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (long index = 0; index < (long) schedule.getTotalSeconds() * REQUESTS_PER_SECOND; index++) {
-                long scheduledNanos = startNanos + TimeUnit.SECONDS.toNanos(index) / REQUESTS_PER_SECOND;
+                long scheduledNanos = schedule.startNanos() + TimeUnit.SECONDS.toNanos(index) / REQUESTS_PER_SECOND;
                 long from = firstEditIndex + index * editsPerSecond / REQUESTS_PER_SECOND;
                 long to = firstEditIndex + (index + 1) * editsPerSecond / REQUESTS_PER_SECOND;
                 LoadSchedule.waitUntil(scheduledNanos);
-                requests.add(threads.submit(() -> writeEdits(client, dataset, from, to, scheduledNanos)));
+                requests.add(threads.submit(() -> writeEdits(client, dataset, from, to, schedule, scheduledNanos)));
             }
         }
         return LoadResult.ofWrites(
@@ -57,12 +56,13 @@ public final class WriteLoad {
     }
 
     private static List<WrittenEdit> writeEdits(
-            WriteClient client, Dataset dataset, long from, long to, long scheduledNanos) throws InterruptedException {
+            WriteClient client, Dataset dataset, long from, long to, LoadSchedule schedule, long scheduledNanos)
+            throws InterruptedException {
         List<WriteResult> results = client.writeTransactions(LongStream.range(from, to)
                 .mapToObj(editIndex -> Transaction.of(dataset.getEdit(editIndex).operation()))
                 .toList());
         long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - scheduledNanos);
-        long finishedAt = System.currentTimeMillis();
+        long finishedAt = schedule.readMillis();
         return IntStream.range(0, results.size())
                 .mapToObj(index -> new WrittenEdit(
                         from + index,

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LoadReportTest {
     private static final Dataset DATASET = new Dataset(1, 100);
-    private static final LoadSchedule SCHEDULE = new LoadSchedule(1000, 5, 2);
+    private static final LoadSchedule SCHEDULE = new LoadSchedule(1000, 0, 5, 2);
 
     @TempDir
     private Path directory;
@@ -34,6 +34,27 @@ class LoadReportTest {
     void wrongAnswerDuringTheWarmupIsReported() throws IOException {
         LoadResult result = recordThroughFile(recorder -> recorder.recordWrongAnswer(1001));
         assertThat(new LoadReport(List.of(result)).countWrongAnswers()).isEqualTo(1);
+    }
+
+    @Test
+    void disturbanceIsReported() throws IOException {
+        LoadResult result = recordThroughFile(recorder -> recorder.recordDisturbance("a stall"));
+
+        assertThat(new LoadReport(List.of(result)).listDisturbances())
+                .singleElement()
+                .asString()
+                .endsWith("a stall");
+    }
+
+    @Test
+    void countersFollowTheScheduleWhenTheWallClockDiffers() {
+        LoadRecorder recorder = new LoadRecorder(new LoadSchedule(1000, System.nanoTime(), 0, 600));
+
+        recorder.addCount(LoadCounter.LOOKUP_ATTEMPTS, 7);
+
+        LoadResult result = LoadResult.ofReads(DATASET, recorder, new AnswerLog().compact(DATASET, 0));
+        assertThat(new LoadReport(List.of(result)).getTotal().getCount(LoadCounter.LOOKUP_ATTEMPTS))
+                .isEqualTo(7);
     }
 
     private LoadResult recordThroughFile(Consumer<LoadRecorder> events) throws IOException {
