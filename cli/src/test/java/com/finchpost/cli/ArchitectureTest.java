@@ -1,6 +1,7 @@
 package com.finchpost.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -45,6 +46,21 @@ class ArchitectureTest {
                 .should()
                 .dependOnClassesThat(JavaClass.Predicates.resideInAPackage("com.finchpost..")
                         .and(DescribedPredicate.not(JavaClass.Predicates.resideInAnyPackage(allowedPackages))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void consensusSubPackagesAreInternalAndAcyclic() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("com.finchpost.consensus..")
+                .should()
+                .dependOnClassesThat()
+                .resideInAPackage("com.finchpost.consensus.*")
+                .check(CLASSES);
+        slices().matching("com.finchpost.consensus.(*)")
+                .should()
+                .beFreeOfCycles()
                 .check(CLASSES);
     }
 

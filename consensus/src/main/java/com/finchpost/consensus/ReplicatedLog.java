@@ -1,5 +1,7 @@
 package com.finchpost.consensus;
 
+import com.finchpost.consensus.node.RaftNode;
+import com.finchpost.consensus.storage.LogDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 public interface ReplicatedLog extends AutoCloseable {
     /** The size limit of an entry, a reply and a peer request. */
     int MAX_ENTRY_BYTES = 16 << 20;
+
+    Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
 
     /**
      * Founds a new history. Call it once, on the one node whose state machine holds the initial state, at {@link
@@ -31,7 +35,7 @@ public interface ReplicatedLog extends AutoCloseable {
      * Proposes an entry through the leader, from any node, and never retries it. Concurrent appends are unordered.
      *
      * @return the reply of the leader's state machine, once a majority has fsynced the entry (this node may apply it
-     *     later); fails with {@link AppendException} only, and within 10 s
+     *     later); fails with {@link AppendException} only, and within {@link #APPEND_TIMEOUT}
      */
     CompletableFuture<byte[]> append(byte[] entry);
 

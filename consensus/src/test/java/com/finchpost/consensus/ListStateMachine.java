@@ -17,27 +17,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Keeps entries as a list of strings, and loses those after the last {@link #makeDurable} when it is recreated. */
-final class ListStateMachine implements StateMachine {
+public final class ListStateMachine implements StateMachine {
     static final String IMPORTED = "imported";
     static final String FAILING_ENTRY = "failing entry";
 
     record State(LogPosition position, List<String> entries) {}
 
-    final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    public final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     final AtomicInteger installCount = new AtomicInteger();
     volatile long checkpointPaddingBytes;
     private final Path file;
     private final List<String> entries = new ArrayList<>();
     private LogPosition position;
 
-    ListStateMachine(Path directory) throws IOException {
+    public ListStateMachine(Path directory) throws IOException {
         file = Files.createDirectories(directory).resolve("state.json");
         if (Files.exists(file)) {
             loadState();
         }
     }
 
-    static void importInitialState(Path directory) throws IOException {
+    public static void importInitialState(Path directory) throws IOException {
         Files.write(
                 Files.createDirectories(directory).resolve("state.json"),
                 Json.encode(new State(LogPosition.INITIAL, List.of(IMPORTED))));
@@ -50,7 +50,7 @@ final class ListStateMachine implements StateMachine {
         entries.addAll(state.entries());
     }
 
-    synchronized List<String> getEntries() {
+    public synchronized List<String> getEntries() {
         return List.copyOf(entries);
     }
 

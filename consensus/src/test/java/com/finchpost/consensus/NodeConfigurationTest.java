@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.consensus.peer.Futures;
+import com.finchpost.consensus.peer.PeerClient;
+import com.finchpost.consensus.peer.PeerCredentials;
+import com.finchpost.consensus.peer.PeerMethod;
 import com.finchpost.server.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

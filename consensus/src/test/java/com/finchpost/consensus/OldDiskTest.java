@@ -4,6 +4,7 @@ import static com.finchpost.consensus.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.consensus.gate.Survey;
 import com.finchpost.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** {@link UnguardedRatisTest} shows the loss that these tests rule out. */
+/** UnguardedRatisTest shows the loss that these tests rule out. */
 class OldDiskTest {
     @TempDir
     Path root;

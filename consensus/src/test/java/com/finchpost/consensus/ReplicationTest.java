@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.consensus.gate.LogReport;
+import com.finchpost.consensus.peer.PeerClient;
+import com.finchpost.consensus.peer.PeerMethod;
 import com.finchpost.protocol.codec.Json;
 import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;

@@ -20,24 +20,24 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
 /** Nodes n0, n1, ... in one JVM, with a proxy on each directed link. n0 is formatted. */
-final class TestGroup implements AutoCloseable {
+public final class TestGroup implements AutoCloseable {
 
     private record Link(Node source, Node target) {}
 
-    final class Node {
+    public final class Node {
         final String id = "n" + nodes.size();
         final Path disk = root.resolve(id);
         final int port;
         PeerTls tls;
         Path runtimeDirectory = runtimeRoot.resolve(id);
         volatile ReplicatedLog log;
-        volatile ListStateMachine state;
+        public volatile ListStateMachine state;
 
         Node() throws IOException {
             port = LoopbackPorts.findFreePort();
         }
 
-        Member toMember() {
+        public Member toMember() {
             return new Member(id, "127.0.0.1:" + port);
         }
 
@@ -62,12 +62,12 @@ final class TestGroup implements AutoCloseable {
                     retainedEntryCount);
         }
 
-        void start() throws IOException {
+        public void start() throws IOException {
             state = new ListStateMachine(disk);
             log = ReplicatedLog.start(createConfig(), state);
         }
 
-        void stop() {
+        public void stop() {
             ReplicatedLog stopping = log;
             log = null;
             if (stopping != null) {
@@ -79,7 +79,7 @@ final class TestGroup implements AutoCloseable {
         }
 
         /** Stops the node as a reboot of its machine does. */
-        void stopAndDeleteMarker() throws IOException {
+        public void stopAndDeleteMarker() throws IOException {
             stop();
             DurableFiles.deleteRecursively(runtimeDirectory);
         }
@@ -98,7 +98,7 @@ final class TestGroup implements AutoCloseable {
             copyTree(copy, disk);
         }
 
-        List<Path> listFiles(String prefix) throws IOException {
+        public List<Path> listFiles(String prefix) throws IOException {
             try (Stream<Path> files = Files.walk(disk)) {
                 return files.filter(file -> file.getFileName().toString().startsWith(prefix))
                         .toList();
@@ -112,7 +112,7 @@ final class TestGroup implements AutoCloseable {
         }
     }
 
-    final List<Node> nodes = new ArrayList<>();
+    public final List<Node> nodes = new ArrayList<>();
     final List<Node> members = new ArrayList<>();
     private final List<Throwable> fatalErrors = new ArrayList<>();
     int retainedEntryCount = LogConfig.DEFAULT_RETAINED_ENTRY_COUNT;
@@ -121,14 +121,14 @@ final class TestGroup implements AutoCloseable {
     private final Path runtimeRoot = Files.createTempDirectory(Path.of("/dev/shm"), "finchpost-consensus");
     private final Map<Link, TcpProxy> proxies = new HashMap<>();
 
-    TestGroup(Path root, int nodeCount) throws IOException {
+    public TestGroup(Path root, int nodeCount) throws IOException {
         this.root = root;
         for (int i = 0; i < nodeCount; i++) {
             addNode();
         }
     }
 
-    static ConditionFactory awaitCondition() {
+    public static ConditionFactory awaitCondition() {
         return Awaitility.await()
                 .dontCatchUncaughtExceptions()
                 .pollInSameThread()
@@ -137,7 +137,7 @@ final class TestGroup implements AutoCloseable {
                 .atMost(Duration.ofMinutes(1));
     }
 
-    static void copyTree(Path source, Path target) throws IOException {
+    public static void copyTree(Path source, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));
@@ -157,13 +157,13 @@ final class TestGroup implements AutoCloseable {
         ReplicatedLog.format(nodes.getFirst().createConfig());
     }
 
-    void formatAndStart() throws IOException {
+    public void formatAndStart() throws IOException {
         format();
         startStoppedNodes();
         awaitCaughtUp();
     }
 
-    void startStoppedNodes() throws IOException {
+    public void startStoppedNodes() throws IOException {
         for (Node node : members) {
             if (node.log == null) {
                 node.start();
@@ -175,7 +175,7 @@ final class TestGroup implements AutoCloseable {
         return members.stream().filter(node -> node.log != null).toList();
     }
 
-    void awaitCaughtUp() {
+    public void awaitCaughtUp() {
         assertThat(fatalErrors).isEmpty();
         awaitCondition()
                 .untilAsserted(() -> assertThat(getRunningNodes()).allSatisfy(node -> {
@@ -186,7 +186,7 @@ final class TestGroup implements AutoCloseable {
                 }));
     }
 
-    Node awaitLeader() {
+    public Node awaitLeader() {
         return awaitCondition()
                 .until(
                         () -> getRunningNodes().stream()
@@ -196,12 +196,12 @@ final class TestGroup implements AutoCloseable {
                 .orElseThrow();
     }
 
-    List<Node> getPeers(Node node) {
+    public List<Node> getPeers(Node node) {
         return members.stream().filter(peer -> !peer.equals(node)).toList();
     }
 
     /** Retries until the entry is acknowledged. */
-    void append(String entry) {
+    public void append(String entry) {
         awaitCondition()
                 .ignoreExceptions()
                 .until(() -> awaitLeader()
@@ -212,7 +212,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Returns the entries, once every running node has applied the same ones. */
-    List<String> awaitIdenticalEntries() {
+    public List<String> awaitIdenticalEntries() {
         awaitCaughtUp();
         String last = UUID.randomUUID().toString();
         append(last);

@@ -1,0 +1,47 @@
+package com.finchpost.consensus.checkpoint;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.consensus.StateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/** Serialises the calls that change or copy a {@link StateMachine}. */
+public final class ExclusiveState {
+    private final StateMachine stateMachine;
+    private volatile boolean compactionSuspended;
+
+    public ExclusiveState(StateMachine stateMachine) {
+        this.stateMachine = stateMachine;
+    }
+
+    public Optional<LogPosition> getLastApplied() {
+        return stateMachine.getLastApplied();
+    }
+
+    public synchronized byte[] apply(LogPosition position, byte[] entry) {
+        return stateMachine.apply(position, entry);
+    }
+
+    public synchronized LogPosition makeDurable() throws IOException {
+        return stateMachine.makeDurable();
+    }
+
+    synchronized void createCheckpoint(Path directory) throws IOException {
+        stateMachine.makeDurable();
+        stateMachine.createCheckpoint(directory);
+    }
+
+    public synchronized void installCheckpoint(Path directory) throws IOException {
+        stateMachine.installCheckpoint(directory);
+    }
+
+    /** While a peer copies a checkpoint, the log after it must stay, however long the transfer takes. */
+    void setCompactionSuspended(boolean suspended) {
+        compactionSuspended = suspended;
+    }
+
+    public boolean isCompactionSuspended() {
+        return compactionSuspended;
+    }
+}

@@ -1,0 +1,301 @@
+package com.finchpost.consensus.node;
+
+import com.finchpost.consensus.LogConfig;
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.consensus.LogStatus.GateState;
+import com.finchpost.consensus.checkpoint.CheckpointDownload;
+import com.finchpost.consensus.checkpoint.CheckpointExports;
+import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.gate.GatedSender;
+import com.finchpost.consensus.gate.LogReport;
+import com.finchpost.consensus.gate.ReportCollector;
+import com.finchpost.consensus.gate.RestartMarker;
+import com.finchpost.consensus.gate.Survey;
+import com.finchpost.consensus.gate.VoteGate;
+import com.finchpost.consensus.peer.PeerClient;
+import com.finchpost.consensus.peer.PeerMethod;
+import com.finchpost.consensus.peer.PeerRaftSender;
+import com.finchpost.consensus.peer.PeerRaftSender.CheckpointOffer;
+import com.finchpost.consensus.ratis.RatisServer;
+import com.finchpost.consensus.ratis.StateMachineAdapter;
+import com.finchpost.consensus.storage.LogDirectory;
+import com.finchpost.files.DurableFiles;
+import com.google.common.primitives.Longs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a node from any disk to full membership: fetch a checkpoint if it has no state, start Ratis, find the gate's
+ * floor, catch up. {@link #advanceState} runs on one thread; the other methods are thread-safe.
+ *
+ * <p>A checkpoint is installed while Ratis is stopped. That reuses the crash recovery path, and avoids Ratis's own
+ * installation, which drops queued writes (RATIS-2902).
+ */
+final class NodeLifecycle {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeLifecycle.class);
+
+    record Progress(GateState gateState, @Nullable String waitReason) {}
+
+    private final LogConfig config;
+    private final LogDirectory directory;
+    private final ExclusiveState state;
+    private final PeerClient peers;
+    private final ReportCollector reportCollector;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final long startNanos = System.nanoTime();
+
+    private volatile @Nullable GuardedServer running;
+    private volatile boolean empty;
+    private volatile boolean overrideRequested;
+    private volatile boolean joined;
+    private volatile @Nullable CheckpointOffer offer;
+    private volatile Progress progress = new Progress(GateState.AWAITING_PEERS, "starting");
+
+    private @Nullable VoteGate gate;
+    private @Nullable CheckpointDownload installedDownload;
+    private @Nullable CompletableFuture<byte[]> barrier;
+
+    NodeLifecycle(
+            LogConfig config,
+            LogDirectory directory,
+            ExclusiveState state,
+            PeerClient peers,
+            Consumer<Throwable> fatalErrorHandler) {
+        this.config = config;
+        this.directory = directory;
+        this.state = state;
+        this.peers = peers;
+        this.fatalErrorHandler = fatalErrorHandler;
+        reportCollector = new ReportCollector(config, peers);
+        empty = directory.getHistoryId() == null || state.getLastApplied().isEmpty();
+    }
+
+    /** Takes the next step. An exception is fatal to the node. */
+    void advanceState(Proposer proposer) throws IOException {
+        GuardedServer current = running;
+        CheckpointOffer offered = offer;
+        offer = null;
+        if (!joined && current != null) {
+            joined = current.server().isRunningMember();
+        }
+        if (empty) {
+            fetchFirstCheckpoint();
+        } else if (current == null) {
+            startServer();
+        } else if (needsRestart(current.server())) {
+            if (current.server().isClosed()) {
+                LOG.info("Node {} lost its leader before it became a member; reloading its log", config.nodeId());
+                stopServer();
+            }
+        } else if (current.gate().getFloor() == null || overrideRequested) {
+            surveyPeers(current);
+        } else if (offered != null && current.server().getCommitIndex() < offered.firstLogIndex()) {
+            fetchCheckpoint(offered.leaderId());
+        } else if (progress.gateState() != GateState.OPEN) {
+            checkCatchUp(current, proposer);
+        }
+    }
+
+    /** Ratis closes a server whose election timer expires before its log has the entry that makes it a member. */
+    boolean needsRestart(RatisServer server) {
+        return !joined && !server.getDivision().getInfo().isAlive();
+    }
+
+    private void fetchFirstCheckpoint() throws IOException {
+        Optional<String> sourceId =
+                reportCollector.collectReports(LogReport.EMPTY, directory.getHistoryId()).entrySet().stream()
+                        .filter(report -> report.getValue().historyId() != null)
+                        .max(Comparator.comparing(
+                                report -> report.getValue().log().position()))
+                        .map(Map.Entry::getKey);
+        if (sourceId.isPresent()) {
+            fetchCheckpoint(sourceId.get());
+        } else {
+            setProgress(
+                    GateState.AWAITING_CHECKPOINT,
+                    "this node is empty and no reachable peer has data; a new cluster needs one formatted node");
+        }
+    }
+
+    private void fetchCheckpoint(String sourceId) throws IOException {
+        setProgress(GateState.AWAITING_CHECKPOINT, "copying a checkpoint from " + sourceId);
+        barrier = null;
+        Path root = directory.getTransferDirectory().resolve("download");
+        CheckpointDownload download = null;
+        try {
+            download = new CheckpointDownload(peers, config.nodeId(), sourceId);
+            download.copyFiles(root, text -> progress = new Progress(GateState.AWAITING_CHECKPOINT, text));
+        } catch (IOException e) {
+            if (download != null) {
+                download.releaseSource();
+            }
+            DurableFiles.deleteRecursively(root);
+            if (!(e.getCause() instanceof ExecutionException)) {
+                // Not a failed call: the local disk has failed or is full.
+                throw e;
+            }
+            LOG.warn("Copying a checkpoint from {} failed and will be retried: {}", sourceId, e.getMessage());
+            return;
+        }
+        installCheckpoint(download.getManifest(), root);
+        DurableFiles.deleteRecursively(root);
+        releaseCheckpointSource();
+        installedDownload = download;
+    }
+
+    /** After a crash at any point the node has either its previous state or the checkpoint, and a usable membership. */
+    private synchronized void installCheckpoint(CheckpointExports.Manifest manifest, Path root) throws IOException {
+        UUID historyId = manifest.historyId();
+        UUID ownHistoryId = directory.getHistoryId();
+        if (ownHistoryId != null && !ownHistoryId.equals(historyId)) {
+            throw new IOException("the checkpoint belongs to history " + historyId + ", expected " + ownHistoryId);
+        }
+        stopServer();
+        if (ownHistoryId == null) {
+            DurableFiles.deleteRecursively(directory.getRatisRoot());
+        } else if (empty) {
+            directory.beginRefill(historyId);
+        }
+        directory.createRatisStorage(historyId);
+        if (manifest.membership() != null) {
+            DurableFiles.writeFile(
+                    directory.getMembershipFile(historyId), Base64.getDecoder().decode(manifest.membership()));
+        }
+        state.installCheckpoint(root);
+        if (ownHistoryId == null) {
+            // Last, so that a state of unknown origin is never taken for part of this history.
+            directory.beginRefill(historyId);
+        }
+        empty = false;
+    }
+
+    private synchronized void startServer() throws IOException {
+        if (gate == null) {
+            gate = new VoteGate(RestartMarker.open(config, Objects.requireNonNull(directory.getHistoryId())));
+        }
+        RatisServer server = new RatisServer(
+                config,
+                directory,
+                state,
+                new GatedSender(new PeerRaftSender(config.nodeId(), peers), gate),
+                fatalErrorHandler);
+        running = new GuardedServer(server, gate, server.createGuardedHandler(gate));
+    }
+
+    private void stopServer() throws IOException {
+        GuardedServer current = running;
+        running = null;
+        if (current != null) {
+            current.server().close();
+        }
+    }
+
+    private void surveyPeers(GuardedServer current) throws IOException {
+        Duration uptime = Duration.ofNanos(System.nanoTime() - startNanos);
+        Survey survey =
+                new Survey(config.nodeId(), reportCollector.collectReports(createReport(), directory.getHistoryId()));
+        String waitReason = survey.findWaitReason(uptime);
+        if (overrideRequested) {
+            overrideRequested = false;
+            LOG.warn(
+                    "An operator overrode the vote gate: trusting the logs of {}",
+                    survey.reports().keySet());
+            current.gate().setFloor(survey.computeReachableFloor());
+        } else if (waitReason == null) {
+            current.gate().setFloor(survey.computeFloor());
+        } else {
+            setProgress(GateState.AWAITING_PEERS, waitReason);
+        }
+    }
+
+    /** A barrier entry proposed after the start follows everything that was committed before it. */
+    private void checkCatchUp(GuardedServer current, Proposer proposer) throws IOException {
+        LogPosition floor = current.gate().requireFloor().position();
+        if (current.server().getLastPosition().isBefore(floor)) {
+            setProgress(GateState.CATCHING_UP, "waiting for a leader to send the entries up to " + floor);
+            return;
+        }
+        if (barrier == null || barrier.isCompletedExceptionally()) {
+            setProgress(GateState.CATCHING_UP, "waiting for a leader with a majority, then applying its log");
+            barrier = proposer.propose(PeerMethod.PROPOSE_ENTRY, StateMachineAdapter.BARRIER.toByteArray());
+        } else if (barrier.state() == Future.State.SUCCESS
+                && current.server().getAppliedPosition().index() >= Longs.fromByteArray(barrier.resultNow())) {
+            directory.endRefill();
+            releaseCheckpointSource();
+            setProgress(GateState.OPEN, null);
+        }
+    }
+
+    private void releaseCheckpointSource() {
+        if (installedDownload != null) {
+            installedDownload.releaseSource();
+            installedDownload = null;
+        }
+    }
+
+    private void setProgress(GateState gateState, @Nullable String waitReason) {
+        Progress updated = new Progress(gateState, waitReason);
+        if (!updated.equals(progress)) {
+            LOG.info("Node {}: {}", config.nodeId(), waitReason == null ? "caught up" : waitReason);
+            progress = updated;
+        }
+    }
+
+    Progress getProgress() {
+        return progress;
+    }
+
+    Optional<GuardedServer> getRunning() {
+        return Optional.ofNullable(running);
+    }
+
+    GuardedServer requireRunning() throws IOException {
+        return getRunning().orElseThrow(() -> new IOException("node " + config.nodeId() + " has not loaded its log"));
+    }
+
+    LogReport createReport() throws IOException {
+        if (empty) {
+            return LogReport.EMPTY;
+        }
+        GuardedServer current = requireRunning();
+        return current.server().createReport(current.gate().getFloor(), directory.isRefilling());
+    }
+
+    /** Gated like an append. */
+    void acceptOffer(CheckpointOffer offered) throws IOException {
+        if (offered.term() >= requireRunning().gate().requireFloor().term()) {
+            offer = offered;
+        }
+    }
+
+    void requestOverride() {
+        overrideRequested = progress.gateState() != GateState.OPEN;
+    }
+
+    /** Interrupts the thread that calls {@link #advanceState}, but not while it starts Ratis or installs a checkpoint. */
+    synchronized void interruptThread(Thread thread) {
+        thread.interrupt();
+    }
+
+    /** Call after the last {@link #advanceState} has returned. */
+    synchronized void close() throws IOException {
+        stopServer();
+        if (gate != null) {
+            gate.close();
+        }
+    }
+}

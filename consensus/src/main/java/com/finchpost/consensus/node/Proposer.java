@@ -1,0 +1,134 @@
+package com.finchpost.consensus.node;
+
+import com.finchpost.consensus.AppendException;
+import com.finchpost.consensus.Member;
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.consensus.peer.PeerClient;
+import com.finchpost.consensus.peer.PeerMethod;
+import com.finchpost.consensus.ratis.RatisServer;
+import com.finchpost.protocol.codec.Json;
+import com.google.common.base.Throwables;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+
+/** Routes proposals to the leader, at most one hop, and classifies their failures. Thread-safe. */
+final class Proposer {
+    /** Includes the time that added nodes need to replay the log after their checkpoint. */
+    private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
+
+    record Membership(List<Member> members) {}
+
+    private record ForwardedCall(String leaderId, CompletableFuture<byte[]> reply) {}
+
+    private final String nodeId;
+    private final PeerClient peers;
+    private final Executor executor;
+    private final Supplier<Optional<RatisServer>> runningServer;
+    private final Set<ForwardedCall> forwardedCalls = ConcurrentHashMap.newKeySet();
+
+    Proposer(String nodeId, PeerClient peers, Executor executor, Supplier<Optional<RatisServer>> runningServer) {
+        this.nodeId = nodeId;
+        this.peers = peers;
+        this.executor = executor;
+        this.runningServer = runningServer;
+    }
+
+    /** @param method PROPOSE_ENTRY or PROPOSE_MEMBERS */
+    CompletableFuture<byte[]> propose(PeerMethod method, byte[] proposal) {
+        try {
+            String leaderId = requireQuorum().getLeaderId();
+            return classifyFailure(
+                    leaderId == null || leaderId.equals(nodeId)
+                            ? submitAsLeader(method, proposal)
+                            : forwardToLeader(leaderId, method, proposal));
+        } catch (AppendException.Refused e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    CompletableFuture<byte[]> submitAsLeader(PeerMethod method, byte[] proposal) throws AppendException.Refused {
+        RatisServer server = requireQuorum();
+        if (!server.isLeader()) {
+            throw new AppendException.Refused("node " + nodeId + " is not an established leader");
+        }
+        // Ratis blocks the caller, and forever if the server closes before its executor has taken the request.
+        return CompletableFuture.completedFuture(proposal)
+                .thenComposeAsync(bytes -> submitToRatis(server, method, bytes), executor)
+                .orTimeout(getTimeout(method).toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    private static CompletableFuture<byte[]> submitToRatis(RatisServer server, PeerMethod method, byte[] proposal) {
+        try {
+            return method == PeerMethod.PROPOSE_ENTRY
+                    ? server.submitEntry(UnsafeByteOperations.unsafeWrap(proposal))
+                    : server.submitMembers(
+                            Json.decode(proposal, Membership.class).members());
+        } catch (IOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private CompletableFuture<byte[]> forwardToLeader(String leaderId, PeerMethod method, byte[] proposal)
+            throws AppendException.Refused {
+        if (!peers.isConnected(leaderId)) {
+            throw new AppendException.Refused("node " + nodeId + " has no connection to leader " + leaderId);
+        }
+        ForwardedCall call = new ForwardedCall(leaderId, peers.call(leaderId, method, proposal, getTimeout(method)));
+        forwardedCalls.add(call);
+        return call.reply().whenComplete((_, _) -> forwardedCalls.remove(call));
+    }
+
+    /** Ends calls to a replaced leader, which would otherwise hold their callers until the timeout if it is silent. */
+    void abandonCallsToFormerLeaders() {
+        runningServer
+                .get()
+                .map(RatisServer::getLeaderId)
+                .ifPresent(leaderId -> forwardedCalls.forEach(call -> {
+                    if (!call.leaderId().equals(leaderId)) {
+                        call.reply()
+                                .completeExceptionally(
+                                        new IOException("leader " + call.leaderId() + " was replaced by " + leaderId));
+                    }
+                }));
+    }
+
+    private RatisServer requireQuorum() throws AppendException.Refused {
+        return runningServer
+                .get()
+                .filter(RatisServer::hasQuorum)
+                .orElseThrow(() -> new AppendException.Refused("node " + nodeId + " knows no leader with a majority"));
+    }
+
+    /** Completes on the executor, so that callers' callbacks never run on a Ratis thread. */
+    private CompletableFuture<byte[]> classifyFailure(CompletableFuture<byte[]> attempt) {
+        CompletableFuture<byte[]> result = new CompletableFuture<>();
+        var _ = attempt.whenCompleteAsync(
+                (reply, failure) -> {
+                    if (failure == null) {
+                        result.complete(reply);
+                        return;
+                    }
+                    Throwable cause = Throwables.getRootCause(failure);
+                    result.completeExceptionally(
+                            PeerClient.isRefusal(failure)
+                                    ? new AppendException.Refused("the leader is unavailable: " + cause.getMessage())
+                                    : new AppendException.OutcomeUnknown(
+                                            "the proposal was not confirmed: " + cause, failure));
+                },
+                executor);
+        return result;
+    }
+
+    private static Duration getTimeout(PeerMethod method) {
+        return method == PeerMethod.PROPOSE_ENTRY ? ReplicatedLog.APPEND_TIMEOUT : MEMBERSHIP_TIMEOUT;
+    }
+}

@@ -1,0 +1,302 @@
+package com.finchpost.consensus.node;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.finchpost.consensus.AppendException;
+import com.finchpost.consensus.LogConfig;
+import com.finchpost.consensus.LogStatus;
+import com.finchpost.consensus.LogStatus.GateState;
+import com.finchpost.consensus.Member;
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.consensus.StateMachine;
+import com.finchpost.consensus.checkpoint.CheckpointExports;
+import com.finchpost.consensus.checkpoint.CheckpointExports.ChunkRequest;
+import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.peer.Futures;
+import com.finchpost.consensus.peer.PeerClient;
+import com.finchpost.consensus.peer.PeerCredentials;
+import com.finchpost.consensus.peer.PeerMethod;
+import com.finchpost.consensus.peer.PeerRaftSender.CheckpointOffer;
+import com.finchpost.consensus.peer.PeerServer;
+import com.finchpost.consensus.ratis.RatisServer;
+import com.finchpost.consensus.ratis.StateMachineAdapter;
+import com.finchpost.consensus.storage.LogDirectory;
+import com.finchpost.protocol.codec.Json;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles a node, dispatches its peers' calls and stops it after a fatal error. */
+public final class RaftNode implements ReplicatedLog {
+    private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+    /** gRPC reports its start-up on standard error. The field keeps the logger, and so its level, from being collected. */
+    private static final java.util.logging.Logger GRPC_LOG =
+            java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
+
+    static {
+        GRPC_LOG.setLevel(java.util.logging.Level.WARNING);
+    }
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final int POLLS_PER_PING = 10;
+    private static final byte[] NO_CONTENT = {};
+
+    private interface Task {
+        void run() throws IOException;
+    }
+
+    private final LogConfig config;
+    private final StateMachine stateMachine;
+    private final LogDirectory directory;
+    /** Platform threads: virtual ones share their carriers with lookups, which block them in storage reads. */
+    private final Executor executor = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
+
+    private final PeerClient peers;
+    private final CheckpointExports exports;
+    private final NodeLifecycle lifecycle;
+    private final Proposer proposer;
+    private final PeerServer peerServer;
+    private final Thread lifecycleThread;
+    private final Thread monitorThread;
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private long pollCount;
+
+    private RaftNode(LogConfig config, StateMachine stateMachine, LogDirectory directory) throws IOException {
+        this.config = config;
+        this.stateMachine = stateMachine;
+        this.directory = directory;
+        ExclusiveState state = new ExclusiveState(stateMachine);
+        peers = new PeerClient(config, executor);
+        exports = new CheckpointExports(directory, state);
+        lifecycle = new NodeLifecycle(config, directory, state, peers, this::handleFatalError);
+        proposer = new Proposer(config.nodeId(), peers, executor, this::getServer);
+        peerServer = new PeerServer(config, executor, this::handleCall);
+        lifecycleThread = createPollingThread("lifecycle", () -> lifecycle.advanceState(proposer));
+        monitorThread = createPollingThread("monitor", this::monitorServer);
+    }
+
+    public static RaftNode open(LogConfig config, StateMachine stateMachine) throws IOException {
+        PeerCredentials.checkAddresses(config);
+        LogDirectory directory = new LogDirectory(config);
+        try {
+            RaftNode node = new RaftNode(config, stateMachine, directory);
+            node.peerServer.start();
+            node.lifecycleThread.start();
+            node.monitorThread.start();
+            return node;
+        } catch (IOException | RuntimeException e) {
+            directory.close();
+            throw e;
+        }
+    }
+
+    private Thread createPollingThread(String name, Task task) {
+        return Thread.ofPlatform().daemon().name(config.nodeId() + "-" + name).unstarted(() -> {
+            try {
+                while (!stopped.get()) {
+                    task.run();
+                    Thread.sleep(POLL_INTERVAL);
+                }
+            } catch (IOException | InterruptedException | RuntimeException | Error e) {
+                handleFatalError(e);
+            }
+        });
+    }
+
+    private void monitorServer() throws IOException {
+        proposer.abandonCallsToFormerLeaders();
+        exports.releaseIdleExports();
+        if (++pollCount % POLLS_PER_PING == 0) {
+            getStatus().members().stream()
+                    .map(Member::id)
+                    .filter(id -> !id.equals(config.nodeId()))
+                    .forEach(peers::sendPing);
+        }
+        Optional<RatisServer> server = getServer();
+        try {
+            if (server.isPresent()) {
+                server.get().checkHealth();
+            }
+        } catch (IOException e) {
+            // The lifecycle withdraws a server before it stops it on purpose.
+            if (!lifecycle.needsRestart(server.get()) && server.equals(getServer())) {
+                throw e;
+            }
+        }
+    }
+
+    private byte[] handleCall(PeerMethod method, byte[] request) throws IOException, AppendException {
+        checkState(!stopped.get(), "node %s has stopped", config.nodeId());
+        byte[] reply = dispatchCall(method, request);
+        // A concurrent call may have failed to store a term on which this reply depends.
+        checkState(!stopped.get(), "node %s has stopped", config.nodeId());
+        return reply;
+    }
+
+    private byte[] dispatchCall(PeerMethod method, byte[] request) throws IOException, AppendException {
+        return switch (method) {
+            case PING -> NO_CONTENT;
+            case REQUEST_VOTE ->
+                lifecycle
+                        .requireRunning()
+                        .handler()
+                        .requestVote(RequestVoteRequestProto.parseFrom(request))
+                        .toByteArray();
+            case APPEND_ENTRIES ->
+                lifecycle
+                        .requireRunning()
+                        .handler()
+                        .appendEntries(AppendEntriesRequestProto.parseFrom(request))
+                        .toByteArray();
+            case REPORT_LOG -> Json.encode(lifecycle.createReport());
+            case PROPOSE_ENTRY, PROPOSE_MEMBERS -> Futures.awaitResult(proposer.submitAsLeader(method, request));
+            case OFFER_CHECKPOINT -> {
+                lifecycle.acceptOffer(Json.decode(request, CheckpointOffer.class));
+                yield NO_CONTENT;
+            }
+            case OPEN_CHECKPOINT -> {
+                lifecycle.requireRunning();
+                yield Json.encode(exports.openExport(Json.decode(request, String.class)));
+            }
+            case READ_CHECKPOINT -> exports.readChunk(Json.decode(request, ChunkRequest.class));
+            case RELEASE_CHECKPOINT -> {
+                exports.releaseExport(Json.decode(request, UUID.class));
+                yield NO_CONTENT;
+            }
+            case CALL_STATE_MACHINE -> stateMachine.handlePeerRequest(request);
+        };
+    }
+
+    /** Can be called on any Ratis thread, under its locks, so the node is closed on another thread. */
+    private void handleFatalError(Throwable cause) {
+        if (!stopped.getAndSet(true)) {
+            LOG.error("Node {} stops after a fatal error", config.nodeId(), cause);
+            Thread.ofPlatform().name(config.nodeId() + "-shutdown").start(() -> {
+                peers.close();
+                try {
+                    stateMachine.handleFatalError(cause);
+                } finally {
+                    close();
+                }
+            });
+        }
+    }
+
+    private Optional<RatisServer> getServer() {
+        return stopped.get() ? Optional.empty() : lifecycle.getRunning().map(GuardedServer::server);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> append(byte[] entry) {
+        if (entry.length > MAX_ENTRY_BYTES) {
+            return CompletableFuture.failedFuture(new AppendException.Refused(
+                    "entry of " + entry.length + " bytes exceeds the limit of " + MAX_ENTRY_BYTES));
+        }
+        return proposer.propose(
+                PeerMethod.PROPOSE_ENTRY,
+                StateMachineAdapter.DATA_PREFIX
+                        .concat(UnsafeByteOperations.unsafeWrap(entry))
+                        .toByteArray());
+    }
+
+    @Override
+    public boolean isLeader() {
+        return getServer()
+                .filter(server -> server.isLeader() && server.hasQuorum())
+                .isPresent();
+    }
+
+    @Override
+    public boolean hasQuorum() {
+        return getServer().filter(RatisServer::hasQuorum).isPresent();
+    }
+
+    @Override
+    public boolean isCaughtUp() {
+        return !stopped.get() && lifecycle.getProgress().gateState() == GateState.OPEN;
+    }
+
+    @Override
+    public LogStatus getStatus() {
+        NodeLifecycle.Progress progress = lifecycle.getProgress();
+        return getServer()
+                .map(server -> new LogStatus(
+                        config.nodeId(),
+                        server.getDivision().getInfo().getCurrentTerm(),
+                        server.getLeaderId(),
+                        server.getMembers(),
+                        server.getCommitIndex(),
+                        server.getAppliedPosition().index(),
+                        progress.gateState(),
+                        progress.waitReason()))
+                .orElseGet(() -> new LogStatus(
+                        config.nodeId(), 0, null, config.members(), 0, 0, progress.gateState(), progress.waitReason()));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> sendRequest(String memberId, byte[] request, Duration timeout) {
+        if (memberId.equals(config.nodeId())) {
+            return CompletableFuture.supplyAsync(() -> stateMachine.handlePeerRequest(request), executor)
+                    .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        }
+        return peers.call(memberId, PeerMethod.CALL_STATE_MACHINE, request, timeout);
+    }
+
+    @Override
+    public CompletableFuture<Void> changeMembers(List<Member> members) {
+        checkArgument(
+                !members.isEmpty()
+                        && members.stream().map(Member::id).distinct().count() == members.size(),
+                "members %s must be non-empty and have distinct ids",
+                members);
+        List<Member> current = getStatus().members();
+        for (Member member : members) {
+            PeerCredentials.checkAddress(config, member.address());
+            checkArgument(
+                    current.contains(member)
+                            || config.members().contains(member)
+                            || current.stream().noneMatch(other -> other.id().equals(member.id())),
+                    "member %s has another address; change it in every node's config, or use a new id",
+                    member.id());
+        }
+        return proposer.propose(PeerMethod.PROPOSE_MEMBERS, Json.encode(new Proposer.Membership(members)))
+                .thenAccept(_ -> {});
+    }
+
+    @Override
+    public void overrideGate() {
+        lifecycle.requestOverride();
+    }
+
+    @Override
+    public synchronized void close() {
+        stopped.set(true);
+        peers.close();
+        peerServer.close();
+        lifecycle.interruptThread(lifecycleThread);
+        Uninterruptibles.joinUninterruptibly(lifecycleThread);
+        Uninterruptibles.joinUninterruptibly(monitorThread);
+        try (directory) {
+            lifecycle.close();
+            exports.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package com.finchpost.consensus.peer;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.finchpost.consensus.LogConfig;
+import com.finchpost.consensus.Member;
+import com.google.common.base.Throwables;
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
+import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
+import org.apache.ratis.thirdparty.io.grpc.Context;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
+
+/** Calls other members. It never retries, so a call is delivered at most once. Thread-safe. */
+public final class PeerClient implements AutoCloseable {
+    private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+    private static final int BULK_REQUEST_BYTES = 256 << 10;
+
+    /** Large messages have their own connection, so that heartbeats do not queue behind them. */
+    private record Route(String memberId, boolean bulk) {}
+
+    private static final class Connection {
+        final ManagedChannel channel;
+        final String serviceName;
+        final long createdNanos = System.nanoTime();
+        volatile long lastReplyNanos = createdNanos;
+        volatile boolean silent;
+
+        Connection(ManagedChannel channel, String serviceName) {
+            this.channel = channel;
+            this.serviceName = serviceName;
+        }
+
+        /** Replacing a channel avoids both gRPC's and TCP's exponential backoff, which outlast a healed partition. */
+        boolean needsReplacement() {
+            return silent
+                    || (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
+                            && System.nanoTime() - createdNanos > RECONNECT_INTERVAL_NANOS);
+        }
+    }
+
+    private record ReplyObserver(Connection connection, CompletableFuture<byte[]> reply)
+            implements StreamObserver<byte[]> {
+        @Override
+        public void onNext(byte[] message) {
+            connection.lastReplyNanos = System.nanoTime();
+            reply.complete(message);
+        }
+
+        @Override
+        public void onError(Throwable failure) {
+            if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
+                    && System.nanoTime() - connection.lastReplyNanos > SILENCE_TIMEOUT_NANOS) {
+                connection.silent = true;
+            }
+            reply.completeExceptionally(failure);
+        }
+
+        @Override
+        public void onCompleted() {}
+    }
+
+    private final LogConfig config;
+    private final Executor executor;
+    private final ChannelCredentials credentials;
+    private final Map<String, String> advertisedAddresses = new HashMap<>();
+    private final Map<Route, Connection> connections = new HashMap<>();
+    private boolean closed;
+
+    public PeerClient(LogConfig config, Executor executor) throws IOException {
+        this.config = config;
+        this.executor = executor;
+        credentials = PeerCredentials.loadForClient(config.tls());
+        addMembers(config.members());
+    }
+
+    /** Learns addresses from the log or from a peer. Addresses in the node's own config take precedence. */
+    public synchronized void addMembers(List<Member> members) {
+        Stream.concat(members.stream(), config.members().stream())
+                .forEach(member -> advertisedAddresses.put(member.id(), member.address()));
+    }
+
+    public CompletableFuture<byte[]> call(String memberId, PeerMethod method, byte[] request, Duration timeout) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        try {
+            Connection connection = getConnection(
+                    new Route(memberId, method == PeerMethod.READ_CHECKPOINT || request.length > BULK_REQUEST_BYTES));
+            CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
+            // The root context detaches this call from the deadline of any call that the thread is serving.
+            Context.ROOT.run(() -> ClientCalls.asyncUnaryCall(
+                    connection.channel.newCall(method.createDescriptor(connection.serviceName), options),
+                    request,
+                    new ReplyObserver(connection, reply)));
+        } catch (IllegalArgumentException | IllegalStateException e) {
+            reply.completeExceptionally(e);
+        }
+        return reply;
+    }
+
+    /** Keeps a connection open and detects a dead one early, so that an election does not have to. */
+    public void sendPing(String memberId) {
+        var _ = call(memberId, PeerMethod.PING, new byte[0], Duration.ofSeconds(1));
+    }
+
+    /** Starts connecting if the answer is false. */
+    public boolean isConnected(String memberId) {
+        try {
+            return getConnection(new Route(memberId, false)).channel.getState(true) == ConnectivityState.READY;
+        } catch (IllegalArgumentException | IllegalStateException _) {
+            return false;
+        }
+    }
+
+    private synchronized Connection getConnection(Route route) {
+        checkState(!closed, "the log is closed");
+        Connection connection = connections.get(route);
+        if (connection == null || connection.needsReplacement()) {
+            if (connection != null) {
+                // Also ends the calls that would wait on a dead connection until their own timeouts.
+                connection.channel.shutdownNow();
+            }
+            connection = openConnection(route.memberId());
+            connections.put(route, connection);
+        }
+        return connection;
+    }
+
+    private Connection openConnection(String memberId) {
+        String advertised = advertisedAddresses.get(memberId);
+        if (advertised == null) {
+            throw new IllegalArgumentException("unknown member " + memberId);
+        }
+        String dialed = config.dialOverrides().getOrDefault(memberId, advertised);
+        PeerCredentials.checkAddress(config, dialed);
+        HostAndPort address = HostAndPort.fromString(dialed);
+        ManagedChannel channel = NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+                .overrideAuthority(advertised)
+                .proxyDetector(_ -> null)
+                .disableRetry()
+                .executor(executor)
+                .maxInboundMessageSize(PeerMethod.MAX_MESSAGE_BYTES)
+                .flowControlWindow(PeerMethod.FLOW_CONTROL_WINDOW_BYTES)
+                .build();
+        return new Connection(channel, PeerMethod.getServiceName(config.clusterId(), memberId));
+    }
+
+    /** Whether a failed call certainly had no effect: the peer refused it, or no connection was established. */
+    public static boolean isRefusal(Throwable failure) {
+        return Status.fromThrowable(failure).getCode() == Status.Code.FAILED_PRECONDITION
+                || Throwables.getCausalChain(failure).stream().anyMatch(ConnectException.class::isInstance);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        connections.values().forEach(connection -> connection.channel.shutdownNow());
+    }
+}

@@ -1,0 +1,59 @@
+package com.finchpost.consensus.peer;
+
+import com.finchpost.consensus.Member;
+import com.finchpost.protocol.codec.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/** Sends Raft's calls through a {@link PeerClient}. */
+public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSender {
+    public static final Duration BATCH_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+    public record CheckpointOffer(String leaderId, long term, long firstLogIndex) {}
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        String voterId = request.getServerRequest().getReplyId().toStringUtf8();
+        return RequestVoteReplyProto.parseFrom(
+                Futures.awaitResult(peers.call(voterId, PeerMethod.REQUEST_VOTE, request.toByteArray(), CALL_TIMEOUT)));
+    }
+
+    @Override
+    public CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request) {
+        String followerId = request.getServerRequest().getReplyId().toStringUtf8();
+        byte[] message = request.toByteArray();
+        Duration timeout =
+                CALL_TIMEOUT.plus(BATCH_TIMEOUT.multipliedBy(message.length).dividedBy(PeerMethod.MAX_MESSAGE_BYTES));
+        return peers.call(followerId, PeerMethod.APPEND_ENTRIES, message, timeout)
+                .thenApply(reply -> {
+                    try {
+                        return AppendEntriesReplyProto.parseFrom(reply);
+                    } catch (InvalidProtocolBufferException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+    }
+
+    @Override
+    public void offerCheckpoint(String followerId, long term, long firstLogIndex) {
+        var _ = peers.call(
+                followerId,
+                PeerMethod.OFFER_CHECKPOINT,
+                Json.encode(new CheckpointOffer(nodeId, term, firstLogIndex)),
+                CALL_TIMEOUT);
+    }
+
+    @Override
+    public void addMembers(List<Member> members) {
+        peers.addMembers(members);
+    }
+}

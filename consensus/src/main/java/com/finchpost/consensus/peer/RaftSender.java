@@ -1,0 +1,23 @@
+package com.finchpost.consensus.peer;
+
+import com.finchpost.consensus.Member;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+
+/** The sending side of Raft. Every call has a timeout. Thread-safe. */
+public interface RaftSender {
+    RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException;
+
+    CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request);
+
+    /** Tells a follower that it needs a checkpoint unless it has committed {@code firstLogIndex}. Best effort. */
+    void offerCheckpoint(String followerId, long term, long firstLogIndex);
+
+    /** Learns the addresses of members. */
+    void addMembers(List<Member> members);
+}

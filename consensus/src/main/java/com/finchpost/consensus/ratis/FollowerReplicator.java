@@ -1,0 +1,283 @@
+package com.finchpost.consensus.ratis;
+
+import com.finchpost.consensus.gate.Acknowledgements;
+import com.finchpost.consensus.peer.RaftSender;
+import com.finchpost.consensus.peer.RatisTypes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer.Division;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the leader's log to one follower: one batch at a time, with heartbeats beside it so that a large batch causes
+ * no election.
+ *
+ * <p>Unlike Ratis's appenders it lowers the match index of a follower whose log went backward, and lets
+ * acknowledgements expire. All fields belong to the appender thread; replies reach it through a queue.
+ */
+final class FollowerReplicator extends LogAppenderBase {
+    private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
+    private static final int MAX_BATCH_BYTES = 8 << 20;
+    private static final int MAX_HEARTBEATS_IN_FLIGHT = 32;
+
+    private final RaftSender sender;
+    private final Acknowledgements acknowledgements;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final Queue<Runnable> replies = new ConcurrentLinkedQueue<>();
+    private final Semaphore wakeups = new Semaphore(0);
+
+    private long nextIndex;
+    /** Whether the follower has yet to confirm the entry before {@link #nextIndex}. */
+    private boolean probing = true;
+    /** Counts mismatches, so that replies to requests from before the last one are ignored. */
+    private long epoch;
+
+    private int consecutiveMismatchCount;
+    private boolean batchInFlight;
+    private int heartbeatsInFlight;
+    private long sentCommitIndex;
+    private long nextHeartbeatNanos = System.nanoTime();
+    private long nextBatchNanos = System.nanoTime();
+
+    FollowerReplicator(
+            Division division,
+            LeaderState leader,
+            FollowerInfo follower,
+            RaftSender sender,
+            Acknowledgements acknowledgements,
+            Consumer<Throwable> fatalErrorHandler) {
+        super(division, leader, follower);
+        this.sender = sender;
+        this.acknowledgements = acknowledgements;
+        this.fatalErrorHandler = fatalErrorHandler;
+        // Ratis starts a joining follower at index 0, and admits it only after a snapshot attempt.
+        nextIndex = follower.getNextIndex() > 0
+                ? follower.getNextIndex()
+                : division.getRaftLog().getNextIndex();
+        follower.setAttemptedToInstallSnapshot();
+    }
+
+    @Override
+    public void run() throws InterruptedException {
+        try {
+            while (isRunning()) {
+                for (Runnable reply = replies.poll(); reply != null; reply = replies.poll()) {
+                    reply.run();
+                }
+                sendDueRequests();
+                if (wakeups.tryAcquire(nextHeartbeatNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                    wakeups.drainPermits();
+                }
+            }
+        } catch (IOException | RuntimeException e) {
+            if (isRunning()) {
+                fatalErrorHandler.accept(e);
+            }
+        }
+    }
+
+    private void sendDueRequests() throws IOException {
+        long now = System.nanoTime();
+        if (!batchInFlight
+                && now - nextBatchNanos >= 0
+                && (probing || nextIndex < getRaftLog().getNextIndex())) {
+            sendBatch();
+        }
+        long commitIndex = probing ? 0 : Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1);
+        if (now - nextHeartbeatNanos >= 0 || commitIndex > sentCommitIndex) {
+            nextHeartbeatNanos = now + HEARTBEAT_NANOS;
+            sentCommitIndex = commitIndex;
+            if (heartbeatsInFlight < MAX_HEARTBEATS_IN_FLIGHT) {
+                heartbeatsInFlight++;
+                sendRequest(probing ? null : findPrevious(), List.of(), () -> heartbeatsInFlight--);
+            }
+        }
+    }
+
+    private void sendBatch() throws IOException {
+        TermIndex previous = findPrevious();
+        if (previous == null) {
+            sender.offerCheckpoint(
+                    getFollowerId().toString(),
+                    getServer().getInfo().getCurrentTerm(),
+                    getRaftLog().getStartIndex());
+            restartProbing(getRaftLog().getNextIndex());
+            consecutiveMismatchCount = 0;
+            delayNextBatch();
+            return;
+        }
+        batchInFlight = true;
+        sendRequest(previous, probing && epoch > 0 ? List.of() : readBatch(), () -> batchInFlight = false);
+    }
+
+    /** Returns the position before {@link #nextIndex}, or null if the log cannot continue from there. */
+    private @Nullable TermIndex findPrevious() {
+        if (nextIndex < getRaftLog().getStartIndex()) {
+            return null;
+        }
+        return nextIndex == 1 ? TermIndex.valueOf(0, 0) : getPrevious(nextIndex);
+    }
+
+    private List<LogEntryProto> readBatch() throws IOException {
+        List<LogEntryProto> entries = new ArrayList<>();
+        long byteCount = 0;
+        while (true) {
+            LogEntryProto entry = getRaftLog().get(nextIndex + entries.size());
+            if (entry == null || (!entries.isEmpty() && byteCount + entry.getSerializedSize() > MAX_BATCH_BYTES)) {
+                return entries;
+            }
+            byteCount += entry.getSerializedSize();
+            entries.add(entry);
+        }
+    }
+
+    private void sendRequest(@Nullable TermIndex previous, List<LogEntryProto> entries, Runnable onCompletion) {
+        AppendEntriesRequestProto request = getLeaderState()
+                .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
+        if (!isRunning()) {
+            // The entries or the commit index may already be a newer leader's.
+            return;
+        }
+        long sentNanos = System.nanoTime();
+        long sentEpoch = epoch;
+        sentCommitIndex = Math.max(sentCommitIndex, request.getLeaderCommit());
+        getFollower().updateLastRpcSendTime(entries.isEmpty());
+        var _ = sender.appendEntries(request).whenComplete((reply, failure) -> {
+            replies.add(() -> {
+                onCompletion.run();
+                if (failure == null) {
+                    handleReply(request, reply, sentNanos, sentEpoch);
+                } else {
+                    handleFailure(request);
+                }
+            });
+            notifyLogAppender();
+        });
+    }
+
+    private void handleFailure(AppendEntriesRequestProto request) {
+        delayNextBatch();
+        if (request.getEntriesCount() > 0) {
+            // Probes are empty, so no batch is read again and again for a dead follower.
+            restartProbing(nextIndex);
+        }
+    }
+
+    private void handleReply(
+            AppendEntriesRequestProto request, AppendEntriesReplyProto reply, long sentNanos, long sentEpoch) {
+        if (reply.getResult() == AppendResult.NOT_LEADER) {
+            onFollowerTerm(reply.getTerm());
+            delayNextBatch();
+            return;
+        }
+        getFollower().updateLastRpcResponseTime();
+        if (sentEpoch != epoch || !request.hasPreviousLog()) {
+            return;
+        }
+        if (reply.getResult() == AppendResult.SUCCESS) {
+            handleMatch(RatisTypes.getAcknowledgedPosition(request).index(), sentNanos);
+        } else {
+            handleMismatch(reply);
+        }
+    }
+
+    private void handleMatch(long matchIndex, long sentNanos) {
+        if (matchIndex + 1 < nextIndex) {
+            return;
+        }
+        probing = false;
+        consecutiveMismatchCount = 0;
+        nextIndex = matchIndex + 1;
+        boolean advanced;
+        // Ratis reads the match indexes under this lock.
+        synchronized (getServer()) {
+            advanced = isRunning()
+                    && acknowledgements.confirmReply(
+                            getFollowerId().toString(),
+                            sentNanos,
+                            getRaftLog().getLastCommittedIndex(),
+                            this::limitMatchIndex)
+                    && getFollower().updateMatchIndex(matchIndex);
+            getFollower().updateNextIndex(nextIndex);
+        }
+        if (advanced) {
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
+    }
+
+    private void handleMismatch(AppendEntriesReplyProto reply) {
+        synchronized (getServer()) {
+            limitMatchIndex(reply.getFollowerCommit());
+        }
+        // First assume that the follower's log is only short, then fall back to its committed prefix, which matches.
+        long afterCommitted = reply.getFollowerCommit() + 1;
+        long candidate =
+                consecutiveMismatchCount == 0 ? Math.max(reply.getNextIndex(), afterCommitted) : afterCommitted;
+        restartProbing(Math.min(candidate, getRaftLog().getNextIndex()));
+        if (++consecutiveMismatchCount > 2) {
+            delayNextBatch();
+        }
+    }
+
+    private void limitMatchIndex(long limit) {
+        if (getFollower().getMatchIndex() > limit) {
+            // The only FollowerInfo method that can lower the match index.
+            getFollower().setSnapshotIndex(limit);
+        }
+    }
+
+    private void restartProbing(long index) {
+        nextIndex = index;
+        probing = true;
+        sentCommitIndex = 0;
+        epoch++;
+    }
+
+    private void delayNextBatch() {
+        nextBatchNanos = nextHeartbeatNanos;
+    }
+
+    /**
+     * Does not wait for the thread: a resigning leader awaits this future under the division's lock, which the thread
+     * may be about to take. A stopped replicator has no further effect.
+     */
+    @Override
+    public CompletableFuture<LifeCycle.State> stopAsync() {
+        var _ = super.stopAsync();
+        return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
+    }
+
+    @Override
+    public void notifyLogAppender() {
+        wakeups.release();
+    }
+
+    @Override
+    public long getCallId() {
+        return CallId.get();
+    }
+
+    @Override
+    public Comparator<Long> getCallIdComparator() {
+        return CallId.getComparator();
+    }
+}

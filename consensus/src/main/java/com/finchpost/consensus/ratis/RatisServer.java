@@ -1,0 +1,241 @@
+package com.finchpost.consensus.ratis;
+
+import com.finchpost.consensus.LogConfig;
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.consensus.Member;
+import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.gate.GatedHandler;
+import com.finchpost.consensus.gate.LogReport;
+import com.finchpost.consensus.gate.VoteGate;
+import com.finchpost.consensus.gate.Watermark;
+import com.finchpost.consensus.peer.RaftHandler;
+import com.finchpost.consensus.peer.RaftSender;
+import com.finchpost.consensus.peer.RatisTypes;
+import com.finchpost.consensus.storage.DirectorySync;
+import com.finchpost.consensus.storage.LogDirectory;
+import com.finchpost.consensus.storage.LogRecovery;
+import com.finchpost.consensus.storage.LogRetention;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServer.Division;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a Ratis server, from loading the log until it is closed. As a {@link RaftHandler} it is unguarded. */
+public final class RatisServer implements RaftHandler, AutoCloseable {
+    /** About 10 s. Counted in checks, because a pause of the process is no failure. */
+    private static final int MAX_UNSTORED_TERM_CHECK_COUNT = 200;
+
+    private final RaftServer server;
+    private final Division division;
+    private final DirectorySync directorySync;
+    private final Consumer<Throwable> fatalErrorHandler;
+    private final PreVoteTieBreaker tieBreaker = new PreVoteTieBreaker();
+    private final ClientId clientId = ClientId.randomId();
+    private volatile long leaderContactNanos = System.nanoTime();
+    private int unstoredTermCheckCount;
+
+    /** Requires {@code state} to hold a state. */
+    public RatisServer(
+            LogConfig config,
+            LogDirectory directory,
+            ExclusiveState state,
+            RaftSender sender,
+            Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        this.fatalErrorHandler = fatalErrorHandler;
+        UUID historyId = Objects.requireNonNull(directory.getHistoryId());
+        Path segmentDirectory = directory.getSegmentDirectory(historyId);
+        state.makeDurable();
+        LogPosition applied = state.getLastApplied().orElseThrow();
+        directory.createRatisStorage(historyId);
+        LogRecovery.recoverSegments(segmentDirectory, applied);
+
+        directorySync = new DirectorySync(segmentDirectory);
+        RaftGroupId groupId = RaftGroupId.valueOf(historyId);
+        server = RaftServer.newBuilder()
+                .setServerId(RaftPeerId.valueOf(config.nodeId()))
+                .setGroup(RaftGroup.valueOf(groupId, RatisTypes.toPeers(config.members())))
+                .setOption(RaftStorage.StartupOption.RECOVER)
+                .setProperties(RatisSettings.createProperties(directory.getRatisRoot(), config.retainedEntryCount()))
+                .setParameters(new RatisTransport(sender, directorySync, tieBreaker, fatalErrorHandler).toParameters())
+                .setStateMachine(new StateMachineAdapter(
+                        state,
+                        applied,
+                        directorySync,
+                        new LogRetention(segmentDirectory, config.retainedEntryCount()),
+                        fatalErrorHandler))
+                .build();
+        try {
+            division = server.getDivision(groupId);
+            server.start();
+        } catch (IOException | RuntimeException e) {
+            server.close();
+            throw e;
+        }
+    }
+
+    /** Returns the handler to expose to peers. The term is rechecked after the wait for the disk. */
+    public RaftHandler createGuardedHandler(VoteGate gate) {
+        return new GatedHandler(
+                new TermRecheck(new DurableReplies(this, division, directorySync, fatalErrorHandler), division), gate);
+    }
+
+    @Override
+    public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return tieBreaker.losesTie(request) ? RatisTypes.createVoteRefusal(request, 0) : server.requestVote(request);
+    }
+
+    @Override
+    public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+        AppendEntriesReplyProto reply = server.appendEntries(request);
+        if (reply.getResult() != AppendResult.NOT_LEADER) {
+            leaderContactNanos = System.nanoTime();
+        }
+        return reply;
+    }
+
+    /** A failure says nothing about the outcome: Ratis reports "not leader" for appended entries too. */
+    public CompletableFuture<byte[]> submitEntry(ByteString entry) throws IOException {
+        return server.submitClientRequestAsync(RaftClientRequest.newBuilder()
+                        .setClientId(clientId)
+                        .setServerId(server.getId())
+                        .setGroupId(division.getMemberId().getGroupId())
+                        .setCallId(CallId.getAndIncrement())
+                        .setMessage(Message.valueOf(entry))
+                        .setType(RaftClientRequest.writeRequestType())
+                        .build())
+                .thenApply(RatisServer::getContent);
+    }
+
+    public CompletableFuture<byte[]> submitMembers(List<Member> members) throws IOException {
+        return server.setConfigurationAsync(new SetConfigurationRequest(
+                        clientId,
+                        server.getId(),
+                        division.getMemberId().getGroupId(),
+                        CallId.getAndIncrement(),
+                        SetConfigurationRequest.Arguments.newBuilder()
+                                .setServersInNewConf(RatisTypes.toPeers(members))
+                                .build()))
+                .thenApply(RatisServer::getContent);
+    }
+
+    private static byte[] getContent(RaftClientReply reply) {
+        if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+        }
+        return reply.getMessage() == null
+                ? new byte[0]
+                : reply.getMessage().getContent().toByteArray();
+    }
+
+    public Division getDivision() {
+        return division;
+    }
+
+    public boolean isRunningMember() {
+        return division.getRaftConf().getPeer(server.getId()) != null
+                && division.getInfo().isAlive();
+    }
+
+    /** Returns false while the server is still closing and holds its files. */
+    public boolean isClosed() {
+        return division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
+    }
+
+    public boolean isLeader() {
+        return division.getInfo().isLeaderReady();
+    }
+
+    @Nullable
+    public String getLeaderId() {
+        RaftPeerId leader = division.getInfo().getLeaderId();
+        return leader == null ? null : leader.toString();
+    }
+
+    public boolean hasQuorum() {
+        Duration timeout = RatisSettings.MAX_ELECTION_TIMEOUT;
+        if (!division.getInfo().isLeader()) {
+            return getLeaderId() != null && System.nanoTime() - leaderContactNanos < timeout.toNanos();
+        }
+        long responsiveCount = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+                .filter(follower -> follower.getLastRpcElapsedTimeMs() < timeout.toMillis())
+                .count();
+        return responsiveCount >= division.getRaftConf().getCurrentPeers().size() / 2;
+    }
+
+    public List<Member> getMembers() {
+        return RatisTypes.toMembers(division.getRaftConf().getCurrentPeers());
+    }
+
+    public long getCommitIndex() {
+        return division.getRaftLog().getLastCommittedIndex();
+    }
+
+    public LogPosition getAppliedPosition() {
+        return RatisTypes.toPosition(division.getStateMachine().getLastAppliedTermIndex());
+    }
+
+    public LogPosition getLastPosition() {
+        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+        return last == null ? getAppliedPosition() : RatisTypes.toPosition(last);
+    }
+
+    public LogReport createReport(@Nullable Watermark floor, boolean refilling) {
+        synchronized (division) {
+            return new LogReport(
+                    division.getMemberId().getGroupId().getUuid(),
+                    new Watermark(division.getInfo().getCurrentTerm(), getLastPosition()),
+                    floor,
+                    refilling,
+                    getMembers(),
+                    RatisTypes.toMembers(division.getRaftConf().getPreviousPeers()));
+        }
+    }
+
+    /** Detects the failures after which Ratis only logs a message. Call periodically, from one thread. */
+    public void checkHealth() throws IOException {
+        if (!division.getInfo().isAlive() || !division.getRaftLog().isOpened()) {
+            throw new IOException("the Raft server has stopped: its log failed, or the node is no longer a member");
+        }
+        // A candidate stores its term outside the division's lock, so only a lasting difference is a failure.
+        long term = division.getInfo().getCurrentTerm();
+        if (division.getRaftLog().loadMetadata().getTerm() >= term) {
+            unstoredTermCheckCount = 0;
+        } else if (++unstoredTermCheckCount > MAX_UNSTORED_TERM_CHECK_COUNT) {
+            throw new IOException("term " + term + " could not be stored");
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        // The server closes its divisions asynchronously, but the files must be free when this method returns.
+        division.close();
+        server.close();
+    }
+}
