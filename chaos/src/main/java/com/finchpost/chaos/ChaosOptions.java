@@ -2,10 +2,12 @@ package com.finchpost.chaos;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.finchpost.chaos.fault.Scenario;
+import com.finchpost.chaos.scenario.Scenario;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param duration no scenario starts after it; if null, each of {@code scenarios} runs once
  * @param scenarios if empty, all that are possible and take less than five minutes
+ * @param webDirectory the checkout's {@code web} directory, or null to run no TypeScript clients
  */
 public record ChaosOptions(
         long seed,
@@ -22,17 +25,35 @@ public record ChaosOptions(
         int originCount,
         int mirrorCount,
         double mirrorCoverage,
-        boolean loopDisks) {
+        boolean loopDisks,
+        boolean breakpoints,
+        @Nullable Path webDirectory) {
     public ChaosOptions {
         checkArgument(originCount == 3 || originCount == 5, "origins is %s; expected 3 or 5", originCount);
         checkArgument(mirrorCount >= 2, "mirrors is %s; expected at least 2", mirrorCount);
         checkArgument(duration == null || duration.isPositive(), "duration must be positive");
-        Predicate<Scenario> isPossible = scenario -> loopDisks || scenario.getKind() != Scenario.Kind.LOOP_DISK;
-        scenarios.forEach(scenario -> checkArgument(isPossible.test(scenario), "%s needs --loop-disks", scenario));
+        checkArgument(
+                !breakpoints || ModuleLayer.boot().findModule("jdk.jdi").isPresent(), "--breakpoints needs a full JDK");
+        Function<Scenario, Optional<String>> findMissingOption = scenario -> {
+            if (scenario.hasTrait(Scenario.Trait.LOOP_DISKS) && !loopDisks) {
+                return Optional.of("--loop-disks");
+            }
+            if (scenario.hasTrait(Scenario.Trait.BREAKPOINTS) && !breakpoints) {
+                return Optional.of("--breakpoints");
+            }
+            return scenario.hasTrait(Scenario.Trait.FIVE_ORIGINS) && originCount < 5
+                    ? Optional.of("--origins 5")
+                    : Optional.empty();
+        };
+        for (Scenario scenario : scenarios) {
+            findMissingOption.apply(scenario).ifPresent(option -> {
+                throw new IllegalArgumentException(scenario + " needs " + option);
+            });
+        }
         if (scenarios.isEmpty()) {
             scenarios = Stream.of(Scenario.values())
-                    .filter(isPossible)
-                    .filter(scenario -> scenario.getKind() != Scenario.Kind.LONG)
+                    .filter(scenario -> findMissingOption.apply(scenario).isEmpty())
+                    .filter(scenario -> !scenario.hasTrait(Scenario.Trait.LONG))
                     .toList();
         }
     }

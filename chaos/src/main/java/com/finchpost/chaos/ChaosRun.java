@@ -3,8 +3,8 @@ package com.finchpost.chaos;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.chaos.fault.FaultInjector;
-import com.finchpost.chaos.fault.Scenario;
-import com.finchpost.chaos.fault.ScenarioRun;
+import com.finchpost.chaos.scenario.Scenario;
+import com.finchpost.chaos.scenario.ScenarioRun;
 import com.finchpost.chaos.workload.Workload;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.History;
@@ -46,6 +46,9 @@ public final class ChaosRun implements Closeable {
     /** Small, so that the log is compacted often and a node that was away needs a checkpoint. */
     private static final int RETAINED_ENTRY_COUNT = 200;
 
+    private static final String DEBUG_AGENT_OPTION =
+            "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:0";
+
     private final Path directory;
     private final ChaosOptions options;
     private final SplittableRandom random;
@@ -73,7 +76,12 @@ public final class ChaosRun implements Closeable {
         try (injector;
                 var history = new HistoryWriter(historyFile, config.trustRoot(), true, 0);
                 var workload = new Workload(
-                        history, config, cluster.getAdminConfig(), options.mirrorCoverage() == 1, random.nextLong())) {
+                        history,
+                        config,
+                        cluster.getAdminConfig(),
+                        options.mirrorCoverage() == 1,
+                        options.webDirectory(),
+                        random.nextLong())) {
             for (CompanyRecord record : importedRecords) {
                 history.appendEvent(new Event.Import(
                         record.company(), record.key(), Value.of(record.value().getBytes(UTF_8))));
@@ -116,7 +124,7 @@ public final class ChaosRun implements Closeable {
         byte[] content = new byte[IMPORTED_RANDOM_BYTES];
         random.nextBytes(content);
         return new CompanyRecord(
-                "imported-" + index / 3 + ".example",
+                Workload.formatImportedCompany(index / 3),
                 "review/" + index,
                 Base64.getEncoder().encodeToString(content));
     }
@@ -129,6 +137,7 @@ public final class ChaosRun implements Closeable {
                 .mirrorsPerProcess(Math.min(MIRRORS_PER_PROCESS, Math.ceilDiv(options.mirrorCount(), 2)))
                 .mirrorCoverage(options.mirrorCoverage())
                 .bucketBits(BUCKET_BITS)
+                .originJvmOptions(options.breakpoints() ? List.of(DEBUG_AGENT_OPTION) : List.of())
                 .originSettings(new OriginSettings(null, null, null, RETAINED_ENTRY_COUNT))
                 .records(() -> new ByteArrayInputStream(lines.getBytes(UTF_8)));
     }

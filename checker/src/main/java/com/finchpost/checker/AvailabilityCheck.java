@@ -94,6 +94,8 @@ final class AvailabilityCheck {
         long midpoint = (lookup.start() + lookup.end()) / 2;
         return probes.subList(firstIndex, lastIndex + 1).stream()
                 .allMatch(probe -> roots.findRoot(probe)
+                        // A forged version may be the client's floor until a recovery retires the key.
+                        .filter(root -> !roots.isKeyStolen(root, lookup.end()))
                         .filter(root -> probe.start() < midpoint || root.version() >= floor)
                         .filter(root ->
                                 freshness.computeRemainingMicros(root, lookup.end()) > TIME_PROOF_DEADLINE_MICROS)

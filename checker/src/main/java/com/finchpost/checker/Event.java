@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Write.class, name = "write"),
     @JsonSubTypes.Type(value = Event.Reply.class, name = "reply"),
     @JsonSubTypes.Type(value = Event.Lookup.class, name = "lookup"),
+    @JsonSubTypes.Type(value = Event.DirectoryLookup.class, name = "directory_lookup"),
+    @JsonSubTypes.Type(value = Event.DirectoryChange.class, name = "directory_change"),
+    @JsonSubTypes.Type(value = Event.StolenKey.class, name = "stolen_key"),
     @JsonSubTypes.Type(value = Event.FailedLookup.class, name = "failed_lookup"),
     @JsonSubTypes.Type(value = Event.Probe.class, name = "probe"),
     @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.End.class, name = "end")
 })
 public sealed interface Event {
-    int FORMAT = 1;
+    /** Format 1 lacks the directory events and {@link StolenKey}. */
+    int FORMAT = 2;
 
     /**
      * The first line of a file.
@@ -75,6 +79,15 @@ public sealed interface Event {
             List<Range> ranges,
             boolean audit)
             implements Event {}
+
+    /** An accepted answer from the directory tree. Its ranges cover the partitions "mirror" and "origin". */
+    record DirectoryLookup(Lookup lookup) implements Event {}
+
+    /** A node's addition to or removal from the directory, requested at {@code time} and in effect by {@code version}. */
+    record DirectoryChange(String partition, String key, boolean listed, long time, long version) implements Event {}
+
+    /** From {@code time}, an attacker has the online key of {@code epoch}, and signs versions from {@code firstVersion}. */
+    record StolenKey(long epoch, long time, long firstVersion) implements Event {}
 
     /** A lookup without an answer. {@code sources} are the nodes known to the client that hold all data. */
     record FailedLookup(String client, long start, long end, List<String> sources, String error) implements Event {}

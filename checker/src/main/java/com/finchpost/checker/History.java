@@ -88,8 +88,10 @@ public final class History {
                 new InputStreamReader(isGzipped(file) ? new GZIPInputStream(input) : input, UTF_8))) {
             for (String line = reader.readLine(); line != null; line = reader.readLine()) {
                 events.add(MAPPER.readValue(line, Event.class));
-                if (!(events.getFirst() instanceof Event.Start start) || start.format() != Event.FORMAT) {
-                    throw new IOException("expected a start event with format " + Event.FORMAT);
+                if (!(events.getFirst() instanceof Event.Start start)
+                        || start.format() < 1
+                        || start.format() > Event.FORMAT) {
+                    throw new IOException("expected a start event with format 1 to " + Event.FORMAT);
                 }
             }
             if (events.isEmpty() || !(events.getLast() instanceof Event.End)) {

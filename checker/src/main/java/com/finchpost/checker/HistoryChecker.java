@@ -15,10 +15,10 @@ public final class HistoryChecker {
     public static Report checkHistory(History history) {
         var roots = new RootRegistry(history);
         var replay = new Replay(history);
-        var content = new ContentChecks(history, roots, replay);
+        var floors = new VersionFloors(roots);
+        var content = new ContentChecks(history, roots, replay, floors);
         var freshness = new FreshnessCheck(history, roots);
         var writes = new WriteChecks(history, roots, replay, freshness);
-        var floors = new VersionFloors(roots);
 
         List<Report.PromiseResult> results = Stream.of(
                         content.checkAuthenticity(),
@@ -27,6 +27,7 @@ public final class HistoryChecker {
                         writes.checkSavedWrites(),
                         writes.checkRepeatedWrites(),
                         writes.checkRefusedWrites(),
+                        writes.checkRemovedRecords(floors),
                         freshness.checkFreshness(),
                         floors.checkMonotonicity(history),
                         new AvailabilityCheck(history, roots, floors, freshness).checkAvailability())

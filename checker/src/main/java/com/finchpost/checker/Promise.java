@@ -11,6 +11,7 @@ public enum Promise {
     SAVED("acknowledged writes found by the final audit"),
     AT_MOST_ONCE("decided writes sent again"),
     REFUSED("refused writes whose keys were read afterwards"),
+    REMOVED("removed records whose keys were read afterwards"),
     FRESH("answers checked for age"),
     MONOTONIC("answers compared with an earlier answer"),
     AVAILABLE("lookups answered");

@@ -12,17 +12,28 @@ final class RootRegistry {
     private static final int NETWORK_LINE = 1;
     private static final int ONLINE_KEY_LINE = 3;
     private static final int DATA_ROOT_LINE = 3;
+    private static final int DIRECTORY_ROOT_LINE = 4;
 
     private final Map<Long, Note> trustRootByEpoch = new HashMap<>();
     private final Map<String, Optional<Root>> rootByNote = new HashMap<>();
+    private final List<Event.StolenKey> stolenKeys;
+    private final List<Event.Lookup> unsignedLookups = new ArrayList<>();
+    private final List<Answer> forgedAnswers = new ArrayList<>();
     private final List<Answer> answers = new ArrayList<>();
     private final List<Observation> observations = new ArrayList<>();
 
     /** An authentic signed root. {@code text} is everything that was signed. */
-    record Root(long version, long timestampMicros, int bucketBits, String dataRoot, String text) {}
+    record Root(
+            long epoch,
+            long version,
+            long timestampMicros,
+            int bucketBits,
+            String dataRoot,
+            String directoryRoot,
+            String text) {}
 
-    /** A lookup whose root is authentic. */
-    record Answer(Event.Lookup lookup, Root root) {}
+    /** A lookup whose root has a valid signature. */
+    record Answer(Event.Lookup lookup, Root root, boolean fromDirectory) {}
 
     /** {@code node} had served {@code root} by {@code time}. */
     record Observation(Root root, String node, long time) {}
@@ -43,25 +54,33 @@ final class RootRegistry {
                 .map(trust -> Note.parse(trust.note()))
                 .sorted(Comparator.comparingLong(RootRegistry::parseEpoch))
                 .forEachOrdered(this::adoptTrustRoot);
-        for (Event.Lookup lookup : history.listEvents(Event.Lookup.class)) {
-            findRoot(lookup.root()).ifPresent(root -> {
-                answers.add(new Answer(lookup, root));
-                observations.add(new Observation(root, lookup.node(), lookup.end()));
-            });
-        }
+        stolenKeys = history.listEvents(Event.StolenKey.class);
+        history.listEvents(Event.Lookup.class).forEach(lookup -> addLookup(lookup, false));
+        history.listEvents(Event.DirectoryLookup.class).forEach(event -> addLookup(event.lookup(), true));
         for (Event.Probe probe : history.listEvents(Event.Probe.class)) {
             findRoot(probe).ifPresent(root -> observations.add(new Observation(root, probe.node(), probe.end())));
         }
     }
 
-    Optional<Root> findRoot(String note) {
-        return rootByNote.computeIfAbsent(note, _ -> verifyRoot(Note.parse(note)));
-    }
-
     Optional<Root> findRoot(Event.Probe probe) {
-        return Optional.ofNullable(probe.root()).flatMap(this::findRoot);
+        return Optional.ofNullable(probe.root()).flatMap(this::findSignedRoot).filter(root -> !isForged(root));
     }
 
+    /** Returns whether the key that signed {@code root} had been stolen by {@code time}. */
+    boolean isKeyStolen(Root root, long time) {
+        return stolenKeys.stream().anyMatch(key -> key.epoch() == root.epoch() && key.time() <= time);
+    }
+
+    List<Event.Lookup> getUnsignedLookups() {
+        return unsignedLookups;
+    }
+
+    /** Returns the answers that an attacker signed with a stolen key. */
+    List<Answer> getForgedAnswers() {
+        return forgedAnswers;
+    }
+
+    /** Returns the answers that the origin signed, from both trees. */
     List<Answer> getAnswers() {
         return answers;
     }
@@ -72,6 +91,26 @@ final class RootRegistry {
 
     int getEpochCount() {
         return trustRootByEpoch.size();
+    }
+
+    private void addLookup(Event.Lookup lookup, boolean fromDirectory) {
+        Root root = findSignedRoot(lookup.root()).orElse(null);
+        if (root == null) {
+            unsignedLookups.add(lookup);
+        } else if (isForged(root)) {
+            forgedAnswers.add(new Answer(lookup, root, fromDirectory));
+        } else {
+            answers.add(new Answer(lookup, root, fromDirectory));
+            observations.add(new Observation(root, lookup.node(), lookup.end()));
+        }
+    }
+
+    private Optional<Root> findSignedRoot(String note) {
+        return rootByNote.computeIfAbsent(note, _ -> verifyRoot(Note.parse(note)));
+    }
+
+    private boolean isForged(Root root) {
+        return stolenKeys.stream().anyMatch(key -> key.epoch() == root.epoch() && key.firstVersion() <= root.version());
     }
 
     private void adoptTrustRoot(Note next) {
@@ -88,10 +127,12 @@ final class RootRegistry {
                     "finchpost root 1\n" + policy.get(NETWORK_LINE) + "\n" + parseEpoch(trustRoot) + " ";
             if (note.text().startsWith(expectedPrefix) && note.isSignedBy(policy.get(ONLINE_KEY_LINE))) {
                 return Optional.of(new Root(
+                        parseEpoch(note),
                         Long.parseLong(note.getField(1)),
                         Long.parseLong(note.getField(2)) * 1000,
                         Integer.parseInt(note.getField(3)),
                         note.listLines().get(DATA_ROOT_LINE),
+                        note.listLines().get(DIRECTORY_ROOT_LINE),
                         note.text()));
             }
         }

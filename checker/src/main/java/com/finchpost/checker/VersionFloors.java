@@ -1,18 +1,18 @@
 package com.finchpost.checker;
 
 import com.finchpost.checker.RootRegistry.Answer;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** The highest version that each client had returned at each time. */
 final class VersionFloors {
     private final List<Answer> answers;
-    private final Map<String, NavigableMap<Long, Long>> floorsByClient = new HashMap<>();
+    private final Map<String, NavigableMap<Long, RootRegistry.Root>> floorsByClient = new HashMap<>();
 
     VersionFloors(RootRegistry roots) {
         answers = roots.getAnswers().stream()
@@ -23,16 +23,17 @@ final class VersionFloors {
             if (answer.root().version() > getFloorBefore(lookup.client(), Long.MAX_VALUE)) {
                 floorsByClient
                         .computeIfAbsent(lookup.client(), _ -> new TreeMap<>())
-                        .put(lookup.end(), answer.root().version());
+                        .put(lookup.end(), answer.root());
             }
         }
     }
 
     long getFloorBefore(String client, long time) {
-        Map.Entry<Long, Long> entry = floorsByClient
-                .getOrDefault(client, Collections.emptyNavigableMap())
-                .lowerEntry(time);
-        return entry == null ? 0 : entry.getValue();
+        return findFloorBefore(client, time).map(RootRegistry.Root::version).orElse(0L);
+    }
+
+    long getEpochBefore(String client, long time) {
+        return findFloorBefore(client, time).map(RootRegistry.Root::epoch).orElse(0L);
     }
 
     /** An answer is bound by every answer returned before its response arrived, even if that lookup started later. */
@@ -50,5 +51,11 @@ final class VersionFloors {
             }
         }
         return findings;
+    }
+
+    private Optional<RootRegistry.Root> findFloorBefore(String client, long time) {
+        return Optional.ofNullable(floorsByClient.get(client))
+                .map(floors -> floors.lowerEntry(time))
+                .map(Map.Entry::getValue);
     }
 }

@@ -132,6 +132,34 @@ record WriteChecks(History history, RootRegistry roots, Replay replay, Freshness
         return findings;
     }
 
+    /** A removal binds every answer of that version or later, and every client that has returned such an answer. */
+    Findings checkRemovedRecords(VersionFloors floors) {
+        Findings findings = new Findings(Promise.REMOVED);
+        for (Answer answer : roots.getAnswers()) {
+            Event.Lookup lookup = answer.lookup();
+            long version = Math.max(answer.root().version(), floors.getFloorBefore(lookup.client(), lookup.received()));
+            for (Event.Range range : lookup.ranges()) {
+                for (Replay.Change change :
+                        replay.listLatestChanges(range.company(), range.low(), range.high(), version)) {
+                    if (change.value() == null
+                            && coversKey(range, change.key())
+                            && replay.isCertain(range.company(), version)) {
+                        findings.addChecks(1);
+                        if (findValue(range, change.key()) != null) {
+                            findings.addViolation("%s shows %s of %s, which version %d removed"
+                                    .formatted(
+                                            history.describeLookup(lookup),
+                                            change.key(),
+                                            range.company(),
+                                            change.version()));
+                        }
+                    }
+                }
+            }
+        }
+        return findings;
+    }
+
     private void checkSigningTimes(Findings findings) {
         Map<Long, RootRegistry.Root> rootByVersion = new HashMap<>();
         roots.getObservations()

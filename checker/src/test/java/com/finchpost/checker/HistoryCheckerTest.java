@@ -120,6 +120,51 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void visibleRemovedRecordViolatesRemoval() {
+        history.addLookup("new", 30, history.secondRoot, "a=2 b=2 first=1 r=0 second=2");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC, Promise.SAVED, Promise.REMOVED);
+    }
+
+    @Test
+    void completeDirectoryPasses() {
+        history.addEvent(new Event.DirectoryChange("mirror", "m2", false, toMicros(29), 3));
+        history.addDirectoryLookup(30, history.secondRoot, "m1=url m2=url");
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
+
+    @Test
+    void hiddenDirectoryEntryViolatesAuthenticity() {
+        history.addDirectoryLookup(30, history.secondRoot, "m1=url");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
+
+    @Test
+    void listedRevokedMirrorViolatesAuthenticity() {
+        history.addEvent(new Event.DirectoryChange("mirror", "m2", false, toMicros(19), 2));
+        history.addDirectoryLookup(30, history.secondRoot, "m1=url m2=url");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
+
+    @Test
+    void olderDirectoryViolatesMonotonicity() {
+        history.addDirectoryLookup(30, history.firstRoot, "m1=url m2=url");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.MONOTONIC);
+    }
+
+    @Test
+    void stolenKeyViolatesAuthenticityOnlyAfterTheClientSawTheRecovery() {
+        history.addEvent(new Event.StolenKey(1, toMicros(27), 1000));
+        String forgedRoot = history.signRoot(1000, 28);
+        history.addLookup("reader", 29, forgedRoot, "r=0");
+        history.rotateKey();
+        history.addLookup("reader", 31, history.signRoot(3, 30), "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).isEmpty();
+
+        history.addLookup("reader", 32, forgedRoot, "r=0");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
+
+    @Test
     void rootOf300SecondsPasses() {
         history.addLookup("new", 320, history.secondRoot, "a=2 b=2 first=1 second=2");
         assertThat(history.listViolatedPromises()).isEmpty();

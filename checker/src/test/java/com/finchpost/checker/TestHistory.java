@@ -16,27 +16,29 @@ import java.util.stream.Stream;
 final class TestHistory {
     static final String COMPANY = "shop.example";
 
-    private final KeyPair onlineKey = generateKey();
+    private final KeyPair offlineKey = generateKey();
+    private KeyPair onlineKey = generateKey();
+    private long epoch = 1;
     private final List<Event> events = new ArrayList<>();
     private final ReplayTree tree = new ReplayTree(4);
+    private final ReplayTree directory = new ReplayTree(0);
 
-    /** Version 1, signed at 10 s, has a=1 and b=1. */
+    /** Version 1, signed at 10 s, has a=1 and b=1, and removes the imported r=0. */
     final String firstRoot;
 
     /** Version 2, signed at 20 s, has a=2, b=2 and the ledger records of both writes. */
     final String secondRoot;
 
     TestHistory() {
-        byte[] encodedKey = onlineKey.getPublic().getEncoded();
-        String verifierKey = "test+0+"
-                + Base64.getEncoder()
-                        .encodeToString(Arrays.copyOfRange(encodedKey, encodedKey.length - 33, encodedKey.length));
-        addEvent(new Event.Start(
-                Event.FORMAT, 0, "finchpost trust 1\ntest\n1 rotation 1\n" + verifierKey + "\n\n", true, 0));
+        addEvent(new Event.Start(Event.FORMAT, 0, signTrustRoot(), true, 0));
+        parseRows("m1=url m2=url").forEach(row -> directory.setRecord("mirror", row.key(), row.value()));
+        addEvent(new Event.Import(COMPANY, "r", Value.of("r=0".getBytes(UTF_8))));
         addWrite("first", 10, Event.Outcome.ACKNOWLEDGED, 1, "a=1 b=1 first=1");
         firstRoot = signRoot(1, 10);
         addWrite("second", 20, Event.Outcome.ACKNOWLEDGED, 2, "a=2 b=2 second=2");
         secondRoot = signRoot(2, 20);
+        addEvent(new Event.Write("removal", toMicros(9), List.of(), List.of(new Event.Operation(COMPANY, "r", null))));
+        addReply("removal", 10, Event.Outcome.ACKNOWLEDGED, 1);
         addWrite("refused", 21, Event.Outcome.REFUSED, 0, "z=3");
         addReply("first", 22, Event.Outcome.ACKNOWLEDGED, 1);
         addLookup("reader", 15, firstRoot, "a=1 b=1 first=1");
@@ -91,12 +93,42 @@ final class TestHistory {
         addEvent(new Event.Probe("origin", toMicros(time), toMicros(time), root));
     }
 
+    void addDirectoryLookup(int time, String root, String records) {
+        var range = new Event.Range("mirror", "", "~", 128, parseRows(records), null);
+        addEvent(new Event.DirectoryLookup(
+                new Event.Lookup("reader", 0, toMicros(time), toMicros(time), "mirror", root, List.of(range), false)));
+    }
+
+    void rotateKey() {
+        epoch++;
+        onlineKey = generateKey();
+        addEvent(new Event.Trust(signTrustRoot()));
+    }
+
     String signRoot(long version, int time) {
-        String text =
-                "finchpost root 1\ntest\n1 %d %d 4\n%s\nAAAA\n".formatted(version, time * 1000L, tree.computeRoot());
+        return signNote(
+                "finchpost root 1\ntest\n%d %d %d 4\n%s\n%s\n"
+                        .formatted(epoch, version, time * 1000L, tree.computeRoot(), directory.computeRoot()),
+                onlineKey);
+    }
+
+    private String signTrustRoot() {
+        return signNote(
+                "finchpost trust 1\ntest\n%d recovery 1\n%s\n%s\n"
+                        .formatted(epoch, formatKey(onlineKey), formatKey(offlineKey)),
+                offlineKey);
+    }
+
+    private static String formatKey(KeyPair key) {
+        byte[] encoded = key.getPublic().getEncoded();
+        return "test+0+"
+                + Base64.getEncoder().encodeToString(Arrays.copyOfRange(encoded, encoded.length - 33, encoded.length));
+    }
+
+    private static String signNote(String text, KeyPair key) {
         try {
             Signature signer = Signature.getInstance("Ed25519");
-            signer.initSign(onlineKey.getPrivate());
+            signer.initSign(key.getPrivate());
             signer.update(text.getBytes(UTF_8));
             byte[] field = new byte[68];
             signer.sign(field, 4, 64);

@@ -6,10 +6,15 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
@@ -23,6 +28,7 @@ public final class FaultInjector implements Closeable {
     private final PeerLinks links;
     private final int shardsPerMirror;
     private final Map<String, LoopDisk> loopDiskById = new HashMap<>();
+    private final Map<Long, Debugger> debuggerByPid = new HashMap<>();
     private Duration timeJump = Duration.ZERO;
     private boolean closed;
 
@@ -54,47 +60,76 @@ public final class FaultInjector implements Closeable {
         }
     }
 
-    LocalCluster getCluster() {
+    public LocalCluster getCluster() {
         return cluster;
     }
 
-    int getShardsPerMirror() {
+    public int getShardsPerMirror() {
         return shardsPerMirror;
     }
 
-    PeerLinks getLinks() {
+    public PeerLinks getLinks() {
         return links;
     }
 
-    OriginDisk getDisk(String id) {
+    public OriginDisk getDisk(String id) {
         return new OriginDisk(cluster.getNodeDirectory(id));
     }
 
-    LoopDisk getLoopDisk(String id) {
+    public LoopDisk getLoopDisk(String id) {
         return requireNonNull(loopDiskById.get(id));
     }
 
-    List<String> listOrigins() {
+    public List<String> listOrigins() {
         return ClusterNode.listIds(cluster.getOrigins());
     }
 
-    List<String> listMirrors() {
+    public List<String> listMirrors() {
         return ClusterNode.listIds(cluster.getMirrors());
     }
 
-    synchronized void startNodes(List<String> ids) throws IOException {
+    public synchronized void startNodes(List<String> ids) throws IOException {
         checkState(!closed, "the cluster is closed");
         cluster.startNodes(ids);
     }
 
-    void sendSignal(String signal, List<String> ids) throws IOException {
+    public ExtraOrigin startExtraOrigin(OriginConfig config) throws IOException {
+        return new ExtraOrigin(config, timeJump);
+    }
+
+    /** Returns a loopback URL that refuses connections until this injector is closed. */
+    public String reserveUnusedUrl() throws IOException {
+        Socket socket = resources.register(new Socket());
+        socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        return "http://127.0.0.1:" + socket.getLocalPort();
+    }
+
+    /** Replaces the files of the stopped origin nodes, and the operator's, with those of a restored network. */
+    public void installNetwork(NetworkFiles restored) throws IOException {
+        for (String id : listOrigins()) {
+            getDisk(id).deleteRuntimeDirectory();
+            cluster.wipeNode(id);
+        }
+        OriginDisk.moveFiles(restored.directory(), cluster.getNetworkFiles().directory());
+        links.writeDialOverrides();
+    }
+
+    public Breakpoint setBreakpoint(String id, Breakpoint.Location location) throws IOException {
+        long pid = getPid(id);
+        if (!debuggerByPid.containsKey(pid)) {
+            debuggerByPid.put(pid, new Debugger(pid));
+        }
+        return debuggerByPid.get(pid).setBreakpoint(location);
+    }
+
+    public void sendSignal(String signal, List<String> ids) throws IOException {
         for (String id : ids) {
             runCommand("kill", "-s", signal, getPid(id));
         }
     }
 
     /** Makes the node's writes beyond {@code limit}, a byte count or {@code unlimited}, fail in every file. */
-    void limitFileSize(String id, String limit) throws IOException {
+    public void limitFileSize(String id, String limit) throws IOException {
         try {
             runCommand("prlimit", "--pid", getPid(id), "--fsize=" + limit + ":");
         } catch (IOException e) {
@@ -104,11 +139,11 @@ public final class FaultInjector implements Closeable {
         }
     }
 
-    void setClockError(String id, Duration error) throws IOException {
+    public void setClockError(String id, Duration error) throws IOException {
         cluster.setClockOffset(id, timeJump.plus(error));
     }
 
-    void advanceAllClocks(Duration duration) throws IOException {
+    public void advanceAllClocks(Duration duration) throws IOException {
         timeJump = timeJump.plus(duration);
         for (ClusterNode node : cluster.getNodes()) {
             setClockError(node.id(), Duration.ZERO);

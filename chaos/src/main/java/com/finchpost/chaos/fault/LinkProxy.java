@@ -23,17 +23,7 @@ final class LinkProxy implements Closeable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
-    private volatile Mode mode = Mode.OPEN;
-
-    /** Blocked bytes are held, as TCP holds them during packet loss, and arrive late unless the connection is reset. */
-    enum Mode {
-        OPEN,
-        BLOCKED,
-        /** Requests arrive and take effect, but the sender does not learn of it. */
-        RESPONSES_BLOCKED,
-        /** Responses flow at 800 KB/s or less. */
-        THROTTLED
-    }
+    private volatile LinkMode mode = LinkMode.OPEN;
 
     LinkProxy(InetSocketAddress target) throws IOException {
         this.target = target;
@@ -44,7 +34,7 @@ final class LinkProxy implements Closeable {
         return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
     }
 
-    void setMode(Mode newMode) {
+    void setMode(LinkMode newMode) {
         mode = newMode;
     }
 
@@ -87,11 +77,12 @@ final class LinkProxy implements Closeable {
             byte[] chunk = new byte[CHUNK_BYTES];
             InputStream input = source.getInputStream();
             for (int length = input.read(chunk); length >= 0; length = input.read(chunk)) {
-                while (mode == Mode.BLOCKED || (isResponse && mode == Mode.RESPONSES_BLOCKED)) {
+                while (mode == LinkMode.BLOCKED
+                        || mode == (isResponse ? LinkMode.RESPONSES_BLOCKED : LinkMode.REQUESTS_BLOCKED)) {
                     Thread.sleep(POLL_INTERVAL);
                 }
                 destination.getOutputStream().write(chunk, 0, length);
-                if (isResponse && mode == Mode.THROTTLED) {
+                if (isResponse && mode == LinkMode.THROTTLED) {
                     Thread.sleep(POLL_INTERVAL);
                 }
             }

@@ -12,7 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /** A node's data directory on an ext4 image of its own, which can be filled and can lose power. Needs root. */
-final class LoopDisk implements Closeable {
+public final class LoopDisk implements Closeable {
     private final Path image;
     private final Path mountPoint;
     private final Path dataDirectory;
@@ -30,7 +30,7 @@ final class LoopDisk implements Closeable {
         bindDataDirectory();
     }
 
-    void fillDisk() throws IOException {
+    public void fillDisk() throws IOException {
         try (OutputStream output =
                 Files.newOutputStream(getFillerFile(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
             long reservedBytes = Files.getFileStore(mountPoint).getUsableSpace() - (32 << 20);
@@ -39,7 +39,7 @@ final class LoopDisk implements Closeable {
         }
     }
 
-    void releaseSpace() throws IOException {
+    public void releaseSpace() throws IOException {
         Files.delete(getFillerFile());
     }
 
@@ -47,7 +47,7 @@ final class LoopDisk implements Closeable {
      * Keeps only the blocks that the file system has sent to the device, so that whatever a killed node did not fsync is
      * lost with the page cache.
      */
-    void cutPower() throws IOException {
+    public void cutPower() throws IOException {
         Path copy = image.resolveSibling("disk-copy.img");
         do {
             runCommand("cp", "--sparse=always", image, copy);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.consensus.Member;
 import com.finchpost.files.JsonFiles;
-import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.origin.config.OriginConfig;
 import com.google.common.collect.Maps;
@@ -18,31 +17,55 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The links between origin nodes. HTTP is not affected, so clients still reach a leader that has been cut off. */
-final class PeerLinks implements Closeable {
+public final class PeerLinks implements Closeable {
     private final Table<String, String, LinkProxy> proxies = TreeBasedTable.create();
 
-    /** Rewrites the configuration of the stopped origin nodes, so that they dial each other through proxies. */
+    private final LocalCluster cluster;
+
     PeerLinks(LocalCluster cluster) throws IOException {
-        for (ClusterNode origin : cluster.getOrigins()) {
-            Path file = cluster.getNodeDirectory(origin.id()).getOriginConfigFile();
-            OriginConfig config = OriginConfig.readFile(file);
-            for (Member member : config.cluster().members()) {
-                if (!member.id().equals(origin.id())) {
-                    HostAndPort address = HostAndPort.fromString(member.address());
+        this.cluster = cluster;
+        List<Member> members = OriginConfig.readFile(
+                        getConfigFile(cluster.getOrigins().getFirst().id()))
+                .cluster()
+                .members();
+        for (Member source : members) {
+            for (Member target : members) {
+                if (!source.equals(target)) {
+                    HostAndPort address = HostAndPort.fromString(target.address());
                     proxies.put(
-                            origin.id(),
-                            member.id(),
+                            source.id(),
+                            target.id(),
                             new LinkProxy(new InetSocketAddress(address.getHost(), address.getPort())));
                 }
             }
+        }
+        writeDialOverrides();
+    }
+
+    /** Rewrites the configuration of the stopped origin nodes, so that they dial each other through the proxies. */
+    void writeDialOverrides() throws IOException {
+        for (String id : proxies.rowKeySet()) {
             JsonFiles.writeFile(
-                    file,
-                    config.withDialOverrides(Maps.transformValues(proxies.row(origin.id()), LinkProxy::getAddress)));
+                    getConfigFile(id),
+                    OriginConfig.readFile(getConfigFile(id))
+                            .withDialOverrides(Maps.transformValues(proxies.row(id), LinkProxy::getAddress)));
         }
     }
 
+    /** Blocks all connections but those from {@code source} to {@code targets}, so that no other node can be elected. */
+    public void connectOnly(String source, List<String> targets) {
+        for (Table.Cell<String, String, LinkProxy> link : proxies.cellSet()) {
+            boolean open = source.equals(link.getRowKey()) && targets.contains(link.getColumnKey());
+            requireNonNull(link.getValue()).setMode(open ? LinkMode.OPEN : LinkMode.BLOCKED);
+        }
+    }
+
+    public void blockAllLinks() {
+        proxies.values().forEach(proxy -> proxy.setMode(LinkMode.BLOCKED));
+    }
+
     /** Sets the mode of the connections from each of {@code sources} to each of {@code targets}. */
-    void setMode(List<String> sources, List<String> targets, LinkProxy.Mode mode) {
+    public void setMode(List<String> sources, List<String> targets, LinkMode mode) {
         for (Table.Cell<String, String, LinkProxy> link : proxies.cellSet()) {
             if (sources.contains(link.getRowKey()) && targets.contains(link.getColumnKey())) {
                 requireNonNull(link.getValue()).setMode(mode);
@@ -50,17 +73,17 @@ final class PeerLinks implements Closeable {
         }
     }
 
-    void partitionNodes(List<String> firstSide, List<String> secondSide) {
-        setMode(firstSide, secondSide, LinkProxy.Mode.BLOCKED);
-        setMode(secondSide, firstSide, LinkProxy.Mode.BLOCKED);
+    public void partitionNodes(List<String> firstSide, List<String> secondSide) {
+        setMode(firstSide, secondSide, LinkMode.BLOCKED);
+        setMode(secondSide, firstSide, LinkMode.BLOCKED);
     }
 
-    void healLinks(boolean dropsHeldBytes) throws IOException {
+    public void healLinks(boolean dropsHeldBytes) throws IOException {
         for (LinkProxy proxy : proxies.values()) {
             if (dropsHeldBytes) {
                 proxy.resetConnections();
             }
-            proxy.setMode(LinkProxy.Mode.OPEN);
+            proxy.setMode(LinkMode.OPEN);
         }
     }
 
@@ -69,5 +92,9 @@ final class PeerLinks implements Closeable {
         for (LinkProxy proxy : proxies.values()) {
             proxy.close();
         }
+    }
+
+    private Path getConfigFile(String id) {
+        return cluster.getNodeDirectory(id).getOriginConfigFile();
     }
 }

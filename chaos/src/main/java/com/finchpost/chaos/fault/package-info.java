@@ -1,2 +1,2 @@
-/** Fault injection for the processes, disks and links of a local cluster, and the scenarios that combine it. */
+/** Single faults of processes, threads, links and disks. */
 package com.finchpost.chaos.fault;

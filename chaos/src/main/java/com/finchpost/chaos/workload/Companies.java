@@ -22,6 +22,9 @@ final class Companies {
     private static final int TRANSACTIONS_PER_LEDGER = 40;
     private static final String LAST_KEY_BYTE = "\u00ff";
 
+    static final List<Event.Range> DIRECTORY_RANGES =
+            List.of(createRange("origin", "", LAST_KEY_BYTE, 8), createRange("mirror", "", LAST_KEY_BYTE, 120));
+
     /** Random, so that several workloads can share a network. */
     private final String workloadId = "r" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 

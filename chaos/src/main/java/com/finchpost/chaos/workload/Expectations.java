@@ -24,14 +24,21 @@ public record Expectations(HistoryWriter history) {
     /** Returns whether the condition was met in time. */
     public boolean awaitCondition(String name, Check check) throws IOException, InterruptedException {
         long start = HistoryWriter.readTime();
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        String problem = check.findProblem();
-        while (problem != null && stopwatch.elapsed().compareTo(TIMEOUT) < 0) {
-            Thread.sleep(POLL_INTERVAL);
-            problem = check.findProblem();
-        }
+        String problem = pollCheck(check, TIMEOUT, POLL_INTERVAL);
         history.appendEvent(new Event.Expectation(name, start, HistoryWriter.readTime(), problem));
         return problem == null;
+    }
+
+    /** Returns null once {@code check} passes, or its last problem after {@code timeout}. */
+    public static @Nullable String pollCheck(Check check, Duration timeout, Duration interval)
+            throws IOException, InterruptedException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        String problem = check.findProblem();
+        while (problem != null && stopwatch.elapsed().compareTo(timeout) < 0) {
+            Thread.sleep(interval);
+            problem = check.findProblem();
+        }
+        return problem;
     }
 
     public void recordFailure(String name, String failure) {

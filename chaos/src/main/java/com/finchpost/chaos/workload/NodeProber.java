@@ -13,6 +13,7 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import java.io.Closeable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /** Records the roots that nodes serve, the trust chain and the origin's request counters. Thread-safe. */
-final class NodeProber implements AutoCloseable {
+final class NodeProber implements Closeable {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
     private final HistoryWriter history;

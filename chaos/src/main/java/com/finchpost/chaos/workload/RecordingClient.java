@@ -1,24 +1,14 @@
 package com.finchpost.chaos.workload;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import com.finchpost.chaos.driver.ClientDriver;
+import com.finchpost.chaos.driver.JavaDriver;
+import com.finchpost.chaos.response.InterceptingTransport;
+import com.finchpost.chaos.response.ResponseFault;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
-import com.finchpost.checker.Value;
-import com.finchpost.client.ClientBuilder;
-import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.NetworkProfile;
-import com.finchpost.client.QueryResult;
-import com.finchpost.client.selection.AttemptException;
-import com.finchpost.client.selection.AttemptListener;
-import com.finchpost.client.selection.DeviceClock;
-import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
-import com.finchpost.protocol.proof.KeyRange;
-import com.finchpost.protocol.proof.Query;
-import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.transport.HttpRequest;
@@ -31,9 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +35,9 @@ final class RecordingClient implements Closeable {
     private final WorkloadContext context;
     private final String name;
     private final List<String> sources;
-    private final FinchpostClient client;
+    private final Duration timeout;
+    private final String language;
+    private final ClientDriver client;
     private final Set<PendingLookup> pendingLookups = ConcurrentHashMap.newKeySet();
     private volatile long clockErrorMillis;
 
@@ -55,31 +45,34 @@ final class RecordingClient implements Closeable {
 
     /**
      * @param name identifies the version floor: the same for all clients of one {@code stateFile}, and otherwise unique
-     * @param network the nodes that the client knows. Without origin nodes it is <i>confined</i>, and may fail
+     * @param network the nodes that the client knows. With only one it is <i>confined</i>, and may fail
      */
     RecordingClient(
-            WorkloadContext context, String name, NetworkProfile network, @Nullable Path stateFile, ResponseFault fault)
+            WorkloadContext context,
+            String language,
+            ClientDriver.Factory factory,
+            String name,
+            NetworkProfile network,
+            @Nullable Path stateFile,
+            ResponseFault fault)
             throws IOException {
         this.context = context;
         this.name = name;
         ClientConfig config = network.config();
+        this.language = language;
+        boolean confined = config.origins().size() + config.mirrors().size() == 1;
+        timeout = confined ? CONFINED_TIMEOUT : TIMEOUT;
         sources = Stream.concat(config.origins().stream(), config.mirrors().stream())
                 .map(NodeAddress::id)
-                .filter(id ->
-                        !config.origins().isEmpty() && context.completeNodeIds().contains(id))
+                .filter(id -> !confined && context.completeNodeIds().contains(id))
                 .toList();
-        ClientBuilder builder = FinchpostClient.builder(network)
-                .transport(new InterceptingTransport(context.createTransport(), fault, this::recordDelivery))
-                .listener(new RejectionRecorder())
-                .clock(new DeviceClock() {
-                    @Override
-                    public long readWallMillis() {
-                        return System.currentTimeMillis()
-                                + context.sleepMillis().get()
-                                + clockErrorMillis;
-                    }
-                });
-        client = (stateFile == null ? builder.inMemoryState() : builder.stateFile(stateFile)).build();
+        client = factory.openClient(new ClientDriver.Setup(
+                network,
+                stateFile,
+                new InterceptingTransport(context.createTransport(), fault, this::recordDelivery),
+                !fault.equals(ResponseFault.NONE),
+                () -> context.sleepMillis().get() + clockErrorMillis,
+                this::countEvent));
     }
 
     void setClockError(Duration error) {
@@ -88,32 +81,28 @@ final class RecordingClient implements Closeable {
     }
 
     /** Returns the accepted answer, or empty if the lookup failed. */
-    Optional<QueryResult> lookupRanges(List<Event.Range> ranges, boolean audit) throws InterruptedException {
-        Query query =
-                new Query(ranges.stream().map(RecordingClient::convertRange).toList());
-        var pending = new PendingLookup(BinaryParameters.encode(query.encode()), new AtomicLong());
+    Optional<ClientDriver.AcceptedAnswer> lookupRanges(TreeId tree, List<Event.Range> ranges, boolean audit)
+            throws InterruptedException {
+        var pending = new PendingLookup(
+                BinaryParameters.encode(JavaDriver.createQuery(ranges).encode()), new AtomicLong());
         context.sleepLock().readLock().lockInterruptibly();
         long start = HistoryWriter.readTime();
         try {
             pendingLookups.add(pending);
-            QueryResult result = client.executeQuery(TreeId.DATA, query)
-                    .orTimeout((sources.isEmpty() ? CONFINED_TIMEOUT : TIMEOUT).toMillis(), TimeUnit.MILLISECONDS)
-                    .get();
-            long end = HistoryWriter.readTime();
-            context.history()
-                    .appendEvent(new Event.Lookup(
-                            name,
-                            start,
-                            Math.max(start, pending.firstResponseTime().get()),
-                            end,
-                            result.servedBy().id(),
-                            result.root().getEncoded().toUtf8(),
-                            IntStream.range(0, ranges.size())
-                                    .mapToObj(index -> convertResult(
-                                            ranges.get(index), result.results().get(index)))
-                                    .toList(),
-                            audit));
-            return Optional.of(result);
+            ClientDriver.AcceptedAnswer answer =
+                    client.lookupRanges(tree, ranges, timeout).get();
+            var lookup = new Event.Lookup(
+                    name,
+                    start,
+                    Math.max(start, pending.firstResponseTime().get()),
+                    HistoryWriter.readTime(),
+                    answer.nodeId(),
+                    answer.root(),
+                    answer.ranges(),
+                    audit);
+            context.history().appendEvent(tree == TreeId.DATA ? lookup : new Event.DirectoryLookup(lookup));
+            countEvent("answers accepted");
+            return Optional.of(answer);
         } catch (ExecutionException e) {
             context.history()
                     .appendEvent(new Event.FailedLookup(
@@ -130,10 +119,6 @@ final class RecordingClient implements Closeable {
         client.close();
     }
 
-    static String formatKey(Bytes key) {
-        return new String(key.array(), ISO_8859_1);
-    }
-
     private void recordDelivery(HttpRequest request) {
         for (PendingLookup pending : pendingLookups) {
             if (request.url().contains(pending.queryParameter())) {
@@ -142,32 +127,9 @@ final class RecordingClient implements Closeable {
         }
     }
 
-    private static KeyRange convertRange(Event.Range range) {
-        return new KeyRange(
-                CompanyHost.hashCompany(range.company()),
-                Bytes.wrap(range.low().getBytes(ISO_8859_1)),
-                Bytes.wrap(range.high().getBytes(ISO_8859_1)),
-                range.limit());
-    }
-
-    private static Event.Range convertResult(Event.Range range, RangeResult result) {
-        List<Event.Row> rows = result.records().stream()
-                .map(leaf -> new Event.Row(
-                        formatKey(leaf.key().sortKey()), Value.of(leaf.value().array())))
-                .toList();
-        String cursor = result.cursor() == null ? null : formatKey(result.cursor());
-        return new Event.Range(range.company(), range.low(), range.high(), range.limit(), rows, cursor);
-    }
-
-    /** Shows in the report which of the client's checks the faults reached. */
-    private final class RejectionRecorder implements AttemptListener {
-        @Override
-        public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {
-            String subject = purpose == Purpose.TIME ? "time proofs" : "answers";
-            failure.getRejection()
-                    .ifPresent(reason -> context.history()
-                            .appendEvent(new Event.Measurement(
-                                    subject + " rejected as " + reason.getWireName(), HistoryWriter.readTime(), 1)));
-        }
+    /** Shows in the report which of each client's checks the faults reached. */
+    private void countEvent(String description) {
+        context.history()
+                .appendEvent(new Event.Measurement(language + ": " + description, HistoryWriter.readTime(), 1));
     }
 }

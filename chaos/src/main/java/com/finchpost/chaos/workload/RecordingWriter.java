@@ -38,10 +38,11 @@ final class RecordingWriter implements AutoCloseable {
     private final boolean ordered;
     private final RandomGenerator random;
     private final TransactionGenerator generator;
-    private final WriteClient firstClient;
-    private final WriteClient retryClient;
+    private final WorkloadContext context;
     private final Map<String, Transaction> undecidedById = new LinkedHashMap<>();
     private final Queue<Transaction> decidedByLog = EvictingQueue.create(200);
+    private WriteClient firstClient;
+    private WriteClient retryClient;
     private long nextSequence = 1;
     private volatile Event.@Nullable Reply latestAcknowledgement;
 
@@ -52,10 +53,15 @@ final class RecordingWriter implements AutoCloseable {
         this.random = random;
         ordered = index < Companies.ORDERED_WRITER_COUNT;
         generator = new TransactionGenerator(companies, index, random);
-        List<String> origins = new ArrayList<>(admin.origins());
-        Collections.rotate(origins, index);
-        firstClient = createClient(context, admin, ordered ? origins : origins.subList(0, 1));
-        retryClient = createClient(context, admin, origins);
+        this.context = context;
+        openClients(admin);
+    }
+
+    /** Switches to a restored origin, which has other credentials and lacks the outcomes since its backup. */
+    void reconnectToOrigin(AdminConfig admin) {
+        close();
+        decidedByLog.clear();
+        openClients(admin);
     }
 
     void writeNextBatch() throws InterruptedException {
@@ -92,6 +98,13 @@ final class RecordingWriter implements AutoCloseable {
     public void close() {
         firstClient.close();
         retryClient.close();
+    }
+
+    private void openClients(AdminConfig admin) {
+        List<String> origins = new ArrayList<>(admin.origins());
+        Collections.rotate(origins, index);
+        firstClient = createClient(admin, ordered ? origins : origins.subList(0, 1));
+        retryClient = createClient(admin, origins);
     }
 
     /** The client assigns the ids, because only then does it report refusals that are not in the log. */
@@ -154,7 +167,7 @@ final class RecordingWriter implements AutoCloseable {
         return text == null ? null : Value.of(text.getBytes(UTF_8));
     }
 
-    private static WriteClient createClient(WorkloadContext context, AdminConfig admin, List<String> origins) {
+    private WriteClient createClient(AdminConfig admin, List<String> origins) {
         var config = new AdminConfig(admin.format(), origins, admin.token(), admin.caCertificate());
         return WriteClient.create(config, context.eventLoops(), Duration.ZERO);
     }

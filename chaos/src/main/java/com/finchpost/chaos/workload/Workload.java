@@ -2,19 +2,23 @@ package com.finchpost.chaos.workload;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.chaos.driver.ClientDriver;
+import com.finchpost.chaos.driver.JavaDriver;
+import com.finchpost.chaos.driver.TypeScriptProcess;
+import com.finchpost.chaos.response.ResponseFault;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
 import com.finchpost.client.NetworkProfile;
-import com.finchpost.client.QueryResult;
 import com.finchpost.files.DurableFiles;
-import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.transport.EventLoops;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
+import com.google.common.io.Closer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -26,14 +30,12 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -41,7 +43,9 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Readers, writers and probes on a running network. It touches only companies that it has named itself. */
 public final class Workload implements Closeable {
@@ -54,11 +58,12 @@ public final class Workload implements Closeable {
 
     private final WorkloadContext context;
     private final Expectations expectations;
-    private final Path stateDirectory;
-    private final ClientLifetimes clients;
+
+    private final List<Readers> readers = new ArrayList<>();
+    private final Closer resources = Closer.create();
     private final NodeProber prober;
     private final SplittableRandom random;
-    private final List<RecordingWriter> writers = new ArrayList<>();
+    private final Writers writers;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final List<Future<?>> loadTasks = new ArrayList<>();
     private final List<Future<?>> probeTasks = new ArrayList<>();
@@ -73,8 +78,19 @@ public final class Workload implements Closeable {
         void run(RandomGenerator random, BooleanSupplier running) throws IOException, InterruptedException;
     }
 
-    /** @param fullMirrors whether every mirror holds all data, and so must be able to serve a client alone */
-    public Workload(HistoryWriter history, ClientConfig config, AdminConfig admin, boolean fullMirrors, long seed)
+    /**
+     * Creates a workload without starting it.
+     *
+     * @param fullMirrors whether every mirror holds all data, and so must be able to serve a client alone
+     * @param webDirectory the checkout's {@code web} directory, or null to run no TypeScript clients
+     */
+    public Workload(
+            HistoryWriter history,
+            ClientConfig config,
+            AdminConfig admin,
+            boolean fullMirrors,
+            @Nullable Path webDirectory,
+            long seed)
             throws IOException {
         checkArgument(
                 !config.origins().isEmpty() && !config.mirrors().isEmpty(),
@@ -92,24 +108,46 @@ public final class Workload implements Closeable {
                 new ReentrantReadWriteLock(true),
                 new AtomicLong());
         expectations = new Expectations(history);
-        stateDirectory = Files.createTempDirectory("finchpost-chaos-clients");
-        clients = new ClientLifetimes(context, stateDirectory);
-        prober = new NodeProber(context);
-        random = new SplittableRandom(seed);
-        while (writers.size() < Companies.ORDERED_WRITER_COUNT + admin.origins().size()) {
-            writers.add(new RecordingWriter(context, admin, writers.size(), random.split()));
+        resources.register((Closeable) context.eventLoops()::close);
+        Path stateDirectory = Files.createTempDirectory("finchpost-chaos-clients");
+        resources.register((Closeable) () -> DurableFiles.deleteRecursively(stateDirectory));
+        readers.add(new Readers(context, "java", JavaDriver::new, stateDirectory));
+        if (webDirectory != null) {
+            readers.add(new Readers(
+                    context, "typescript", resources.register(new TypeScriptProcess(webDirectory)), stateDirectory));
         }
+        prober = resources.register(new NodeProber(context));
+        random = new SplittableRandom(seed);
+        writers = resources.register(new Writers(context, admin, random));
+    }
+
+    /** Names a company that a schedule's cluster imports. It has several records, which no writer changes. */
+    public static String formatImportedCompany(int index) {
+        return "imported-" + index + ".example";
+    }
+
+    /** Returns the readers of each language, Java first. */
+    public List<Readers> getReaders() {
+        return readers;
+    }
+
+    public Writers getWriters() {
+        return writers;
     }
 
     public void startLoad() {
         startProbes();
-        writers.forEach(writer -> loadTasks.add(repeatStep(loading, writer::writeNextBatch)));
-        startClients(3, clients::runBrowserTab);
-        startClients(3, clients::runRoamingClient);
-        startClients(2, clients::runWrongClockClient);
-        startClients(3, clients::runConfinedClient);
-        startClients(1, clients::runReplayTarget);
-        startClients(1, clients::runForgeryTarget);
+        IntStream.range(0, writers.getWriterCount())
+                .forEach(index -> loadTasks.add(repeatStep(loading, () -> writers.writeNextBatch(index))));
+        startClients(1, (clientRandom, _) -> readers.getFirst().runDirectoryReader(clientRandom));
+        for (Readers clients : readers) {
+            startClients(3, clients::runBrowserTab);
+            startClients(3, clients::runRoamingClient);
+            startClients(2, clients::runWrongClockClient);
+            startClients(3, clients::runConfinedClient);
+            startClients(1, clients::runReplayTarget);
+            startClients(1, clients::runForgeryTarget);
+        }
     }
 
     /** Stops the load, resolves the unknown outcomes, and reads every written company at a version that includes them. */
@@ -117,46 +155,20 @@ public final class Workload implements Closeable {
         stopTasks(loading, loadTasks);
         long resolutionStart = HistoryWriter.readTime();
         boolean resolved = expectations.awaitCondition("every unknown write is resolved", () -> {
-            for (RecordingWriter writer : writers) {
-                if (!writer.resolveUnknownOutcomes()) {
-                    return "a write is still unknown";
-                }
+            if (!writers.resolveUnknownOutcomes()) {
+                return "a write is still unknown";
             }
             long lastWriteStart = HistoryWriter.readTime();
-            writers.getFirst().writeNextBatch();
-            return writers.getFirst().resolveUnknownOutcomes()
-                            && findVersionWrittenAfter(lastWriteStart).isPresent()
+            writers.writeNextBatch(0);
+            return writers.resolveUnknownOutcomes()
+                            && writers.findVersionWrittenAfter(lastWriteStart).isPresent()
                     ? null
                     : "the last write is not acknowledged";
         });
         if (resolved) {
-            auditCompanies(findVersionWrittenAfter(resolutionStart).orElseThrow());
+            auditCompanies(writers.findVersionWrittenAfter(resolutionStart).orElseThrow());
         }
         stopTasks(probing, probeTasks);
-    }
-
-    /** Returns the highest acknowledged version among the writes that were first sent after {@code time}. */
-    public OptionalLong findVersionWrittenAfter(long time) {
-        return writers.stream()
-                .flatMap(writer -> writer.findLatestAcknowledgement().stream())
-                .filter(reply -> reply.start() > time)
-                .mapToLong(Event.Reply::version)
-                .max();
-    }
-
-    /** Returns the version of a verified answer from {@code node} alone, or 0. */
-    public long lookupVersion(NodeAddress node) throws IOException, InterruptedException {
-        return lookupOnce(clients.openNewClient(
-                "confined", context.restrictNetwork(List.of(), List.of(node)), ResponseFault.NONE));
-    }
-
-    public boolean isNewClientServed() throws IOException, InterruptedException {
-        return lookupOnce(clients.openNewClient("new", context.network(), ResponseFault.NONE)) > 0;
-    }
-
-    /** Returns whether a client with the browser's version floor gets an answer. */
-    public boolean isBrowserServed() throws IOException, InterruptedException {
-        return lookupOnce(clients.openBrowserClient()) > 0;
     }
 
     /** Suspends all lookups until the result is closed, and advances the clients' wall clocks by {@code duration}. */
@@ -173,34 +185,25 @@ public final class Workload implements Closeable {
         probing.set(false);
         executor.shutdownNow();
         executor.close();
-        writers.forEach(RecordingWriter::close);
-        prober.close();
-        context.eventLoops().close();
-        DurableFiles.deleteRecursively(stateDirectory);
-    }
-
-    private long lookupOnce(RecordingClient client) throws IOException, InterruptedException {
-        try (client) {
-            return client.lookupRanges(context.companies().generateQuery(ThreadLocalRandom.current()), false)
-                    .map(result -> result.root().getVersion())
-                    .orElse(0L);
-        }
+        resources.close();
     }
 
     private void auditCompanies(long minVersion) throws IOException, InterruptedException {
         Deque<Event.Range> pending = new ArrayDeque<>();
         context.companies().listCompanies().forEach(company -> pending.add(Companies.createAuditRange(company, "")));
-        try (RecordingClient client = clients.openNewClient("audit", context.network(), ResponseFault.NONE)) {
+        try (RecordingClient client =
+                readers.getFirst().openNewClient("audit", context.network(), ResponseFault.NONE)) {
             expectations.awaitCondition("the final audit reads every company", () -> {
                 while (!pending.isEmpty()) {
-                    Optional<QueryResult> result = client.lookupRanges(List.of(pending.getFirst()), true);
-                    if (result.isEmpty() || result.get().root().getVersion() < minVersion) {
+                    Optional<ClientDriver.AcceptedAnswer> result =
+                            client.lookupRanges(TreeId.DATA, List.of(pending.getFirst()), true);
+                    if (result.isEmpty() || result.get().parseVersion() < minVersion) {
                         return "no answer at version " + minVersion + " for " + pending.size() + " companies";
                     }
                     String company = pending.removeFirst().company();
-                    Bytes cursor = result.get().results().getFirst().cursor();
+                    String cursor = result.get().ranges().getFirst().cursor();
                     if (cursor != null) {
-                        pending.addFirst(Companies.createAuditRange(company, RecordingClient.formatKey(cursor)));
+                        pending.addFirst(Companies.createAuditRange(company, cursor));
                     }
                 }
                 return null;

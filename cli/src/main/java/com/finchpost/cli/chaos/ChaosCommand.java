@@ -6,7 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.chaos.ChaosOptions;
 import com.finchpost.chaos.ChaosRun;
 import com.finchpost.chaos.TimelinePlot;
-import com.finchpost.chaos.fault.Scenario;
+import com.finchpost.chaos.scenario.Scenario;
 import com.finchpost.chaos.workload.Workload;
 import com.finchpost.checker.History;
 import com.finchpost.checker.HistoryChecker;
@@ -79,6 +79,18 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
                     "Mount an ext4 image for each origin node, which enables full-disk and power-loss. Needs root.")
     private boolean loopDisks;
 
+    @Option(
+            names = "--breakpoints",
+            description =
+                    "Open a debug port on loopback in each origin node, which enables the scenarios that stall threads. Needs a JDK.")
+    private boolean breakpoints;
+
+    @Option(
+            names = "--web-directory",
+            paramLabel = "DIR",
+            description = "Also run the TypeScript client, from a checkout's web directory after 'npm ci'.")
+    private @Nullable Path webDirectory;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         var options = new ChaosOptions(
@@ -88,7 +100,9 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
                 originCount,
                 mirrorCount,
                 mirrorCoverage,
-                loopDisks);
+                loopDisks,
+                breakpoints,
+                checkWebDirectory());
         Path outputDirectory = directory == null ? Files.createTempDirectory("finchpost-chaos") : directory;
         PrintWriter progress = getErrorOutput();
         progress.println("Writing to " + outputDirectory);
@@ -138,7 +152,7 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
         ClientConfig config = JsonFiles.readFile(configFile, ClientConfig.class);
         AdminConfig admin = JsonFiles.readFile(adminFile, AdminConfig.class);
         try (var history = new HistoryWriter(outputFile, config.trustRoot(), false, clockErrorMillis * 1000L);
-                var workload = new Workload(history, config, admin, false, seed)) {
+                var workload = new Workload(history, config, admin, false, checkWebDirectory(), seed)) {
             workload.startLoad();
             Thread.sleep(Duration.ofSeconds(loadSeconds));
             workload.finishLoad();
@@ -158,6 +172,14 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
             Files.writeString(timelineFile, TimelinePlot.renderSvg(history));
         }
         return printReport(HistoryChecker.checkHistory(history), json);
+    }
+
+    private @Nullable Path checkWebDirectory() {
+        checkArgument(
+                webDirectory == null || Files.isDirectory(webDirectory.resolve("node_modules")),
+                "--web-directory %s has no node_modules; run 'npm ci' there",
+                webDirectory);
+        return webDirectory;
     }
 
     private int printReport(Report report, boolean json) {

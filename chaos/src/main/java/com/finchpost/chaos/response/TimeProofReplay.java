@@ -1,11 +1,11 @@
-package com.finchpost.chaos.workload;
+package com.finchpost.chaos.response;
 
 import static java.util.Objects.requireNonNullElse;
 
 import org.jspecify.annotations.Nullable;
 
 /** Answers every nonce with the first time proof that it saw, which would make a frozen mirror look fresh. */
-final class TimeProofReplay implements ResponseFault {
+public final class TimeProofReplay implements ResponseFault {
     private byte @Nullable [] firstProof;
 
     @Override

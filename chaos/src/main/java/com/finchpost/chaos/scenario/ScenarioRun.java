@@ -1,6 +1,9 @@
-package com.finchpost.chaos.fault;
+package com.finchpost.chaos.scenario;
 
+import com.finchpost.chaos.fault.Breakpoint;
+import com.finchpost.chaos.fault.FaultInjector;
 import com.finchpost.chaos.workload.Expectations;
+import com.finchpost.chaos.workload.Readers;
 import com.finchpost.chaos.workload.Workload;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
@@ -12,11 +15,14 @@ import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -32,6 +38,11 @@ import java.util.stream.Stream;
 
 /** One execution of a scenario: its random choices, its declared faults, and the conditions that it waits for. */
 public final class ScenarioRun {
+    /** Versions from here on are signed with a stolen key. */
+    static final long FIRST_FORGED_VERSION = 1L << 62;
+
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
+
     final FaultInjector injector;
     final LocalCluster cluster;
     final Workload workload;
@@ -42,6 +53,7 @@ public final class ScenarioRun {
     private final Set<String> faultyIds = new TreeSet<>();
     private final Set<String> misbehavingIds = new HashSet<>();
     private final Set<String> supervisedIds = new HashSet<>();
+    private final List<Breakpoint> breakpoints = new ArrayList<>();
     private boolean quorumLost;
 
     /** Ends a scenario. The history has the cause. */
@@ -62,11 +74,8 @@ public final class ScenarioRun {
     public boolean runScenario(Scenario scenario) throws InterruptedException {
         long start = HistoryWriter.readTime();
         try {
-            if (scenario.getKind() != Scenario.Kind.MIRROR) {
-                assignBehaviors(
-                        selectSome(
-                                injector.listMirrors(), injector.listMirrors().size() / 3),
-                        Behavior.listFaults());
+            if (!scenario.hasTrait(Scenario.Trait.CONTROLS_MIRRORS)) {
+                assignBackgroundFaults();
             }
             scenario.injectFaults(this);
             cluster.setBehavior(injector.listMirrors(), Behavior.HONEST);
@@ -75,10 +84,11 @@ public final class ScenarioRun {
             return true;
         } catch (UnmetExpectationException _) {
             return false;
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             expectations.recordFailure("the scenario completes", Throwables.getStackTraceAsString(e));
             return false;
         } finally {
+            breakpoints.forEach(Breakpoint::releaseThreads);
             history.appendEvent(new Event.Fault(
                     scenario.toString(), start, HistoryWriter.readTime(), List.copyOf(faultyIds), quorumLost));
         }
@@ -149,6 +159,12 @@ public final class ScenarioRun {
         }
     }
 
+    /** Makes a third of the mirrors misbehave. */
+    void assignBackgroundFaults() throws IOException {
+        assignBehaviors(
+                selectSome(injector.listMirrors(), injector.listMirrors().size() / 3), Behavior.listFaults());
+    }
+
     void sleepSeconds(int minimum, int maximum) throws InterruptedException {
         Thread.sleep(random.nextLong(minimum * 1000L, maximum * 1000L + 1));
     }
@@ -158,8 +174,25 @@ public final class ScenarioRun {
         long start = HistoryWriter.readTime();
         awaitCondition(
                 "a majority acknowledges a new write",
-                () -> workload.findVersionWrittenAfter(start).isPresent() ? null : "none is acknowledged");
-        return workload.findVersionWrittenAfter(start).orElseThrow();
+                () -> workload.getWriters().findVersionWrittenAfter(start).isPresent() ? null : "none is acknowledged");
+        return workload.getWriters().findVersionWrittenAfter(start).orElseThrow();
+    }
+
+    /** Returns a client of the running origin nodes. */
+    AdminClient openAdminClient() throws IOException {
+        AdminConfig config = cluster.getAdminConfig();
+        List<String> urls = cluster.getOrigins().stream()
+                .filter(origin -> cluster.findProcess(origin.id()).isPresent())
+                .map(ClusterNode::url)
+                .toList();
+        return new AdminClient(new AdminConfig(config.format(), urls, config.token(), config.caCertificate()));
+    }
+
+    /** Records that a command sent after {@code startTime} has added {@code node} to the directory, or removed it. */
+    void recordDirectoryChange(String partition, NodeAddress node, boolean listed, long startTime)
+            throws IOException, InterruptedException {
+        history.appendEvent(
+                new Event.DirectoryChange(partition, node.region() + "/" + node.id(), listed, startTime, awaitWrite()));
     }
 
     Optional<OriginStatus> fetchStatus(String originId) {
@@ -170,13 +203,51 @@ public final class ScenarioRun {
     }
 
     void awaitLookup() throws IOException, InterruptedException {
-        awaitCondition(
-                "a new client is served during the fault",
-                () -> workload.isNewClientServed() ? null : "its lookups fail");
+        awaitClients("a new client is served during the fault", Readers::lookupAsNewClient, 1);
+    }
+
+    /** Requires {@code lookup} to return a genuine version from {@code minVersion}, in each language. */
+    void awaitClients(String name, VersionLookup lookup, long minVersion) throws IOException, InterruptedException {
+        for (Readers readers : workload.getReaders()) {
+            awaitCondition(name, () -> {
+                long version = lookup.lookupVersion(readers);
+                return isGenuineSince(version, minVersion)
+                        ? null
+                        : "its version is " + version + ", expected " + minVersion;
+            });
+        }
     }
 
     void awaitVersion(String name, List<ClusterNode> nodes, long version) throws IOException, InterruptedException {
-        awaitNodes(name, nodes, node -> workload.lookupVersion(node.toAddress()) >= version);
+        awaitNodes(
+                name,
+                nodes,
+                node -> isGenuineSince(workload.getReaders().getFirst().lookupFromNode(node.toAddress()), version));
+    }
+
+    void awaitStart(String originId) throws IOException, InterruptedException {
+        awaitCondition(
+                "a node with a damaged disk starts",
+                () -> fetchStatus(originId).isPresent() ? null : originId + " reports no status");
+    }
+
+    Breakpoint setBreakpoint(String originId, Breakpoint.Location location) throws IOException {
+        breakpoints.add(injector.setBreakpoint(originId, location));
+        return breakpoints.getLast();
+    }
+
+    void awaitBreakpoint(Breakpoint breakpoint) throws IOException, InterruptedException {
+        awaitStep(() -> breakpoint.isReached() ? null : "no thread reaches " + breakpoint.getLocation());
+    }
+
+    /** Waits for a fault to take effect. No promise requires that, so the report only counts a timeout. */
+    void awaitStep(Expectations.Check check) throws IOException, InterruptedException {
+        String problem = Expectations.pollCheck(check, STEP_TIMEOUT, Duration.ofMillis(20));
+        countEvent(problem == null ? "directed steps that took effect" : "directed steps that timed out: " + problem);
+    }
+
+    void countEvent(String name) {
+        history.appendEvent(new Event.Measurement(name, HistoryWriter.readTime(), 1));
     }
 
     void awaitReadyOrigins() throws IOException, InterruptedException {
@@ -190,8 +261,7 @@ public final class ScenarioRun {
         boolean met = expectations.awaitCondition(name, () -> {
             for (String id : supervisedIds) {
                 if (!cluster.isRunning(id)) {
-                    history.appendEvent(new Event.Measurement(
-                            "restarts after an exit on a disk error", HistoryWriter.readTime(), 1));
+                    countEvent("restarts after an exit on a fatal error");
                     injector.startNodes(List.of(id));
                 }
             }
@@ -202,8 +272,16 @@ public final class ScenarioRun {
         }
     }
 
+    interface VersionLookup {
+        long lookupVersion(Readers readers) throws IOException, InterruptedException;
+    }
+
     private interface NodeCondition {
         boolean isMetBy(ClusterNode node) throws IOException, InterruptedException;
+    }
+
+    private static boolean isGenuineSince(long version, long minVersion) {
+        return version >= minVersion && version < FIRST_FORGED_VERSION;
     }
 
     private void awaitRecovery() throws IOException, InterruptedException {
@@ -224,7 +302,7 @@ public final class ScenarioRun {
 
     /** Otherwise the audits would delist every mirror in a long run. */
     private void reinstateMirrors() throws IOException, InterruptedException {
-        try (var admin = new AdminClient(cluster.getAdminConfig())) {
+        try (AdminClient admin = openAdminClient()) {
             for (MirrorRecord mirror : admin.fetchOverview().mirrors()) {
                 String id = mirror.entry().id();
                 if (mirror.entry().status() == DirectoryEntry.Status.DELISTED) {

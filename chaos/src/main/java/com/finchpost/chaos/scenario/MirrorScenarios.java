@@ -1,5 +1,6 @@
-package com.finchpost.chaos.fault;
+package com.finchpost.chaos.scenario;
 
+import com.finchpost.chaos.workload.Readers;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
 import com.finchpost.harness.cluster.ClusterNode;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Faults of mirrors and clients. {@link ScenarioRun} makes the mirrors honest again afterwards. */
 final class MirrorScenarios {
-    private static final List<Behavior> FORGING_BEHAVIORS = List.of(
+    static final List<Behavior> FORGING_BEHAVIORS = List.of(
             Behavior.TAMPER,
             Behavior.OMIT,
             Behavior.FORGE_ABSENCE,
@@ -98,9 +99,10 @@ final class MirrorScenarios {
         run.sleepSeconds(1, 2);
         run.cluster.setBehavior(faultyMirrorIds, Behavior.TAMPER);
         // A lock-out is a documented limit, because the honest mirror may never have received the client's version.
-        String outcome = run.workload.isBrowserServed() ? "served" : "locked out";
-        run.history.appendEvent(new Event.Measurement(
-                "times a client with the newest version was " + outcome, HistoryWriter.readTime(), 1));
+        for (Readers readers : run.workload.getReaders()) {
+            run.countEvent("times a client with the newest version was "
+                    + (readers.lookupAsBrowser() > 0 ? "served" : "locked out"));
+        }
         run.sleepSeconds(3, 6);
         run.injector.startNodes(run.injector.listOrigins());
     }

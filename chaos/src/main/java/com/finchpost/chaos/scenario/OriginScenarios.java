@@ -1,19 +1,14 @@
-package com.finchpost.chaos.fault;
+package com.finchpost.chaos.scenario;
 
+import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.fault.Behavior;
-import com.finchpost.origin.admin.AdminClient;
-import com.finchpost.origin.control.NextEpoch;
-import com.finchpost.origin.setup.KeyFiles;
-import com.finchpost.protocol.note.SigningKey;
-import com.finchpost.protocol.trust.TrustRoot;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 
-/** Faults of the origin's processes, links, clocks and keys. Each method undoes its fault before it returns. */
+/** Faults of the origin's processes, links and clocks. Each method undoes its fault before it returns. */
 final class OriginScenarios {
     private OriginScenarios() {}
 
@@ -53,8 +48,8 @@ final class OriginScenarios {
         List<String> minority = run.selectFaultyMinority();
         List<String> senders = run.random.nextBoolean() ? minority : run.listOtherOrigins(minority);
         List<String> receivers = run.listOtherOrigins(senders);
-        run.injector.getLinks().setMode(senders, receivers, LinkProxy.Mode.BLOCKED);
-        run.injector.getLinks().setMode(receivers, senders, LinkProxy.Mode.RESPONSES_BLOCKED);
+        run.injector.getLinks().setMode(senders, receivers, LinkMode.BLOCKED);
+        run.injector.getLinks().setMode(receivers, senders, LinkMode.RESPONSES_BLOCKED);
         holdMinorityFault(run);
         run.injector.getLinks().healLinks(run.random.nextBoolean());
     }
@@ -62,21 +57,20 @@ final class OriginScenarios {
     /** The last acknowledged write must reach the honest mirrors although nothing more is signed. */
     static void isolateEveryNode(ScenarioRun run) throws IOException, InterruptedException {
         run.awaitWrite();
-        List<String> origins = run.declareFaulty(run.injector.listOrigins());
-        run.injector.getLinks().partitionNodes(origins, origins);
+        run.declareFaulty(run.injector.listOrigins());
+        run.injector.getLinks().blockAllLinks();
         run.sleepSeconds(3, 8);
         run.awaitVersion(
                 "honest mirrors serve the last write without a majority",
                 run.listHonestMirrors(),
-                run.workload.findVersionWrittenAfter(0).orElseThrow());
+                run.workload.getWriters().findVersionWrittenAfter(0).orElseThrow());
         run.injector.getLinks().healLinks(run.random.nextBoolean());
     }
 
     /** Gives every link a random mode several times, which interrupts elections and delivers old messages late. */
     static void flapLinks(ScenarioRun run) throws IOException, InterruptedException {
         List<String> origins = run.declareFaulty(run.injector.listOrigins());
-        var modes = List.of(
-                LinkProxy.Mode.OPEN, LinkProxy.Mode.OPEN, LinkProxy.Mode.BLOCKED, LinkProxy.Mode.RESPONSES_BLOCKED);
+        var modes = List.of(LinkMode.OPEN, LinkMode.OPEN, LinkMode.BLOCKED, LinkMode.RESPONSES_BLOCKED);
         for (int round = 0; round < 8; round++) {
             for (List<String> pair : Lists.cartesianProduct(origins, origins)) {
                 run.injector.getLinks().setMode(pair.subList(0, 1), pair.subList(1, 2), run.selectOne(modes));
@@ -129,25 +123,6 @@ final class OriginScenarios {
         holdMinorityFault(run);
         run.injector.setClockError(leader, Duration.ZERO);
         run.injector.startNodes(followers);
-    }
-
-    /** A third of the epochs are recoveries. Half of the time, the leader dies before the first root of the new epoch is released. */
-    static void rotateKey(ScenarioRun run) throws IOException, InterruptedException {
-        try (var admin = new AdminClient(run.cluster.getAdminConfig())) {
-            TrustRoot current = admin.fetchOverview().decodeTrustRoots().getLast();
-            List<SigningKey> offlineKeys = new ArrayList<>();
-            while (offlineKeys.size() < current.policy().threshold()) {
-                offlineKeys.add(
-                        KeyFiles.readKey(run.cluster.getNetworkFiles().getOfflineKeyFile(offlineKeys.size() + 1)));
-            }
-            admin.rotateKey(NextEpoch.generate(current, offlineKeys, run.random.nextInt(3) == 0));
-        }
-        if (run.random.nextBoolean()) {
-            List<String> leader = run.selectOrigins(1, true);
-            run.killNodes(leader);
-            run.injector.startNodes(leader);
-        }
-        holdMinorityFault(run);
     }
 
     /** Requires writes and lookups to work while the fault lasts. */

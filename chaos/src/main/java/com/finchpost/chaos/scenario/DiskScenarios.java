@@ -1,5 +1,8 @@
-package com.finchpost.chaos.fault;
+package com.finchpost.chaos.scenario;
 
+import com.finchpost.chaos.fault.Breakpoint;
+import com.finchpost.chaos.fault.LinkMode;
+import com.finchpost.chaos.fault.OriginDisk;
 import com.finchpost.origin.admin.AdminClient;
 import java.io.IOException;
 import java.util.List;
@@ -11,7 +14,8 @@ final class DiskScenarios {
     enum DiskLoss {
         EMPTY,
         OLD_COPY,
-        TORN_TAIL
+        TORN_TAIL,
+        DAMAGED_SEGMENTS
     }
 
     /**
@@ -35,6 +39,8 @@ final class DiskScenarios {
         run.killNodes(majority);
         if (loss == DiskLoss.TORN_TAIL) {
             disk.tearLogTail(run.random);
+        } else if (loss == DiskLoss.DAMAGED_SEGMENTS) {
+            disk.damageSegments(run.random);
         } else {
             run.cluster.wipeNode(damaged);
         }
@@ -46,7 +52,7 @@ final class DiskScenarios {
         }
         run.injector.getLinks().healLinks(true);
         run.injector.startNodes(List.of(damaged));
-        awaitStart(run, damaged);
+        run.awaitStart(damaged);
         // Longer than a survey's wait for an absent peer, plus an election.
         run.sleepSeconds(11, 13);
         run.injector.startNodes(majority);
@@ -59,7 +65,7 @@ final class DiskScenarios {
         OriginDisk disk = run.injector.getDisk(receiver.getFirst());
         run.killNodes(receiver);
         run.cluster.wipeNode(receiver.getFirst());
-        run.injector.getLinks().setMode(receiver, senders, LinkProxy.Mode.THROTTLED);
+        run.injector.getLinks().setMode(receiver, senders, LinkMode.THROTTLED);
         run.injector.startNodes(receiver);
         run.awaitCondition(
                 "a checkpoint transfer starts", () -> disk.isTransferringCheckpoint() ? null : "no file has arrived");
@@ -86,7 +92,7 @@ final class DiskScenarios {
     /** Stops all log traffic first, so that the first write to fail, part of the way through, is that of the term file. */
     static void failWritesDuringElection(ScenarioRun run) throws IOException, InterruptedException {
         List<String> origins = run.declareFaulty(run.injector.listOrigins());
-        run.injector.getLinks().partitionNodes(origins, origins);
+        run.injector.getLinks().blockAllLinks();
         run.sleepSeconds(3, 4);
         for (String origin : origins) {
             run.injector.limitFileSize(origin, Integer.toString(run.random.nextInt(24, 57)));
@@ -115,6 +121,7 @@ final class DiskScenarios {
     }
 
     static void cutPower(ScenarioRun run) throws IOException, InterruptedException {
+        awaitRecentWrite(run);
         stopWithoutPower(run);
         run.injector.startNodes(run.injector.listOrigins());
     }
@@ -122,12 +129,35 @@ final class DiskScenarios {
     /** Continues without the leader, whose own copy would otherwise hide a follower that acknowledged before its fsync. */
     static void cutPowerAndOverrideGate(ScenarioRun run) throws IOException, InterruptedException {
         List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, false);
+        awaitRecentWrite(run);
         stopWithoutPower(run);
+        continueWithMajority(run, majority);
+    }
+
+    /** A majority's fsyncs stall before the power fails, first without the leader and then with it. Only that majority returns. */
+    static void cutPowerDuringFsync(ScenarioRun run) throws IOException, InterruptedException {
+        for (boolean includesLeader : List.of(false, true)) {
+            run.awaitReadyOrigins();
+            List<String> majority = run.declareFaulty(run.selectOrigins(run.getMinoritySize() + 1, includesLeader));
+            try (var _ = run.workload.getWriters().pauseOrderedWriters()) {
+                for (String node : majority) {
+                    run.setBreakpoint(node, Breakpoint.Location.FSYNC);
+                }
+                // Long enough for the leader to send a batch again, twice.
+                run.sleepSeconds(8, 9);
+                stopWithoutPower(run);
+            }
+            continueWithMajority(run, majority);
+        }
+    }
+
+    private static void continueWithMajority(ScenarioRun run, List<String> majority)
+            throws IOException, InterruptedException {
         run.injector.startNodes(majority);
         for (String node : majority) {
-            awaitStart(run, node);
+            run.awaitStart(node);
         }
-        try (var admin = new AdminClient(run.cluster.getAdminConfig())) {
+        try (AdminClient admin = run.openAdminClient()) {
             for (String node : majority) {
                 admin.overrideGate(run.cluster.getNode(node).url());
             }
@@ -136,16 +166,13 @@ final class DiskScenarios {
         run.injector.startNodes(run.injector.listOrigins());
     }
 
-    private static void awaitStart(ScenarioRun run, String id) throws IOException, InterruptedException {
-        run.awaitCondition(
-                "a node with a damaged disk starts",
-                () -> run.fetchStatus(id).isPresent() ? null : id + " reports no status");
-    }
-
-    private static void stopWithoutPower(ScenarioRun run) throws IOException, InterruptedException {
-        List<String> origins = run.injector.listOrigins();
+    private static void awaitRecentWrite(ScenarioRun run) throws IOException, InterruptedException {
         run.sleepSeconds(0, 3);
         run.awaitWrite();
+    }
+
+    private static void stopWithoutPower(ScenarioRun run) throws IOException {
+        List<String> origins = run.injector.listOrigins();
         run.killNodes(origins);
         for (String origin : origins) {
             run.injector.getLoopDisk(origin).cutPower();

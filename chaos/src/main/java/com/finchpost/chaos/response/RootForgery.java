@@ -1,4 +1,4 @@
-package com.finchpost.chaos.workload;
+package com.finchpost.chaos.response;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Replaces each answer with a valid proof of absence from an empty tree, signed by a key that the origin never had. */
-final class RootForgery implements ResponseFault {
+public final class RootForgery implements ResponseFault {
     private static final byte[] EMPTY_BUCKET_SECTION = {0, 1, 0};
     private static final Hash EMPTY_BUCKET_HASH = Hash.digest(new byte[] {3});
 
@@ -25,7 +25,7 @@ final class RootForgery implements ResponseFault {
     private volatile long forgedEpoch;
 
     /** With {@code claimsNextEpoch}, the key is named by a self-signed trust root at the end of the real chain. */
-    RootForgery(String networkId, boolean claimsNextEpoch) {
+    public RootForgery(String networkId, boolean claimsNextEpoch) {
         this.networkId = networkId;
         this.claimsNextEpoch = claimsNextEpoch;
         onlineKey = SigningKey.generate(networkId);
@@ -52,11 +52,13 @@ final class RootForgery implements ResponseFault {
                 0,
                 EMPTY_BUCKET_HASH,
                 real.directoryRoot());
-        byte[] prefix = new ByteWriter()
-                .writeU8(1)
-                .writeU16Prefixed(SignedRoot.sign(header, onlineKey).getEncoded())
-                .toByteArray();
-        return com.google.common.primitives.Bytes.concat(prefix, EMPTY_BUCKET_SECTION);
+        return encodeAnswer(SignedRoot.sign(header, onlineKey), EMPTY_BUCKET_SECTION);
+    }
+
+    static byte[] encodeAnswer(SignedRoot root, byte[] proof) {
+        byte[] prefix =
+                new ByteWriter().writeU8(1).writeU16Prefixed(root.getEncoded()).toByteArray();
+        return com.google.common.primitives.Bytes.concat(prefix, proof);
     }
 
     private byte[] extendChain(TrustChain real) {

@@ -1,10 +1,10 @@
-package com.finchpost.chaos.workload;
+package com.finchpost.chaos.response;
 
 import com.finchpost.protocol.VerificationException;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A change to the responses that one client receives. Methods are called on an event loop. */
-interface ResponseFault {
+public interface ResponseFault {
     ResponseFault NONE = new ResponseFault() {};
 
     /** Delays some responses for longer than a version lasts, so that concurrent answers arrive out of order. */

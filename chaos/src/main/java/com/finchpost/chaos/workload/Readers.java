@@ -1,38 +1,94 @@
 package com.finchpost.chaos.workload;
 
+import com.finchpost.chaos.driver.ClientDriver;
+import com.finchpost.chaos.driver.JavaDriver;
+import com.finchpost.chaos.response.MisissuedRoot;
+import com.finchpost.chaos.response.ResponseFault;
+import com.finchpost.chaos.response.RootForgery;
+import com.finchpost.chaos.response.TimeProofReplay;
+import com.finchpost.checker.Event;
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.TreeId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /**
- * The kinds of reader. Each method starts a client, uses it and closes it, so calling it in a loop restarts the client.
+ * The kinds of reader, in one language. Each method starts a client, uses it and closes it, so calling it in a loop restarts the client.
  * A client that knows many mirrors soon settles on an honest one, so some are confined to a single, random mirror.
  */
-final class ClientLifetimes {
+public final class Readers {
     /** The first makes a root that expired during {@code client-sleep} look fresh. */
     private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofMinutes(-5), Duration.ofMinutes(10), Duration.ofDays(-400), Duration.ofDays(400));
 
     private final WorkloadContext context;
+    private final String language;
+    private final ClientDriver.Factory factory;
     private final Path stateDirectory;
     private final TimeProofReplay timeProofReplay = new TimeProofReplay();
     /** Keeps client names unique among the recorders of one network. */
-    private final String nameSuffix = "@" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+    private final String nameSuffix;
 
     private final AtomicLong clientCount = new AtomicLong();
 
-    ClientLifetimes(WorkloadContext context, Path stateDirectory) {
+    Readers(WorkloadContext context, String language, ClientDriver.Factory factory, Path stateDirectory) {
         this.context = context;
+        this.language = language;
+        this.factory = factory;
         this.stateDirectory = stateDirectory;
+        nameSuffix = "@" + language + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
+    }
+
+    /** Returns the version of an answer from {@code node} alone. Like the next three methods, returns 0 on failure. */
+    public long lookupFromNode(NodeAddress node) throws IOException, InterruptedException {
+        return lookupOnce(
+                openNewClient("confined", context.restrictNetwork(List.of(), List.of(node)), ResponseFault.NONE));
+    }
+
+    public long lookupAsNewClient() throws IOException, InterruptedException {
+        return lookupOnce(openNewClient("new", context.network(), ResponseFault.NONE));
+    }
+
+    public long lookupAsBrowser() throws IOException, InterruptedException {
+        return lookupOnce(openBrowserClient());
+    }
+
+    /** This client knows only the mirrors, keeps its state, and is offline between calls. */
+    public long lookupAsReturningClient() throws IOException, InterruptedException {
+        NetworkProfile mirrors =
+                context.restrictNetwork(List.of(), context.network().config().mirrors());
+        return lookupOnce(openPersistentClient("returning", mirrors, ResponseFault.NONE));
+    }
+
+    /**
+     * Offers a root with {@code defect} to a client that has accepted {@code minVersion}.
+     *
+     * @return false if no client reached {@code minVersion}
+     */
+    public boolean offerMisissuedRoot(MisissuedRoot.Defect defect, SigningKey onlineKey, long minVersion)
+            throws IOException, InterruptedException {
+        String name = "misissuance-target-" + clientCount.incrementAndGet();
+        NetworkProfile mirror = selectMirror(ThreadLocalRandom.current(), false);
+        if (lookupOnce(openPersistentClient(name, mirror, ResponseFault.NONE)) < minVersion) {
+            return false;
+        }
+        List<Event.Range> ranges = List.of(Companies.createAuditRange(Workload.formatImportedCompany(0), ""));
+        try (RecordingClient client = openPersistentClient(
+                name, mirror, new MisissuedRoot(defect, onlineKey, JavaDriver.createQuery(ranges)))) {
+            client.lookupRanges(TreeId.DATA, ranges, false);
+        }
+        return true;
     }
 
     /** Knows every node. Concurrent calls share the state file, as the tabs of a browser do. */
@@ -68,6 +124,15 @@ final class ClientLifetimes {
         }
     }
 
+    /** Shares the floor of the roaming clients, so that an older directory is a rollback. */
+    void runDirectoryReader(RandomGenerator random) throws IOException, InterruptedException {
+        Thread.sleep(random.nextInt(400));
+        try (RecordingClient client =
+                openPersistentClient("roaming", selectMirror(random, false), ResponseFault.NONE)) {
+            client.lookupRanges(TreeId.DIRECTORY, Companies.DIRECTORY_RANGES, false);
+        }
+    }
+
     void runReplayTarget(RandomGenerator random, BooleanSupplier running) throws IOException, InterruptedException {
         try (RecordingClient client = openNewClient("replay-target", selectMirror(random, false), timeProofReplay)) {
             runLookups(client, 3, random, running);
@@ -81,18 +146,40 @@ final class ClientLifetimes {
         }
     }
 
-    RecordingClient openBrowserClient() throws IOException {
+    private RecordingClient openBrowserClient() throws IOException {
         return openPersistentClient(Workload.BROWSER_NAME, context.network(), ResponseFault.NONE);
     }
 
     RecordingClient openNewClient(String kind, NetworkProfile network, ResponseFault fault) throws IOException {
         return new RecordingClient(
-                context, kind + "-" + clientCount.incrementAndGet() + nameSuffix, network, null, fault);
+                context,
+                language,
+                factory,
+                kind + "-" + clientCount.incrementAndGet() + nameSuffix,
+                network,
+                null,
+                fault);
     }
 
     private RecordingClient openPersistentClient(String name, NetworkProfile network, ResponseFault fault)
             throws IOException {
-        return new RecordingClient(context, name + nameSuffix, network, stateDirectory.resolve(name + ".json"), fault);
+        return new RecordingClient(
+                context,
+                language,
+                factory,
+                name + nameSuffix,
+                network,
+                stateDirectory.resolve(name + nameSuffix + ".json"),
+                fault);
+    }
+
+    private long lookupOnce(RecordingClient client) throws IOException, InterruptedException {
+        try (client) {
+            return client.lookupRanges(
+                            TreeId.DATA, context.companies().generateQuery(ThreadLocalRandom.current()), false)
+                    .map(ClientDriver.AcceptedAnswer::parseVersion)
+                    .orElse(0L);
+        }
     }
 
     /** Ends early at a failed lookup. */
@@ -100,7 +187,7 @@ final class ClientLifetimes {
             throws InterruptedException {
         for (int index = 0; index < lookupCount && running.getAsBoolean(); index++) {
             Thread.sleep(random.nextInt(400));
-            if (client.lookupRanges(context.companies().generateQuery(random), false)
+            if (client.lookupRanges(TreeId.DATA, context.companies().generateQuery(random), false)
                     .isEmpty()) {
                 return;
             }

@@ -1,4 +1,4 @@
-package com.finchpost.chaos.workload;
+package com.finchpost.chaos.response;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.transport.HttpRequest;
@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Applies a {@link ResponseFault}, and passes each request to {@code deliveryListener} just before its response. */
-record InterceptingTransport(HttpTransport delegate, ResponseFault fault, Consumer<HttpRequest> deliveryListener)
+public record InterceptingTransport(HttpTransport delegate, ResponseFault fault, Consumer<HttpRequest> deliveryListener)
         implements HttpTransport {
     @Override
     public CompletableFuture<HttpResponse> send(HttpRequest request) {

@@ -1,0 +1,173 @@
+package com.finchpost.chaos.driver;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.chaos.driver.ClientDriver.AcceptedAnswer;
+import com.finchpost.chaos.driver.ClientDriver.Setup;
+import com.finchpost.checker.Event;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpTransport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A Node.js process that runs instances of the TypeScript client. web/client/scripts/chaos-driver.ts defines the
+ * messages. Thread-safe.
+ */
+public final class TypeScriptProcess implements ClientDriver.Factory, Closeable {
+    /** Above the size cap of every query of the workload, so that the client's own cap applies. */
+    private static final int MAX_RELAYED_BYTES = 4 << 20;
+
+    private final Process process;
+    private final Writer input;
+    private final AtomicLong lastId = new AtomicLong();
+    private final Map<Long, Setup> setupByClientId = new ConcurrentHashMap<>();
+    private final Map<Long, CompletableFuture<JsonNode>> resultByCallId = new ConcurrentHashMap<>();
+
+    public TypeScriptProcess(Path webDirectory) throws IOException {
+        process = new ProcessBuilder("node", "--import", "tsx", "client/scripts/chaos-driver.ts")
+                .directory(webDirectory.toFile())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        input = process.outputWriter(UTF_8);
+        Thread.ofPlatform().daemon().name("typescript-output").start(this::readMessages);
+    }
+
+    @Override
+    public ClientDriver openClient(Setup setup) {
+        long clientId = lastId.incrementAndGet();
+        setupByClientId.put(clientId, setup);
+        var client = new RemoteClient(clientId, setup);
+        client.callMethod(
+                        "open",
+                        Map.of(
+                                "config",
+                                setup.network().config(),
+                                "state_file",
+                                Objects.toString(setup.stateFile(), ""),
+                                "relays_requests",
+                                setup.requiresTransport()))
+                .join();
+        return client;
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private synchronized void sendMessage(Map<String, Object> message) {
+        try {
+            input.write(Json.encodeLine(message) + "\n");
+            input.flush();
+        } catch (IOException e) {
+            throw new UncheckedIOException("the Node.js process has exited", e);
+        }
+    }
+
+    private void readMessages() {
+        try (Stream<String> lines = process.inputReader(UTF_8).lines()) {
+            lines.map(Json.MAPPER::readTree).forEach(this::handleMessage);
+        } catch (UncheckedIOException _) {
+            // The process has exited, which the pending calls report.
+        } finally {
+            close();
+            resultByCallId
+                    .values()
+                    .forEach(result -> result.completeExceptionally(new IOException("the Node.js process has exited")));
+        }
+    }
+
+    private void handleMessage(JsonNode message) {
+        Setup setup = setupByClientId.get(message.path("client_id").asLong(0));
+        if (message.has("call_id")) {
+            CompletableFuture<JsonNode> result =
+                    requireNonNull(resultByCallId.remove(message.path("call_id").asLong()));
+            if (message.has("error")) {
+                result.completeExceptionally(
+                        new IOException(message.path("error").asString()));
+            } else {
+                result.complete(message.path("result"));
+            }
+        } else if (setup != null && message.has("rejection")) {
+            setup.rejectionListener()
+                    .accept("responses rejected as " + message.path("rejection").asString());
+        } else if (setup != null) {
+            relayRequest(
+                    setup.transport(),
+                    message.path("request_id").asLong(),
+                    message.path("url").asString());
+        }
+    }
+
+    private void relayRequest(HttpTransport transport, long requestId, String url) {
+        var _ = transport
+                .send(HttpRequest.get(url).withMaxResponseBytes(MAX_RELAYED_BYTES))
+                .whenCompleteAsync((response, failure) -> sendMessage(Map.of(
+                        "method",
+                        "respond",
+                        "request_id",
+                        requestId,
+                        "outcome",
+                        failure == null ? response : failure.toString())));
+    }
+
+    private final class RemoteClient implements ClientDriver {
+        private final long clientId;
+        private final Setup setup;
+
+        RemoteClient(long clientId, Setup setup) {
+            this.clientId = clientId;
+            this.setup = setup;
+        }
+
+        @Override
+        public CompletableFuture<AcceptedAnswer> lookupRanges(TreeId tree, List<Event.Range> ranges, Duration timeout) {
+            checkArgument(tree == TreeId.DATA, "tree is %s; the TypeScript API queries only DATA", tree);
+            return callMethod("lookup", Map.of("ranges", ranges, "timeout_ms", timeout.toMillis()))
+                    .thenApply(result -> Json.MAPPER.treeToValue(result, AcceptedAnswer.class));
+        }
+
+        @Override
+        public void close() {
+            try (var _ = setup.transport()) {
+                callMethod("close", Map.of()).join();
+                setupByClientId.remove(clientId);
+            }
+        }
+
+        CompletableFuture<JsonNode> callMethod(String method, Map<String, Object> parameters) {
+            long callId = lastId.incrementAndGet();
+            var result = new CompletableFuture<JsonNode>();
+            resultByCallId.put(callId, result);
+            sendMessage(Map.of(
+                    "method",
+                    method,
+                    "call_id",
+                    callId,
+                    "client_id",
+                    clientId,
+                    "clock_offset_ms",
+                    setup.clockOffsetMillis().getAsLong(),
+                    "parameters",
+                    parameters));
+            return result;
+        }
+    }
+}

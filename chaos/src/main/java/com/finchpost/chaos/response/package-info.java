@@ -1,0 +1,2 @@
+/** Faults in the responses that one client receives. */
+package com.finchpost.chaos.response;

@@ -1,0 +1,155 @@
+package com.finchpost.chaos.scenario;
+
+import com.finchpost.chaos.response.MisissuedRoot;
+import com.finchpost.chaos.workload.Readers;
+import com.finchpost.checker.Event;
+import com.finchpost.checker.HistoryWriter;
+import com.finchpost.consensus.Member;
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.config.NodeFiles;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.NextEpoch;
+import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.origin.state.StateStore;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.transport.LoopbackPorts;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Rotation, misuse and theft of the online key. */
+final class KeyScenarios {
+    private KeyScenarios() {}
+
+    /** A third of the epochs are recoveries. Half of the time, the leader dies before the first root of the new epoch is released. */
+    static void rotateUnderLoad(ScenarioRun run) throws IOException, InterruptedException {
+        rotateKey(run, run.random.nextInt(3) == 0);
+        if (run.random.nextBoolean()) {
+            List<String> leader = run.selectOrigins(1, true);
+            run.killNodes(leader);
+            run.injector.startNodes(leader);
+        }
+        OriginScenarios.holdMinorityFault(run);
+    }
+
+    /** A client misses a few epochs, or more than one response holds, and returns when all mirrors but one lie. */
+    static void rotateWhileClientIsOffline(ScenarioRun run) throws IOException, InterruptedException {
+        awaitReturningClient(run);
+        for (int remaining = run.selectOne(List.of(3, 5, TrustChain.MAX_ENCODED_ROOTS + 2));
+                remaining > 0;
+                remaining--) {
+            rotateKey(run, run.random.nextInt(6) == 0);
+            if (remaining == 2) {
+                List<String> mirrors = run.injector.listMirrors();
+                run.assignBehaviors(run.selectSome(mirrors, mirrors.size() - 1), MirrorScenarios.FORGING_BEHAVIORS);
+            }
+        }
+        awaitReturningClient(run);
+    }
+
+    /** Offers each client every defect under the current online key, and the previous epoch under its own, retired key. */
+    static void misissueRoots(ScenarioRun run) throws IOException, InterruptedException {
+        SigningKey retiredKey = rotateKey(run, false).onlineKey();
+        SigningKey currentKey = rotateKey(run, false).onlineKey();
+        long version = run.awaitWrite();
+        offerRoot(run, MisissuedRoot.Defect.PREVIOUS_EPOCH, retiredKey, version);
+        for (MisissuedRoot.Defect defect : MisissuedRoot.Defect.values()) {
+            offerRoot(run, defect, currentKey, version);
+        }
+    }
+
+    /**
+     * An attacker takes over one node's address, and signs huge version numbers over an old backup, whose removed records
+     * mirrors and clients then accept. The attacker keeps running after the recovery.
+     */
+    static void stealKey(ScenarioRun run) throws IOException, InterruptedException {
+        String victim = run.injector.listOrigins().getLast();
+        OriginConfig attacker = createAttacker(run, victim);
+        run.sleepSeconds(3, 5);
+        run.killNodes(List.of(victim));
+        try (var _ = run.injector.startExtraOrigin(attacker)) {
+            for (Readers readers : run.workload.getReaders()) {
+                run.awaitStep(() -> readers.lookupAsReturningClient() >= ScenarioRun.FIRST_FORGED_VERSION
+                        ? null
+                        : "no mirror serves a forged version");
+            }
+            run.sleepSeconds(2, 6);
+            rotateKey(run, true);
+            long version = run.awaitWrite();
+            run.awaitVersion("honest mirrors discard the forged versions", run.listHonestMirrors(), version);
+            run.awaitClients("a client discards its forged floor", Readers::lookupAsReturningClient, version);
+            run.sleepSeconds(3, 5);
+        }
+        run.injector.startNodes(List.of(victim));
+        run.awaitClients("a client discards its forged floor", Readers::lookupAsBrowser, run.awaitWrite());
+    }
+
+    static void awaitReturningClient(ScenarioRun run) throws IOException, InterruptedException {
+        run.awaitClients(
+                "a client that was offline catches up through mirrors",
+                Readers::lookupAsReturningClient,
+                run.awaitWrite());
+    }
+
+    static List<SigningKey> readOfflineKeys(ScenarioRun run) throws IOException {
+        List<SigningKey> keys = new ArrayList<>();
+        while (keys.size()
+                < run.cluster.getClientConfig().decodeTrustRoot().policy().threshold()) {
+            keys.add(KeyFiles.readKey(run.cluster.getNetworkFiles().getOfflineKeyFile(keys.size() + 1)));
+        }
+        return keys;
+    }
+
+    private static NextEpoch rotateKey(ScenarioRun run, boolean recovery) throws IOException, InterruptedException {
+        try (AdminClient admin = run.openAdminClient()) {
+            NextEpoch next = NextEpoch.generate(
+                    admin.fetchOverview().decodeTrustRoots().getLast(), readOfflineKeys(run), recovery);
+            admin.rotateKey(next);
+            return next;
+        }
+    }
+
+    private static void offerRoot(ScenarioRun run, MisissuedRoot.Defect defect, SigningKey key, long minVersion)
+            throws IOException, InterruptedException {
+        for (Readers readers : run.workload.getReaders()) {
+            run.awaitCondition(
+                    "a client adopts the new key epoch",
+                    () -> readers.offerMisissuedRoot(defect, key, minVersion) ? null : "its lookups fail");
+        }
+    }
+
+    /** Creates a one-node origin from a backup and the secret of {@code victim}, and declares the theft. */
+    private static OriginConfig createAttacker(ScenarioRun run, String victim)
+            throws IOException, InterruptedException {
+        OriginConfig stolen = run.injector.getDisk(victim).readConfig();
+        NodeFiles files = run.cluster.getNetworkFiles().getNodeFiles("attacker");
+        String peerAddress = "127.0.0.1:" + LoopbackPorts.findFreePort();
+        OriginConfig config = stolen.withNode(
+                victim,
+                files.directory().toString(),
+                stolen.server(),
+                new OriginConfig.Cluster(
+                        "attacker", peerAddress, List.of(new Member(victim, peerAddress)), false, null, null));
+        RestoreScenarios.downloadBackup(run, files.getStoreDirectory());
+        Files.copy(stolen.getFiles().getClusterSecretFile(), files.getClusterSecretFile());
+        try (StateStore store = StateStore.open(files.getStoreDirectory())) {
+            ControlState control = store.readControlState();
+            // Without credentials, the attacker acknowledges no write.
+            store.writeInitialState(
+                    new ControlState(control.keyEpochs(), Map.of(), Map.of(), control.mirrors(), control.origins()),
+                    ScenarioRun.FIRST_FORGED_VERSION,
+                    store.readHead().timestampMillis());
+            run.history.appendEvent(new Event.StolenKey(
+                    control.listTrustRoots().getLast().getKeyEpoch(),
+                    HistoryWriter.readTime(),
+                    ScenarioRun.FIRST_FORGED_VERSION));
+        }
+        ReplicatedLog.format(config.toLogConfig());
+        return config;
+    }
+}
