@@ -161,6 +161,24 @@ it("the origin's Retry-After is respected", async () => {
   assert.ok(first && second && second.startMs - first.startMs >= 3000);
 });
 
+it('an origin node that closes connections is backed off for 1 s, doubling up to 4 s', async () => {
+  const client = new SimulatedClient(2, 1);
+  const recoveredAt = Date.now() + 20_000;
+  await client.runSearch(({ role }) => {
+    if (role === 'mirror') return { ...TIMEOUT, delayMs: 20_000 };
+    return Date.now() < recoveredAt ? REFUSED : SUCCESS;
+  });
+  const startsMs = client.attempts
+    .filter(({ node }) => node.role === 'origin')
+    .map(({ startMs }) => startMs);
+  assert.ok(startsMs.length >= 5);
+  startsMs.slice(1).forEach((startMs, index) => {
+    const gapMs = startMs - (startsMs[index] ?? NaN);
+    const backoffMs = Math.min(1000 * 2 ** index, 4000);
+    assert.ok(gapMs >= backoffMs && gapMs <= 6600, `gap ${index} is ${gapMs} ms`);
+  });
+});
+
 it('a search fails only after 5 s and two attempts on every node', async () => {
   const client = new SimulatedClient(100, 4, 'region-0');
   const startedAt = Date.now();

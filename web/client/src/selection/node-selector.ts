@@ -13,6 +13,8 @@ const LEARNED_REGION_MS = 24 * HOUR_MS;
 const DEMOTION_MS = 24 * HOUR_MS;
 const INITIAL_BACKOFF_MS = 10_000;
 const MAX_BACKOFF_MS = HOUR_MS;
+const INITIAL_ORIGIN_BACKOFF_MS = 1000;
+const MAX_ORIGIN_BACKOFF_MS = 4000;
 const MAX_BUSY_DELAY_MS = 5000;
 const EARLY_ORIGIN_MS = 30_000;
 const RECENT_FLOOR_MS = 10_000;
@@ -87,7 +89,10 @@ export class NodeSelector {
 
   /** Draws a new random order. A lookup and its time search share one, and so their connections. */
   resetRandomOrder(): void {
-    this.#randomKeys.clear();
+    // The order of origin nodes stays, so that a client needs a connection to only one of them.
+    for (const node of this.#randomKeys.keys()) {
+      if (node.role === 'mirror') this.#randomKeys.delete(node);
+    }
   }
 
   /** Weighted sampling without replacement: sorts by an exponential variate with rate `weight`. */
@@ -123,7 +128,7 @@ export class NodeSelector {
     );
   }
 
-  /** For an origin node, this is the rest of its `Retry-After`. */
+  /** No lookup asks an origin node during its penalty. */
   getRemainingPenaltyMs(node: NodeEntry): number {
     const penalty = this.#penalties.get(node.url);
     if (!penalty || !isWithinInterval(this.clock, penalty.startedAt, penalty.durationMs)) return 0;
@@ -167,12 +172,15 @@ export class NodeSelector {
     }
     const requestedMs = Math.min(retryAfterMs, MAX_BACKOFF_MS);
     const remainingMs = this.getRemainingPenaltyMs(node);
+    // Failures during a backoff do not double it, so that one offline search counts once.
+    const doubledMs = remainingMs > 0 ? 0 : 2 * (this.#penalties.get(node.url)?.durationMs ?? 0);
     let durationMs = DEMOTION_MS;
     if (node.role === 'origin') {
-      durationMs = requestedMs * (1 + Math.random() / 2);
+      // An overloaded origin node closes connections before TLS, so every failure defers it.
+      const backoffMs = Math.min(doubledMs, MAX_ORIGIN_BACKOFF_MS);
+      durationMs =
+        Math.max(INITIAL_ORIGIN_BACKOFF_MS, backoffMs, requestedMs) * (1 + Math.random() / 2);
     } else if (!isForgery(reason)) {
-      // Failures during a backoff do not double it, so that one offline search counts once.
-      const doubledMs = remainingMs > 0 ? 0 : 2 * (this.#penalties.get(node.url)?.durationMs ?? 0);
       durationMs = Math.max(INITIAL_BACKOFF_MS, Math.min(doubledMs, MAX_BACKOFF_MS), requestedMs);
     }
     if (durationMs > remainingMs) {

@@ -291,7 +291,7 @@ export class Search<T> {
     this.context.onAttemptFailure?.(failure);
 
     const retryAfterMs = error instanceof TransportError ? error.retryAfterMs : 0;
-    if (this.policy.ranksMirrors || isForgery(reason)) {
+    if (this.policy.ranksMirrors || node.role === 'origin' || isForgery(reason)) {
       this.context.selector.recordFailure(node, reason, retryAfterMs);
     }
     if (

@@ -3,6 +3,7 @@ package com.finchpost.client;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.client.selection.RacePolicy;
+import com.finchpost.client.selection.SearchRuntime;
 import com.finchpost.client.state.StateFile;
 import com.finchpost.transport.HttpTransport;
 import java.io.IOException;
@@ -24,6 +25,7 @@ public final class ClientBuilder {
 
     AttemptListener listener = AttemptListener.NONE;
     DeviceClock clock = DeviceClock.SYSTEM;
+    SearchRuntime runtime = SearchRuntime.SYSTEM;
     RacePolicy racePolicy = RacePolicy.DEFAULT;
 
     ClientBuilder(NetworkProfile network) {

@@ -56,8 +56,8 @@ public final class FinchpostClient implements Closeable {
     FinchpostClient(ClientBuilder options) throws IOException {
         StateFile stateFile = options.statePath == null ? null : StateFile.open(options.statePath);
         var directoryCache = new DirectoryCache(options.network.directory(), stateFile, options.clock);
-        var selector =
-                new NodeSelector(directoryCache.getDirectory(), options.region, options.racePolicy, options.clock);
+        var selector = new NodeSelector(
+                directoryCache.getDirectory(), options.region, options.racePolicy, options.clock, options.runtime);
         trust = new TrustStore(options.network.trustRoot(), stateFile, selector);
         if (options.transport == null) {
             ownedEventLoops = EventLoops.create(1);

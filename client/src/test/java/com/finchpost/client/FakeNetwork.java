@@ -2,6 +2,7 @@ package com.finchpost.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -44,6 +45,8 @@ final class FakeNetwork {
     static final Behavior SILENT = (_, _) -> new CompletableFuture<>();
     static final Behavior REFUSING = (_, _) -> CompletableFuture.failedFuture(
             new TransportException(TransportException.Reason.CONNECT_FAILED, "connection refused"));
+    static final Behavior BUSY =
+            (_, _) -> CompletableFuture.completedFuture(new HttpResponse(503, Map.of("retry-after", "1"), new byte[0]));
     static final Behavior TAMPERING = (_, response) -> {
         byte[] body = response.body().clone();
         body[body.length - 1] ^= 1;
@@ -86,7 +89,14 @@ final class FakeNetwork {
     private volatile Version latest;
     volatile long timeOffsetMillis;
 
+    private final DeviceClock clock;
+
     FakeNetwork() {
+        this(DeviceClock.SYSTEM);
+    }
+
+    FakeNetwork(DeviceClock clock) {
+        this.clock = clock;
         publishScore(1);
     }
 
@@ -124,12 +134,27 @@ final class FakeNetwork {
 
     /** Returns a builder whose configuration has the current trust root and mirrors. */
     ClientBuilder configureClient() {
-        List<NodeAddress> addresses = mirrors.stream().map(node -> node.address).toList();
-        return FinchpostClient.builder(
-                        ClientConfig.of(keys.trustRoot(), List.of(origin.address), addresses, null, false))
+        return FinchpostClient.builder(createConfig(List.of(origin)))
                 .region("near")
                 .inMemoryState()
                 .transport(new Transport());
+    }
+
+    ClientConfig createConfig(List<Node> origins) {
+        return ClientConfig.of(keys.trustRoot(), listAddresses(origins), listAddresses(mirrors), null, false);
+    }
+
+    static List<NodeAddress> listAddresses(List<Node> nodes) {
+        return nodes.stream().map(node -> node.address).toList();
+    }
+
+    Request parseRequest(HttpRequest httpRequest) {
+        URI uri = URI.create(httpRequest.url());
+        String text = uri.getQuery() == null ? new String(httpRequest.body(), UTF_8) : uri.getQuery();
+        return new Request(
+                nodesByHost.get(uri.getHost()),
+                uri.getPath(),
+                Splitter.on('&').omitEmptyStrings().withKeyValueSeparator('=').split(text));
     }
 
     List<Node> listAskedNodes(String path) {
@@ -139,17 +164,17 @@ final class FakeNetwork {
                 .toList();
     }
 
-    private Node addNode(String id, String region) {
+    Node addNode(String id, String region) {
         Node node = new Node(new NodeAddress(id, "https://" + id + ".test", region, 1));
         nodesByHost.put(id + ".test", node);
         return node;
     }
 
     private long readTime() {
-        return System.currentTimeMillis() + timeOffsetMillis;
+        return clock.readWallMillis() + timeOffsetMillis;
     }
 
-    private HttpResponse serveHonestly(Request request) throws VerificationException {
+    HttpResponse serveHonestly(Request request) {
         Version version = request.node().pinnedVersion == null ? latest : request.node().pinnedVersion;
         Map<String, String> parameters = request.parameters();
         long minVersion = Long.parseLong(parameters.getOrDefault("min_version", "0"));
@@ -177,8 +202,13 @@ final class FakeNetwork {
         return new TimeProof(time, List.of()).encode();
     }
 
-    private static Query parseQuery(Request request) throws VerificationException {
-        return Query.decode(Base64.getUrlDecoder().decode(request.parameters().get("q")));
+    private static Query parseQuery(Request request) {
+        try {
+            return Query.decode(
+                    Base64.getUrlDecoder().decode(request.parameters().get("q")));
+        } catch (VerificationException e) {
+            throw new AssertionError(e);
+        }
     }
 
     private final class Transport implements HttpTransport {
@@ -186,23 +216,13 @@ final class FakeNetwork {
 
         @Override
         public CompletableFuture<HttpResponse> send(HttpRequest httpRequest) {
-            URI uri = URI.create(httpRequest.url());
-            String text = uri.getQuery() == null ? new String(httpRequest.body(), UTF_8) : uri.getQuery();
-            Node node = nodesByHost.get(uri.getHost());
-            var request = new Request(
-                    node,
-                    uri.getPath(),
-                    Splitter.on('&')
-                            .omitEmptyStrings()
-                            .withKeyValueSeparator('=')
-                            .split(text));
+            Request request = parseRequest(httpRequest);
+            Node node = request.node();
             try {
                 CompletableFuture<HttpResponse> response =
                         node.behavior.respond(request.path(), serveHonestly(request));
                 var _ = response.thenRun(() -> connectedUrls.add(node.address.url()));
                 return response;
-            } catch (VerificationException e) {
-                throw new AssertionError(e);
             } finally {
                 requests.add(request);
             }

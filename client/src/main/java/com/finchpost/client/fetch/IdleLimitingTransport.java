@@ -4,6 +4,7 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -12,7 +13,8 @@ import java.util.function.Supplier;
 
 /**
  * Keeps connections to only a few nodes without a pending request, so that a wide search leaves no sockets or
- * handshakes behind. Nodes whose last request failed are closed first, then the least recently used. Thread-safe.
+ * handshakes behind. The node whose last response is oldest is closed first.
+ * Any status counts, because a retry at a busy node must not cost it another handshake. Thread-safe.
  */
 public final class IdleLimitingTransport implements HttpTransport {
     private static final int MAX_IDLE_NODES = 3;
@@ -21,6 +23,7 @@ public final class IdleLimitingTransport implements HttpTransport {
         final String baseUrl;
         final HttpTransport transport;
         int pendingCount;
+        long lastResponseNumber;
 
         Node(String baseUrl, HttpTransport transport) {
             this.baseUrl = baseUrl;
@@ -33,6 +36,7 @@ public final class IdleLimitingTransport implements HttpTransport {
     // Guarded by this.
     private final Map<String, Node> nodesByUrl = new HashMap<>();
     private final Deque<Node> idleNodes = new ArrayDeque<>(MAX_IDLE_NODES + 1);
+    private long responseCount;
     private boolean closed;
 
     /** {@code transportFactory} creates the transport of one node. */
@@ -44,8 +48,8 @@ public final class IdleLimitingTransport implements HttpTransport {
     public CompletableFuture<HttpResponse> send(HttpRequest request) {
         Node node = acquireNode(extractBaseUrl(request.url()));
         CompletableFuture<HttpResponse> response = node.transport.send(request);
-        var _ = response.handle((received, failure) -> {
-            releaseNode(node, failure == null && received.status() == 200);
+        var _ = response.handle((_, failure) -> {
+            releaseNode(node, failure == null);
             return node;
         });
         return response;
@@ -78,20 +82,19 @@ public final class IdleLimitingTransport implements HttpTransport {
         return node;
     }
 
-    private synchronized void releaseNode(Node node, boolean succeeded) {
+    private synchronized void releaseNode(Node node, boolean responded) {
+        if (responded) {
+            node.lastResponseNumber = ++responseCount;
+        }
         if (--node.pendingCount > 0) {
             return;
         }
-        if (succeeded) {
-            idleNodes.addFirst(node);
-        } else {
-            idleNodes.addLast(node);
-        }
+        idleNodes.add(node);
         if (idleNodes.size() > MAX_IDLE_NODES) {
-            Node evicted = idleNodes.reversed().stream()
-                    .filter(idle -> !idle.transport.isConnected(idle.baseUrl))
-                    .findFirst()
-                    .orElse(idleNodes.getLast());
+            Node evicted = idleNodes.stream()
+                    .min(Comparator.comparing((Node idle) -> idle.transport.isConnected(idle.baseUrl))
+                            .thenComparingLong(idle -> idle.lastResponseNumber))
+                    .orElseThrow();
             idleNodes.remove(evicted);
             nodesByUrl.remove(evicted.baseUrl);
             evicted.transport.close();

@@ -92,7 +92,7 @@ final class CandidateSequence {
         if (mirror == null) {
             mirror = drawHealthy(allMirrors);
         }
-        return mirror != null ? mirror : NodeSelector.drawByWeight(allMirrors, this::isRemaining);
+        return mirror != null ? mirror : selector.drawByWeight(allMirrors, this::isRemaining);
     }
 
     private @Nullable NodeAddress drawByRegion() {
@@ -109,12 +109,12 @@ final class CandidateSequence {
         if ((!hasFailedOver && candidateNumber <= lastNearbyNumber) || candidateNumber % OWN_REGION_COUNT == 0) {
             return drawHealthy(directory.getMirrorsIn(region));
         }
-        return NodeSelector.drawByWeight(
+        return selector.drawByWeight(
                 directory.getMirrors(), mirror -> !mirror.region().equals(region) && isHealthyAndRemaining(mirror));
     }
 
     private @Nullable NodeAddress drawHealthy(Collection<NodeAddress> mirrors) {
-        return NodeSelector.drawByWeight(mirrors, this::isHealthyAndRemaining);
+        return selector.drawByWeight(mirrors, this::isHealthyAndRemaining);
     }
 
     private boolean isHealthyAndRemaining(NodeAddress mirror) {

@@ -2,6 +2,8 @@ package com.finchpost.client.selection;
 
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,21 +12,21 @@ import java.util.stream.Collectors;
 /** The last failure of each node in one search. Not thread-safe. */
 final class FailureSummary {
     private final Map<NodeAddress, AttemptException> failuresByNode = new HashMap<>();
-    private int count;
+    private final Multiset<NodeAddress> failedNodes = HashMultiset.create();
 
     void addFailure(NodeAddress node, AttemptException failure) {
         failuresByNode.put(node, failure);
-        count++;
+        failedNodes.add(node);
     }
 
-    boolean contains(NodeAddress node) {
-        return failuresByNode.containsKey(node);
+    int countFailures(NodeAddress node) {
+        return failedNodes.count(node);
     }
 
     /** Returns an exception that gives the node count and one example for each cause. */
     SearchFailedException toException() {
         StringBuilder message = new StringBuilder(
-                "no verified answer after " + count + " attempts on " + failuresByNode.size() + " nodes");
+                "no verified answer after " + failedNodes.size() + " attempts on " + failuresByNode.size() + " nodes");
         failuresByNode.entrySet().stream()
                 .collect(Collectors.groupingBy(entry -> nameCause(entry.getValue()), TreeMap::new, Collectors.toList()))
                 .forEach((cause, entries) -> message.append("; %s %s (%s: %s)"

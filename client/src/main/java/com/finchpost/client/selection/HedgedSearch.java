@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Asks more and more nodes until one gives an acceptable response, on the schedule in docs/client.md.
@@ -48,6 +47,7 @@ public final class HedgedSearch<R> {
 
     private final SearchContext context;
     private final NodeSelector selector;
+    private final SearchRuntime runtime;
     private final Purpose purpose;
     private final SearchPlan plan;
     private final SearchTask<R> task;
@@ -58,10 +58,10 @@ public final class HedgedSearch<R> {
     private final BlockingQueue<Event<R>> events = new LinkedBlockingQueue<>();
     private final PendingAttempts pending;
     private FailureSummary failures = new FailureSummary();
-    private final long startNanos = System.nanoTime();
+    private final long startMillis;
     private boolean racingRegions;
     private int followCount;
-    private long pausedNanos;
+    private long pausedMillis;
 
     private int completedPassCount;
 
@@ -71,13 +71,15 @@ public final class HedgedSearch<R> {
     public HedgedSearch(SearchContext context, Purpose purpose, SearchPlan plan, SearchTask<R> task) {
         this.context = context;
         this.selector = context.selector;
+        runtime = context.runtime;
+        startMillis = runtime.readTimerMillis();
         this.purpose = purpose;
         this.plan = plan;
         this.task = task;
         extent = Extent.of(purpose);
         pending = new PendingAttempts(context);
         candidates = new CandidateSequence(selector, extent.mirrorCount());
-        origins = new OriginSchedule(selector.getDirectory().getOrigins(), plan);
+        origins = new OriginSchedule(context, purpose, plan);
         racingRegions = selector.getRegion() == null;
         hedges = purpose == Purpose.LOOKUP ? new LookupSchedule(context, plan) : new TimeSchedule(plan);
     }
@@ -88,8 +90,8 @@ public final class HedgedSearch<R> {
             startFirstAttempts();
             while (true) {
                 long waitMillis = Math.min(hedges.getDueMillis(), origins.getDueMillis()) - getElapsedMillis();
-                switch (events.poll(
-                        racingRegions ? Math.min(waitMillis, REGION_POLL_MILLIS) : waitMillis, TimeUnit.MILLISECONDS)) {
+                switch (runtime.pollQueue(
+                        events, racingRegions ? Math.min(waitMillis, REGION_POLL_MILLIS) : waitMillis)) {
                     case null -> startDueAttempts();
                     case Suggested<R> suggested -> handleSuggestion(suggested);
                     case Failed<R> failed -> {
@@ -145,14 +147,9 @@ public final class HedgedSearch<R> {
             if (!hedges.allowsOrigin(pending.hasRecentOriginAttempt(nowMillis))) {
                 origins.postponeRequest(nowMillis);
             } else {
-                origins.takeOrigin(nowMillis, this::mayAskOrigin).ifPresent(this::startAttempt);
+                origins.takeOrigin(nowMillis, pending, failures).ifPresent(this::startAttempt);
             }
         }
-    }
-
-    /** A time search asks once despite {@code Retry-After}, because its failure makes the client trust its own clock. */
-    private boolean mayAskOrigin(NodeAddress origin) {
-        return purpose == Purpose.TIME ? !failures.contains(origin) : selector.isHealthy(origin);
     }
 
     private void startHedge(long nowMillis) {
@@ -197,10 +194,11 @@ public final class HedgedSearch<R> {
 
     private void runAttempt(NodeAddress node, Duration timeout) {
         Thread thread = Thread.currentThread();
-        long sendNanos = System.nanoTime();
+        long sendMillis = runtime.readTimerMillis();
         try {
             R response = task.fetchResponse(node, timeout);
-            events.add(new Responded<>(node, thread, response, Duration.ofNanos(System.nanoTime() - sendNanos)));
+            events.add(
+                    new Responded<>(node, thread, response, Duration.ofMillis(runtime.readTimerMillis() - sendMillis)));
         } catch (AttemptException e) {
             events.add(new Failed<>(node, thread, e));
         } catch (InterruptedException | RuntimeException e) {
@@ -214,16 +212,16 @@ public final class HedgedSearch<R> {
         NodeAddress node = responded.node();
         Attempt attempt = pending.removeAttempt(node);
         endRegionRace(node, responded.responseTime().toMillis());
-        long pauseStartNanos = System.nanoTime();
+        long pauseStartMillis = runtime.readTimerMillis();
         boolean accepted;
         try {
             accepted = task.acceptResponse(node, responded.response());
         } catch (AttemptException e) {
-            pausedNanos += System.nanoTime() - pauseStartNanos;
+            pausedMillis += runtime.readTimerMillis() - pauseStartMillis;
             handleFailure(node, e);
             return false;
         }
-        pausedNanos += System.nanoTime() - pauseStartNanos;
+        pausedMillis += runtime.readTimerMillis() - pauseStartMillis;
         if (accepted) {
             recordWinner(attempt, responded.responseTime());
         } else {
@@ -233,7 +231,6 @@ public final class HedgedSearch<R> {
     }
 
     private void handleFailure(NodeAddress node, AttemptException failure) {
-
         failures.addFailure(node, failure);
         context.listener.onAttemptFailed(purpose, node, failure);
         boolean isMirror = selector.getDirectory().isMirror(node);
@@ -258,7 +255,7 @@ public final class HedgedSearch<R> {
             candidates.restartPass();
             endRegionRace(node, getElapsedMillis());
         }
-        if (!failures.contains(node)) {
+        if (failures.countFailures(node) == 0) {
             candidates.markTaken(node);
             startAttempt(node);
         }
@@ -298,12 +295,12 @@ public final class HedgedSearch<R> {
 
     private boolean isExhausted() {
         return completedPassCount >= extent.passCount()
-                && origins.hasCompletedPasses(extent.passCount())
+                && origins.hasCompletedPasses(extent.passCount(), pending, failures)
                 && getElapsedMillis() >= extent.minDurationMillis();
     }
 
     /** Excludes the time spent in {@link SearchTask#acceptResponse}, which must not bring the origin's turn closer. */
     private long getElapsedMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos - pausedNanos);
+        return runtime.readTimerMillis() - startMillis - pausedMillis;
     }
 }

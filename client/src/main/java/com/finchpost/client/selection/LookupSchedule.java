@@ -8,7 +8,7 @@ final class LookupSchedule extends HedgeSchedule {
     private static final int BLACKOUT_HEDGE_SIZE = 6;
 
     /** From this time, hedges double until they cover every mirror. */
-    private static final long SWEEP_START_MILLIS = 10_000;
+    static final long SWEEP_START_MILLIS = 10_000;
 
     private static final int MAX_SWEEP_SIZE = 64;
 

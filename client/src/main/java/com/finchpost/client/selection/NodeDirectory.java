@@ -53,6 +53,10 @@ public final class NodeDirectory {
         return Optional.ofNullable(mirrorsByUrl.get(url));
     }
 
+    boolean isOrigin(String url) {
+        return origins.stream().anyMatch(origin -> origin.url().equals(url));
+    }
+
     boolean isMirror(NodeAddress node) {
         return mirrorsByUrl.containsKey(node.url());
     }

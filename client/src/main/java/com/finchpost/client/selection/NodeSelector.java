@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +27,7 @@ public final class NodeSelector {
     private static final long PROBE_INTERVAL_MILLIS = 10_000;
     private static final long RACE_LIFETIME_MILLIS = 5_000;
 
+    final SearchRuntime runtime;
     private final @Nullable String configuredRegion;
     private final RacePolicy policy;
     private final DeviceClock clock;
@@ -45,10 +45,20 @@ public final class NodeSelector {
 
     public NodeSelector(
             NodeDirectory directory, @Nullable String configuredRegion, RacePolicy policy, DeviceClock clock) {
+        this(directory, configuredRegion, policy, clock, SearchRuntime.SYSTEM);
+    }
+
+    public NodeSelector(
+            NodeDirectory directory,
+            @Nullable String configuredRegion,
+            RacePolicy policy,
+            DeviceClock clock,
+            SearchRuntime runtime) {
         this.directory = directory;
         this.configuredRegion = configuredRegion;
         this.policy = policy;
         this.clock = clock;
+        this.runtime = runtime;
     }
 
     public NodeDirectory getDirectory() {
@@ -128,7 +138,8 @@ public final class NodeSelector {
             preferred.removeIf(other -> other.url().equals(node.url()));
             penalties.penalizeMirror(node.url(), failure, clock.readMonotonicMillis());
         } else {
-            penalties.deferOrigin(node.url(), failure.getRetryAfter(), clock.readMonotonicMillis());
+            penalties.deferOrigin(
+                    node.url(), failure.getRetryAfter(), clock.readMonotonicMillis(), runtime.getRandom());
         }
     }
 
@@ -149,7 +160,7 @@ public final class NodeSelector {
         learnedRegion = state.region();
         regionExpiryMillis = Math.min(state.regionExpiresAt() - wallOffsetMillis, nowMillis + REGION_LIFETIME_MILLIS);
         latencyMillis = (double) state.latencyMillis();
-        penalties.importPenalties(state.penalties(), nowMillis, wallOffsetMillis);
+        penalties.importPenalties(state.penalties(), directory, nowMillis, wallOffsetMillis);
         setPreferredUrls(state.preferredUrls());
     }
 
@@ -177,19 +188,24 @@ public final class NodeSelector {
         return List.copyOf(preferred);
     }
 
+    synchronized long getRemainingPenaltyMillis(NodeAddress node) {
+        return penalties.getRemainingMillis(node.url(), clock.readMonotonicMillis());
+    }
+
     synchronized boolean isHealthy(NodeAddress node) {
         return !directory.getInactiveUrls().contains(node.url())
                 && !penalties.isPenalized(node.url(), clock.readMonotonicMillis());
     }
 
     /** Returns an eligible node with probability proportional to its weight, or null if none is eligible. */
-    static @Nullable NodeAddress drawByWeight(Collection<NodeAddress> nodes, Predicate<NodeAddress> isEligible) {
+    @Nullable
+    NodeAddress drawByWeight(Collection<NodeAddress> nodes, Predicate<NodeAddress> isEligible) {
         NodeAddress selected = null;
         long totalWeight = 0;
         for (NodeAddress node : nodes) {
             if (isEligible.test(node)) {
                 totalWeight += node.weight();
-                if (totalWeight == 0 || ThreadLocalRandom.current().nextLong(totalWeight) < node.weight()) {
+                if (totalWeight == 0 || runtime.getRandom().nextLong(totalWeight) < node.weight()) {
                     selected = node;
                 }
             }

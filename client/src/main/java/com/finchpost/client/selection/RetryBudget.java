@@ -9,8 +9,14 @@ final class RetryBudget {
     private static final double ATTEMPTS_PER_SECOND = 0.5;
     private static final double ATTEMPTS_PER_SEARCH = 0.1;
 
+    private final SearchRuntime runtime;
     private double balance = CAPACITY;
-    private long refillNanos = System.nanoTime();
+    private long refillMillis;
+
+    RetryBudget(SearchRuntime runtime) {
+        this.runtime = runtime;
+        refillMillis = runtime.readTimerMillis();
+    }
 
     synchronized void recordSearch() {
         balance += ATTEMPTS_PER_SEARCH;
@@ -18,9 +24,9 @@ final class RetryBudget {
 
     /** Returns how many of {@code requestedCount} attempts may start, and charges for them. */
     synchronized int withdrawAttempts(int requestedCount) {
-        long nowNanos = System.nanoTime();
-        balance = Math.min(CAPACITY, balance + ATTEMPTS_PER_SECOND * (nowNanos - refillNanos) / 1e9);
-        refillNanos = nowNanos;
+        long nowMillis = runtime.readTimerMillis();
+        balance = Math.min(CAPACITY, balance + ATTEMPTS_PER_SECOND * (nowMillis - refillMillis) / 1e3);
+        refillMillis = nowMillis;
         int grantedCount = Math.min(requestedCount, (int) balance);
         balance -= grantedCount;
         return grantedCount;

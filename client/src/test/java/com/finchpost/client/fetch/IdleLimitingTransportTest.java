@@ -27,6 +27,19 @@ class IdleLimitingTransportTest {
         assertThat(List.of("https://mirror-0.test", "https://mirror-1.test")).allMatch(transport::isConnected);
     }
 
+    @Test
+    void busyNodeKeepsItsConnectionBeforeSilentNodes() {
+        var transport = new IdleLimitingTransport(OpenTransport::new);
+        IntStream.range(0, 3)
+                .forEach(index -> transport
+                        .send(HttpRequest.get("https://mirror-" + index + ".test/v1/root"))
+                        .cancel(false));
+        transport
+                .send(HttpRequest.get("https://origin.test/v1/root"))
+                .complete(new HttpResponse(503, Map.of(), new byte[0]));
+        assertThat(transport.isConnected("https://origin.test")).isTrue();
+    }
+
     private final class OpenTransport implements HttpTransport {
         OpenTransport() {
             openTransports.add(this);
