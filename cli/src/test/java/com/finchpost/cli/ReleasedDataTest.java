@@ -1,0 +1,200 @@
+package com.finchpost.cli;
+
+import static com.finchpost.cli.CommandResult.runSuccessfully;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.files.JsonFiles;
+import com.finchpost.mirror.MirrorConfig;
+import com.finchpost.mirror.MirrorNode;
+import com.finchpost.origin.OriginNode;
+import com.finchpost.origin.admin.AdminApi;
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreOptions;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.LoopbackPorts;
+import com.google.common.io.Closer;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Opens the files that src/test/releases/create-fixture made with release 0.1.0, and compares with its output. */
+class ReleasedDataTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(90);
+    private static final Pattern FIXTURE_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)174[56]\\d");
+    private static final int BUCKET_BITS = 6;
+    private static final int COMPANY_COUNT = 13;
+
+    private final Closer resources = Closer.create();
+    private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void extractFixture() throws IOException {
+        resources.register(runtime::close);
+        Map<String, Integer> freePorts = new HashMap<>();
+        try (ZipFile archive = new ZipFile("src/test/releases/0.1.0.zip")) {
+            for (ZipEntry entry :
+                    archive.stream().filter(each -> !each.isDirectory()).toList()) {
+                Path file = resolvePath(entry.getName());
+                MoreFiles.createParentDirectories(file);
+                Files.copy(archive.getInputStream(entry), file);
+                // An unchanged enrolment.json makes the mirror report its new URL.
+                if (entry.getName().contains(".json") && !file.endsWith("enrolment.json")) {
+                    String text = Files.readString(file)
+                            .replace("RUNTIME_DIRECTORY", resolvePath("run").toString());
+                    Files.writeString(
+                            file,
+                            FIXTURE_PORT
+                                    .matcher(text)
+                                    .replaceAll(port -> freePorts
+                                            .computeIfAbsent(port.group(), _ -> LoopbackPorts.findFreePort())
+                                            .toString()));
+                }
+            }
+        }
+    }
+
+    @AfterEach
+    void stopNodes() throws IOException {
+        resources.close();
+    }
+
+    @Test
+    void networkContinuesWithItsRecordsOutcomesCredentialsAndKeys() throws Exception {
+        startOrigins("network");
+        List<NodeAddress> origins = readClientConfig().origins();
+        Path adminFile = resolvePath("network/admin.json");
+        try (AdminClient admin = new AdminClient(JsonFiles.readFile(adminFile, AdminConfig.class))) {
+            // The replicated directory still has the fixture's ports.
+            admin.changeMembers(new AdminApi.Membership(admin.fetchOverview().members(), origins), TIMEOUT);
+            MirrorNode mirror = MirrorNode.start(MirrorConfig.readFile(resolvePath("mirror/mirror.json")), runtime);
+            resources.register(() -> mirror.close(Duration.ZERO));
+            await().atMost(TIMEOUT)
+                    .until(() -> mirror.isSynced()
+                            && runSuccessfully("admin", "mirrors", "--config", adminFile)
+                                    .contains(mirror.getUrl()));
+        }
+
+        for (NodeAddress origin : origins) {
+            assertThat(lookUpPages(origin)).as(origin.id()).isEqualTo(readPages("pages.jsonl"));
+        }
+        assertThat(runSuccessfully("write", "--config", resolvePath("moderator.json"), resolvePath("edits.jsonl")))
+                .as("the original versions of repeated transaction ids")
+                .isEqualTo(Files.readString(resolvePath("outcomes.jsonl")));
+        assertThat(runSuccessfully("admin", "invitations", "--config", adminFile))
+                .contains("volunteer");
+        assertThat(runSuccessfully("keys", "rotate", "--config", adminFile, formatKeyOption(1), formatKeyOption(3)))
+                .contains("Key epoch 3");
+    }
+
+    /** Reads the store without a node, which would repair what is missing. */
+    @Test
+    void mirrorStoreHoldsEveryValue() throws IOException {
+        List<String> expected = new ArrayList<>();
+        for (JsonNode page : readPages("pages.jsonl")) {
+            expected.addAll(page.findValuesAsString("value"));
+            if (page.hasNonNull("score")) {
+                expected.add(page.get("score").asString());
+            }
+        }
+
+        try (MerkleStore store =
+                        MerkleStore.open(resolvePath("mirror/data/store"), StoreOptions.forMirror(BUCKET_BITS));
+                StoreSnapshot snapshot = store.openSnapshot()) {
+            assertThat(IntStream.range(0, 1 << BUCKET_BITS)
+                            .boxed()
+                            .flatMap(bucket -> snapshot.readRecords(TreeId.DATA, bucket).values().stream())
+                            .map(value -> value.toUtf8()))
+                    .hasSize(192)
+                    .containsExactlyInAnyOrderElementsOf(expected);
+        }
+    }
+
+    @Test
+    void backupRestores() throws IOException {
+        runSuccessfully(
+                "restore",
+                "--accept-data-loss",
+                "--backup=" + resolvePath("backup"),
+                "--spec=" + resolvePath("network.json"),
+                "--directory=" + resolvePath("restored"),
+                formatKeyOption(1),
+                formatKeyOption(2));
+        startOrigins("restored");
+
+        assertThat(lookUpPages(readClientConfig().origins().getLast())).isEqualTo(readPages("backup-pages.jsonl"));
+    }
+
+    private void startOrigins(String networkDirectory) throws IOException {
+        List<OriginNode> nodes = new ArrayList<>();
+        for (NodeAddress origin : readClientConfig().origins()) {
+            nodes.add(OriginNode.start(
+                    OriginConfig.readFile(directory.resolve(networkDirectory, origin.id(), "origin.json")), runtime));
+            resources.register(nodes.getLast()::close);
+        }
+        await().atMost(TIMEOUT)
+                .until(() -> nodes.stream().allMatch(node -> node.getStatus().ready()));
+    }
+
+    /** Uses a copy of the released client state without its saved directory, so that only {@code origin} is known. */
+    private List<JsonNode> lookUpPages(NodeAddress origin) throws IOException {
+        Path configFile = resolvePath("one-origin.json");
+        JsonFiles.writeFile(configFile, readClientConfig().withNodes(List.of(origin), List.of()));
+        Path stateFile = Files.copy(resolvePath("state.json"), resolvePath("state-" + origin.id()));
+        List<String> arguments = new ArrayList<>(
+                List.of("lookup", "--config=" + configFile, "--state=" + stateFile, "--reviews=127", "--json"));
+        IntStream.range(0, COMPANY_COUNT).forEach(index -> arguments.add("shop-" + index + ".example"));
+        return parsePages(runSuccessfully(arguments.toArray()));
+    }
+
+    private List<JsonNode> readPages(String fileName) throws IOException {
+        return parsePages(Files.readString(resolvePath(fileName)));
+    }
+
+    private static List<JsonNode> parsePages(String lines) {
+        return lines.lines()
+                .<JsonNode>map(
+                        line -> Json.MAPPER.readValue(line, ObjectNode.class).retain("company", "score", "reviews"))
+                .toList();
+    }
+
+    private ClientConfig readClientConfig() throws IOException {
+        return JsonFiles.readFile(resolvePath("network/client.json"), ClientConfig.class);
+    }
+
+    private String formatKeyOption(int keyNumber) {
+        return "--offline-key=" + resolvePath("network/offline/offline-" + keyNumber + ".key");
+    }
+
+    private Path resolvePath(String name) {
+        return directory.resolve(name);
+    }
+}
