@@ -60,6 +60,12 @@ public interface ReplicatedLog extends AutoCloseable {
     CompletableFuture<Void> changeMembers(List<Member> members);
 
     /**
+     * If this node leads, makes another member the leader, so that a following {@link #close} costs no election timeout.
+     * Best effort; blocks for up to 2 s.
+     */
+    void transferLeadership();
+
+    /**
      * Operator override: stops waiting for absent peers and trusts the reachable ones. If this node's disk is old,
      * entries that only the absent peers hold are lost.
      */

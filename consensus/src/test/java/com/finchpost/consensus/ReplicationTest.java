@@ -84,6 +84,23 @@ class ReplicationTest {
     }
 
     @Test
+    void leaderTransfersLeadershipToARunningFollowerAndKeepsEveryEntry() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.getPeers(group.awaitLeader()).getFirst().stop();
+            group.append("before");
+            Node leader = group.awaitLeader();
+
+            leader.log.transferLeadership();
+
+            // The former leader still runs, so no election timeout can cause this change.
+            awaitCondition().until(() -> !group.awaitLeader().equals(leader));
+            group.append("after");
+            assertThat(group.awaitIdenticalEntries()).containsSubsequence("before", "after");
+        }
+    }
+
+    @Test
     void isolatedLeaderRefusesAndTheRefusedEntryNeverAppears() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

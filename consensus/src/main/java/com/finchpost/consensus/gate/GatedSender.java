@@ -13,6 +13,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 
 /** Applies the {@link VoteGate} to outgoing calls, in which a candidate or leader counts itself. */
 public record GatedSender(RaftSender delegate, VoteGate gate) implements RaftSender {
@@ -43,6 +45,11 @@ public record GatedSender(RaftSender delegate, VoteGate gate) implements RaftSen
             }
             return reply;
         });
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+        return delegate.startElection(request);
     }
 
     @Override

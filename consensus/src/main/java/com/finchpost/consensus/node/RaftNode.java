@@ -37,6 +37,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,7 @@ public final class RaftNode implements ReplicatedLog {
     }
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
     private static final int POLLS_PER_PING = 10;
     private static final byte[] NO_CONTENT = {};
 
@@ -163,6 +165,12 @@ public final class RaftNode implements ReplicatedLog {
                         .requireRunning()
                         .handler()
                         .appendEntries(AppendEntriesRequestProto.parseFrom(request))
+                        .toByteArray();
+            case START_ELECTION ->
+                lifecycle
+                        .requireRunning()
+                        .server()
+                        .startElection(StartLeaderElectionRequestProto.parseFrom(request))
                         .toByteArray();
             case REPORT_LOG -> Json.encode(lifecycle.createReport());
             case PROPOSE_ENTRY, PROPOSE_MEMBERS -> Futures.awaitResult(proposer.submitAsLeader(method, request));
@@ -277,6 +285,23 @@ public final class RaftNode implements ReplicatedLog {
         }
         return proposer.propose(PeerMethod.PROPOSE_MEMBERS, Json.encode(new Proposer.Membership(members)))
                 .thenAccept(_ -> {});
+    }
+
+    @Override
+    public void transferLeadership() {
+        Optional<RatisServer> leader = getServer()
+                .filter(server -> server.isLeader() && server.getMembers().size() > 1);
+        try {
+            if (leader.isPresent()) {
+                Futures.awaitResult(leader.get().transferLeadership(TRANSFER_TIMEOUT));
+                LOG.info(
+                        "Node {} transferred leadership to {}",
+                        config.nodeId(),
+                        leader.get().getLeaderId());
+            }
+        } catch (IOException e) {
+            LOG.warn("Node {} could not transfer leadership: {}", config.nodeId(), e.getMessage());
+        }
     }
 
     @Override

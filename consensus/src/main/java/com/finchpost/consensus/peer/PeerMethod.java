@@ -14,6 +14,7 @@ public enum PeerMethod {
     PING,
     REQUEST_VOTE,
     APPEND_ENTRIES,
+    START_ELECTION,
     REPORT_LOG,
     PROPOSE_ENTRY,
     PROPOSE_MEMBERS,

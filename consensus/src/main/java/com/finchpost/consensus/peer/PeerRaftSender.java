@@ -11,6 +11,8 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /** Sends Raft's calls through a {@link PeerClient}. */
@@ -41,6 +43,13 @@ public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSen
                         throw new UncheckedIOException(e);
                     }
                 });
+    }
+
+    @Override
+    public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+        String followerId = request.getServerRequest().getReplyId().toStringUtf8();
+        return StartLeaderElectionReplyProto.parseFrom(Futures.awaitResult(
+                peers.call(followerId, PeerMethod.START_ELECTION, request.toByteArray(), CALL_TIMEOUT)));
     }
 
     @Override

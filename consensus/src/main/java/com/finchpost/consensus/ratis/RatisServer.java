@@ -18,6 +18,7 @@ import com.finchpost.consensus.storage.LogRetention;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -29,6 +30,9 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -37,6 +41,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServer.Division;
@@ -145,6 +150,42 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 .thenApply(RatisServer::getContent);
     }
 
+    /** Makes the responsive follower with the longest log the leader. Ratis rejects proposals meanwhile. */
+    public CompletableFuture<byte[]> transferLeadership(Duration timeout) throws IOException {
+        return server.transferLeadershipAsync(new TransferLeadershipRequest(
+                        clientId,
+                        server.getId(),
+                        division.getMemberId().getGroupId(),
+                        CallId.getAndIncrement(),
+                        selectSuccessor(),
+                        timeout.toMillis()))
+                .thenApply(RatisServer::getContent);
+    }
+
+    private RaftPeerId selectSuccessor() throws IOException {
+        // Both lists are in the order of the leader's appenders, which change under this lock.
+        synchronized (division) {
+            List<ServerRpcProto> followers =
+                    division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
+            long[] matchIndexes = division.getInfo().getFollowerMatchIndices();
+            return followers.stream()
+                    .filter(RatisServer::isResponsive)
+                    .max(Comparator.<ServerRpcProto>comparingLong(follower -> matchIndexes[followers.indexOf(follower)])
+                            .thenComparingLong(follower -> -follower.getLastRpcElapsedTimeMs()))
+                    .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
+                    .orElseThrow(() -> new IOException("no follower is responsive"));
+        }
+    }
+
+    private static boolean isResponsive(ServerRpcProto follower) {
+        return follower.getLastRpcElapsedTimeMs() < RatisSettings.MAX_ELECTION_TIMEOUT.toMillis();
+    }
+
+    /** Needs no guard: the vote requests of the election pass the gate like those after a timeout. */
+    public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+        return server.startLeaderElection(request);
+    }
+
     private static byte[] getContent(RaftClientReply reply) {
         if (!reply.isSuccess()) {
             throw new CompletionException(reply.getException());
@@ -184,7 +225,7 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
             return getLeaderId() != null && System.nanoTime() - leaderContactNanos < timeout.toNanos();
         }
         long responsiveCount = division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
-                .filter(follower -> follower.getLastRpcElapsedTimeMs() < timeout.toMillis())
+                .filter(RatisServer::isResponsive)
                 .count();
         return responsiveCount >= division.getRaftConf().getCurrentPeers().size() / 2;
     }

@@ -139,8 +139,9 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     @Override
-    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-        throw new UnsupportedOperationException("leadership is never transferred");
+    public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+            throws IOException {
+        return sender.startElection(request);
     }
 
     @Override
