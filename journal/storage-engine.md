@@ -22,7 +22,8 @@ case. Idle machine; minimum, median and maximum of nine alternating rounds.
 | Written per edit | 7 to 9 KB | 34 KB |
 
 "Evicted" drops the files from the page cache before the round, which stands in for data far larger than
-memory; no run had a real memory limit. The write rounds are too short for RocksDB's deeper compactions.
+memory. A later run on machines with 4 GiB agreed with it for reads, and widened the gap in writes from
+5 to 9 times (`docs/performance/storage.md`). The write rounds are too short for RocksDB's deeper compactions.
 A real origin node at 60M records wrote 49 KB per edit over 15 minutes, its Raft log included.
 
 LMDB is 2.5 times faster while the data is cached, and no faster once it is not. It misses the disk target
