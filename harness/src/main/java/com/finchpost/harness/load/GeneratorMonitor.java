@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -15,6 +14,8 @@ import java.time.InstantSource;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /**
  * Records the generator's own CPU time and delay, and the disturbances that invalidate a measurement: a step of the wall
@@ -95,14 +96,20 @@ final class GeneratorMonitor implements AutoCloseable {
         sampleNanos = System.nanoTime();
     }
 
-    /** Returns a description of the outcome. */
+    /** Returns a description of the outcome. The dump includes the virtual threads that occupy a carrier. */
     private static String dumpThreads() {
         try {
             Path file = Files.createTempDirectory("finchpost-stall-").resolve("threads.txt");
-            ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                    .dumpThreads(file.toAbsolutePath().toString(), HotSpotDiagnosticMXBean.ThreadDumpFormat.TEXT_PLAIN);
+            // HotSpotDiagnosticMXBean.dumpThreads would list all virtual threads, but it can crash JDK 25.0.3.
+            Object dump = ManagementFactory.getPlatformMBeanServer()
+                    .invoke(
+                            new ObjectName("com.sun.management:type=DiagnosticCommand"),
+                            "threadPrint",
+                            new Object[] {new String[0]},
+                            new String[] {String[].class.getName()});
+            Files.writeString(file, dump.toString());
             return "thread dump: " + file;
-        } catch (IOException e) {
+        } catch (IOException | JMException e) {
             return "no thread dump: " + e;
         }
     }
