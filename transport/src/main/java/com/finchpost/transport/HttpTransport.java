@@ -1,6 +1,7 @@
 package com.finchpost.transport;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /**
  * An asynchronous HTTP client for untrusted servers. It follows no redirects, decodes no content encoding and keeps
@@ -13,6 +14,22 @@ public interface HttpTransport extends AutoCloseable {
      * (not a dependent stage) aborts the request.
      */
     CompletableFuture<HttpResponse> send(HttpRequest request);
+
+    /** Like {@link #send}, but blocks. An interrupt aborts the request. */
+    default HttpResponse fetchResponse(HttpRequest request) throws TransportException, InterruptedException {
+        CompletableFuture<HttpResponse> response = send(request);
+        try {
+            return response.get();
+        } catch (InterruptedException e) {
+            response.cancel(false);
+            throw e;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof TransportException failure) {
+                throw failure;
+            }
+            throw new IllegalStateException(e.getCause());
+        }
+    }
 
     /** Returns whether a request to {@code url} would use an established connection that is not suspected dead. */
     boolean isConnected(String url);

@@ -13,12 +13,12 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import java.io.Closeable;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
@@ -75,11 +75,10 @@ final class NodeProber implements Closeable {
 
     private Optional<HttpResponse> fetchPath(NodeAddress node, String path) throws InterruptedException {
         try {
-            return Optional.of(transport
-                            .send(HttpRequest.get(node.url() + path).withTimeout(TIMEOUT))
-                            .get())
+            return Optional.of(transport.fetchResponse(
+                            HttpRequest.get(node.url() + path).withTimeout(TIMEOUT)))
                     .filter(response -> response.status() == 200);
-        } catch (ExecutionException _) {
+        } catch (TransportException _) {
             return Optional.empty();
         }
     }

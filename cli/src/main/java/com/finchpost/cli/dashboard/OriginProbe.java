@@ -5,7 +5,6 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -30,15 +29,15 @@ final class OriginProbe {
     NetworkSnapshot.Origin probeNode() throws InterruptedException {
         try {
             return new NetworkSnapshot.Origin(url, client.fetchStatus(url), measureEgressMbps());
-        } catch (IOException | ExecutionException | IllegalArgumentException _) {
+        } catch (IOException | IllegalArgumentException _) {
             return new NetworkSnapshot.Origin(url, null, null);
         }
     }
 
     /** Returns null for the first reading, and after a restart has reset the counter. */
-    private @Nullable Double measureEgressMbps() throws ExecutionException, InterruptedException {
+    private @Nullable Double measureEgressMbps() throws IOException, InterruptedException {
         HttpRequest request = HttpRequest.get(url + "/metrics").withTimeout(TIMEOUT);
-        Matcher sample = SENT_BYTES.matcher(transport.send(request).get().getBodyText());
+        Matcher sample = SENT_BYTES.matcher(transport.fetchResponse(request).getBodyText());
         if (!sample.find()) {
             return null;
         }

@@ -27,8 +27,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,16 +196,9 @@ public final class NodeFetcher {
 
     private HttpResponse sendRequest(HttpRequest request)
             throws VerificationException, AttemptException, InterruptedException {
-        CompletableFuture<HttpResponse> response = transport.send(request);
         try {
-            return response.get();
-        } catch (InterruptedException e) {
-            response.cancel(false);
-            throw e;
-        } catch (ExecutionException e) {
-            if (!(e.getCause() instanceof TransportException failure)) {
-                throw new IllegalStateException(e.getCause());
-            }
+            return transport.fetchResponse(request);
+        } catch (TransportException failure) {
             String message = String.valueOf(failure.getMessage());
             if (failure.getReason() == TransportException.Reason.RESPONSE_TOO_LARGE) {
                 throw VerificationException.malformed(message);

@@ -9,11 +9,11 @@ import com.finchpost.replica.feed.VersionRange;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import com.google.common.collect.Maps;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 
 /** Uses a mirror's key to keep a request for every topic queued at every origin node, and discards what it gets. */
 public final class SlotOccupier {
@@ -49,7 +49,7 @@ public final class SlotOccupier {
                             new PayloadQuery(Maps.transformValues(announcement.ranges(), VersionRange::last), false);
                     fetchBody(transport, originUrl + query.formatTarget(), credential);
                     Thread.sleep(REQUEST_INTERVAL_MILLIS);
-                } catch (ExecutionException | VerificationException e) {
+                } catch (TransportException | VerificationException e) {
                     Thread.sleep(RETRY_DELAY_MILLIS);
                 }
             }
@@ -59,12 +59,11 @@ public final class SlotOccupier {
     }
 
     private static byte[] fetchBody(HttpTransport transport, String url, FeedCredential credential)
-            throws InterruptedException, ExecutionException {
+            throws InterruptedException, TransportException {
         return transport
-                .send(HttpRequest.get(url)
+                .fetchResponse(HttpRequest.get(url)
                         .withHeader(FeedCredential.HEADER, credential.formatHeaderValue())
                         .withMaxResponseBytes(64 << 20))
-                .get()
                 .body();
     }
 }

@@ -15,12 +15,12 @@ import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,10 +76,8 @@ public final class Enroller {
         List<String> failures = new ArrayList<>();
         for (String url : originUrls) {
             try {
-                HttpResponse response = transport
-                        .send(HttpRequest.post(url + EnrolmentRequest.PATH, body)
-                                .withHeader("content-type", "application/json"))
-                        .get();
+                HttpResponse response = transport.fetchResponse(HttpRequest.post(url + EnrolmentRequest.PATH, body)
+                        .withHeader("content-type", "application/json"));
                 if (response.status() == 200) {
                     JsonFiles.writeFile(file, new EnrolmentFile(EnrolmentFile.FORMAT, statement));
                     return DirectoryEntry.decode(Bytes.wrap(response.body()));
@@ -88,8 +86,8 @@ public final class Enroller {
                     throw new RefusedException(response.getBodyText().strip());
                 }
                 failures.add(url + ": " + response.getBodyText().strip());
-            } catch (ExecutionException e) {
-                failures.add(url + ": " + requireNonNull(e.getCause()).getMessage());
+            } catch (TransportException e) {
+                failures.add(url + ": " + e.getMessage());
             }
         }
         throw new IOException("no origin node processed the enrolment: " + String.join("; ", failures));

@@ -29,7 +29,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -186,16 +185,9 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private byte[] sendRequest(HttpRequest request, Duration timeout) throws IOException, InterruptedException {
-        HttpResponse response;
-        try {
-            response = transport
-                    .send(request.withHeader("authorization", "Bearer " + config.token())
-                            .withTimeout(timeout)
-                            .withMaxResponseBytes(MAX_RESPONSE_BYTES))
-                    .get();
-        } catch (ExecutionException e) {
-            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
-        }
+        HttpResponse response = transport.fetchResponse(request.withHeader("authorization", "Bearer " + config.token())
+                .withTimeout(timeout)
+                .withMaxResponseBytes(MAX_RESPONSE_BYTES));
         if (response.status() < 300) {
             return response.body();
         }

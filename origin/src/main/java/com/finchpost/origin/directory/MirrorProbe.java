@@ -1,7 +1,5 @@
 package com.finchpost.origin.directory;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
@@ -15,9 +13,9 @@ import com.finchpost.replica.TrustHistory;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import com.google.common.base.Ascii;
 import java.time.Duration;
-import java.util.concurrent.ExecutionException;
 
 /** One audit: the lookup that a client would send, verified as a client would verify it. */
 final class MirrorProbe {
@@ -37,14 +35,10 @@ final class MirrorProbe {
         String url = mirror.url() + "/v1/lookup?q=" + BinaryParameters.encode(query.encode());
         HttpResponse response;
         try {
-            response = transport
-                    .send(HttpRequest.get(url).withTimeout(TIMEOUT).withMaxResponseBytes(query.getMaxAnswerBytes()))
-                    .get();
-        } catch (ExecutionException e) {
-            return createResult(
-                    mirror,
-                    DirectoryEntry.Status.OFFLINE,
-                    "unreachable: " + requireNonNull(e.getCause()).getMessage());
+            response = transport.fetchResponse(
+                    HttpRequest.get(url).withTimeout(TIMEOUT).withMaxResponseBytes(query.getMaxAnswerBytes()));
+        } catch (TransportException e) {
+            return createResult(mirror, DirectoryEntry.Status.OFFLINE, "unreachable: " + e.getMessage());
         }
         return response.status() == 200
                 ? checkAnswer(mirror, response.body(), query, control, nowMillis)

@@ -5,9 +5,8 @@ import com.finchpost.replica.PeerOutcome;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 
 /** Sends the blocking requests of one repair step to one source, each with a deadline and a size limit. */
 public final class RepairClient {
@@ -40,21 +39,18 @@ public final class RepairClient {
     byte[] sendRequest(RepairMethod method, ByteWriter body, int maxResponseBytes)
             throws RepairException, InterruptedException {
         transferredBytes += body.size();
-        CompletableFuture<HttpResponse> pending =
-                transport.send(HttpRequest.post(baseUrl + method.getPath(), body.toByteArray())
-                        .withMaxResponseBytes(Math.max(maxResponseBytes, MAX_ERROR_BYTES))
-                        .withTimeout(BASE_TIMEOUT.plusMillis(maxResponseBytes / MIN_BYTES_PER_MILLISECOND)));
         try {
-            HttpResponse response = pending.get();
+            HttpResponse response =
+                    transport.fetchResponse(HttpRequest.post(baseUrl + method.getPath(), body.toByteArray())
+                            .withMaxResponseBytes(Math.max(maxResponseBytes, MAX_ERROR_BYTES))
+                            .withTimeout(BASE_TIMEOUT.plusMillis(maxResponseBytes / MIN_BYTES_PER_MILLISECOND)));
             transferredBytes += response.body().length;
             if (response.status() != 200) {
                 throw new RepairException(PeerOutcome.ofErrorStatus(response.status()), "status " + response.status());
             }
             return response.body();
-        } catch (ExecutionException e) {
-            throw new RepairException(PeerOutcome.FAILED, String.valueOf(e.getCause()));
-        } finally {
-            pending.cancel(false);
+        } catch (TransportException e) {
+            throw new RepairException(PeerOutcome.FAILED, e.toString());
         }
     }
 }
