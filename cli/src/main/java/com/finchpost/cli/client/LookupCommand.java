@@ -3,6 +3,7 @@ package com.finchpost.cli.client;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.ClientBuilder;
 import com.finchpost.client.CompanyPage;
@@ -29,17 +30,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(name = "lookup", description = "Print the verified score and reviews of companies, or their proven absence.")
-public final class LookupCommand implements Callable<Integer> {
+public final class LookupCommand extends PrintingCommand implements Callable<Integer> {
     private static final int MAX_REVIEW_COUNT = Limits.MAX_QUERY_RECORDS - 1;
-
-    @Spec
-    private CommandSpec spec;
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The network's client.json.")
     private Path configFile;
@@ -130,7 +126,7 @@ public final class LookupCommand implements Callable<Integer> {
             builder.stateFile(stateFile);
         }
         if (verbose) {
-            builder.listener(new AttemptPrinter(spec.commandLine().getErr()));
+            builder.listener(new AttemptPrinter(getErrorOutput()));
         }
         return builder.build();
     }
@@ -140,7 +136,7 @@ public final class LookupCommand implements Callable<Integer> {
     }
 
     private void printPage(CompanyPage page) {
-        PrintWriter output = spec.commandLine().getOut();
+        PrintWriter output = getOutput();
         if (json) {
             output.println(Json.encodeLine(new PageLine(
                     page.company(),

@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.files.JsonFiles;
@@ -35,17 +36,13 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(
         name = "write",
         description = "Apply a JSON Lines file of transactions in order. Nothing is sent unless every line is valid.")
-public final class WriteCommand implements Callable<Integer> {
-    @Spec
-    private CommandSpec spec;
+public final class WriteCommand extends PrintingCommand implements Callable<Integer> {
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The network's admin.json.")
     private Path configFile;
@@ -111,12 +108,12 @@ public final class WriteCommand implements Callable<Integer> {
     private int sendTransactions(AdminConfig config, Iterator<Transaction> transactions) throws InterruptedException {
         String randomPrefix = UUID.randomUUID().toString();
         Multiset<Outcome> outcomes = EnumMultiset.create(Outcome.class);
-        PrintWriter errors = spec.commandLine().getErr();
+        PrintWriter errors = getErrorOutput();
         try (EventLoops eventLoops = EventLoops.create(1);
                 WriteClient client = WriteClient.create(config, eventLoops, Duration.ofSeconds(retrySeconds))) {
             client.streamTransactions(transactions, randomPrefix, result -> {
                 var line = new ResultLine(result.outcome(), result.version(), result.id(), result.reason());
-                spec.commandLine().getOut().println(Json.encodeLine(line));
+                getOutput().println(Json.encodeLine(line));
                 boolean isFirstOfOutcome = outcomes.add(result.outcome(), 1) == 0;
                 if (isFirstOfOutcome && result.reason() != null) {
                     errors.printf(

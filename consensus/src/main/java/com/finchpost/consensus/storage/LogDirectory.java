@@ -2,6 +2,7 @@ package com.finchpost.consensus.storage;
 
 import com.finchpost.consensus.LogConfig;
 import com.finchpost.files.DurableFiles;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -47,7 +48,7 @@ public final class LogDirectory implements AutoCloseable {
     }
 
     private static Identity readIdentity(Path file, LogConfig config) throws IOException {
-        Identity stored = Json.decode(Files.readAllBytes(file), Identity.class);
+        Identity stored = JsonFiles.readFile(file, Identity.class);
         if (stored.format() != FORMAT) {
             throw new IOException(file + " has format " + stored.format() + ", expected " + FORMAT);
         }

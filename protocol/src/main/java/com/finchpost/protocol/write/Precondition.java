@@ -2,10 +2,8 @@ package com.finchpost.protocol.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.tree.RecordKey;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A condition on one record before a transaction applies: whether it {@code exists}, or its exact {@code value}. */
@@ -20,9 +18,5 @@ public record Precondition(
 
     public RecordKey toRecordKey() {
         return CompanyKeys.parseKey(company, key);
-    }
-
-    public boolean isMetBy(@Nullable Bytes currentValue) {
-        return value != null ? Bytes.ofUtf8(value).equals(currentValue) : Objects.equals(exists, currentValue != null);
     }
 }
