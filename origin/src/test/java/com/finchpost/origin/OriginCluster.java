@@ -34,13 +34,11 @@ import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.server.NodeRuntime;
-import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
-import com.finchpost.transport.LoopbackPorts;
 import com.google.common.io.MoreFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -58,7 +56,7 @@ import java.util.stream.IntStream;
 
 /** Real origin nodes in this JVM, each with its own sockets and directory. */
 final class OriginCluster implements AutoCloseable {
-    static final String NETWORK_ID = "test.example";
+    static final String NETWORK_ID = TestSpecs.NETWORK_ID;
     static final String COMPANY = "shop.example";
     static final Duration TIMEOUT = Duration.ofSeconds(60);
     static final OriginSettings SETTINGS = new OriginSettings(50, 100, 400, null);
@@ -94,31 +92,11 @@ final class OriginCluster implements AutoCloseable {
         List<NodeSpec> origins = IntStream.range(0, nodeCount)
                 .mapToObj(index -> createNodeSpec("origin-" + index))
                 .toList();
-        return new NetworkSpec(
-                NetworkSpec.FORMAT,
-                NETWORK_ID,
-                origins,
-                null,
-                null,
-                null,
-                null,
-                null,
-                null,
-                allowPrivateAddresses,
-                null,
-                settings);
+        return TestSpecs.createNetworkSpec(origins, List.of(), allowPrivateAddresses, settings);
     }
 
     static NodeSpec createNodeSpec(String id) {
-        int port = LoopbackPorts.findFreePort();
-        return new NodeSpec(
-                id,
-                "europe",
-                "http://127.0.0.1:" + port,
-                ServerConfig.ofLoopback(port),
-                "127.0.0.1:" + LoopbackPorts.findFreePort(),
-                null,
-                null);
+        return TestSpecs.createNodeSpec(id, null);
     }
 
     OriginCluster startNodes(NetworkSpec spec) throws IOException {

@@ -9,6 +9,7 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
 import com.finchpost.origin.OriginNode;
+import com.finchpost.origin.TestSpecs;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeSpec;
@@ -25,7 +26,6 @@ import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.EventLoops;
-import com.finchpost.transport.LoopbackPorts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -141,29 +141,10 @@ class PrivateAddressTest {
                 directory.resolve("listener"),
                 runtime.withServerCustomizer((_, _) -> connectionCount.incrementAndGet()));
         listener.start();
-        int port = LoopbackPorts.findFreePort();
-        var node = new NodeSpec(
-                "origin-0",
-                "europe",
-                "http://127.0.0.1:" + port,
-                ServerConfig.ofLoopback(port),
-                "127.0.0.1:" + LoopbackPorts.findFreePort(),
-                null,
-                directory.resolve("run").toString());
+        NodeSpec node = TestSpecs.createNodeSpec("origin-0", directory.resolve("run"));
         List<DirectoryEntry> mirrors = List.of(createEntry(SigningKey.generate("listener")), createEntry(PEER_KEY));
-        var spec = new NetworkSpec(
-                NetworkSpec.FORMAT,
-                "test.example",
-                List.of(node),
-                mirrors,
-                null,
-                1,
-                null,
-                null,
-                null,
-                allowPrivateAddresses,
-                null,
-                new OriginSettings(50, 100, auditIntervalMillis, null));
+        NetworkSpec spec = TestSpecs.createNetworkSpec(
+                List.of(node), mirrors, allowPrivateAddresses, new OriginSettings(50, 100, auditIntervalMillis, null));
         files = new NetworkFiles(directory.resolve("network"));
         NetworkCreator.createNetwork(spec, files.directory(), InputStream.nullInputStream(), _ -> {});
         origin = OriginNode.start(

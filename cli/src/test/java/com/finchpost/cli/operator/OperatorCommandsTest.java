@@ -8,7 +8,7 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
 import com.finchpost.origin.OriginNode;
-import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.TestSpecs;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
@@ -76,19 +76,7 @@ class OperatorCommandsTest {
                 Stream.of("a", "b", "c").map(this::createNodeSpec).toList();
         JsonFiles.writeFile(
                 directory.resolve("network.json"),
-                new NetworkSpec(
-                        1,
-                        "test.example",
-                        nodes,
-                        List.of(entry),
-                        null,
-                        null,
-                        null,
-                        null,
-                        null,
-                        true,
-                        null,
-                        new OriginSettings(100, 1_000, 1_000, null)));
+                TestSpecs.createNetworkSpec(nodes, List.of(entry), true, new OriginSettings(100, 1_000, 1_000, null)));
         Files.writeString(directory.resolve("records.jsonl"), """
                 {"company": "shop.example", "key": "score", "value": "4.5"}
                 {"company": "shop.example", "key": "review/10", "value": "defamatory"}
@@ -302,14 +290,6 @@ class OperatorCommandsTest {
     }
 
     private NodeSpec createNodeSpec(String id) {
-        int port = LoopbackPorts.findFreePort();
-        return new NodeSpec(
-                id,
-                "europe",
-                "http://127.0.0.1:" + port,
-                ServerConfig.ofLoopback(port),
-                "127.0.0.1:" + LoopbackPorts.findFreePort(),
-                null,
-                directory.resolve("run-" + id).toString());
+        return TestSpecs.createNodeSpec(id, directory.resolve("run-" + id));
     }
 }
