@@ -1,6 +1,7 @@
 package com.finchpost.client;
 
 import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.selection.LagMonitor;
 import com.finchpost.client.selection.NodeSelector;
 import com.finchpost.client.state.DirectoryCache;
 import com.finchpost.protocol.Limits;
@@ -12,6 +13,7 @@ import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.finchpost.protocol.version.SignedRoot;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,14 +29,21 @@ import org.slf4j.LoggerFactory;
 final class DirectoryMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryMaintenance.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration COMPARISON_TIMEOUT = Duration.ofSeconds(2);
 
     /** A small verifiable request that reveals nothing about the user's lookups. */
     private static final KeyRange PROBE_RANGE = KeyRange.ofPrefix(DirectoryEntry.ORIGIN_PARTITION, "", 1);
+
+    private interface Probe {
+        void run() throws AttemptException, IOException, InterruptedException;
+    }
 
     private final DirectoryCache cache;
     private final NodeSelector selector;
     private final Function<Query, QueryTask> taskFactory;
     private final Executor executor;
+    private final LagMonitor lagMonitor;
+    private volatile CountDownLatch comparisonEnded = new CountDownLatch(0);
     private volatile CountDownLatch refreshEnded = new CountDownLatch(0);
 
     DirectoryMaintenance(
@@ -43,30 +52,59 @@ final class DirectoryMaintenance {
         this.selector = selector;
         this.taskFactory = taskFactory;
         this.executor = executor;
+        lagMonitor = new LagMonitor(selector);
     }
 
     /** Starts the tasks that are due, without blocking. {@code source} has just given an accepted answer. */
-    void startDueTasks(NodeAddress source) {
+    void startDueTasks(NodeAddress source, SignedRoot root, long rootAgeMillis) {
         selector.selectProbeTarget().ifPresent(mirror -> executor.execute(() -> probeMirror(mirror)));
-        cache.claimDueRefresh(selector.getRegion()).ifPresent(prefix -> {
-            CountDownLatch ended = new CountDownLatch(1);
-            refreshEnded = ended;
-            executor.execute(() -> {
-                refreshDirectory(source, prefix);
-                ended.countDown();
-            });
-        });
+        lagMonitor
+                .selectProbeTarget(source, rootAgeMillis)
+                .ifPresent(mirror -> comparisonEnded = startTask(() -> compareRoots(source, root, mirror)));
+        cache.claimDueRefresh(selector.getRegion())
+                .ifPresent(prefix -> refreshEnded = startTask(() -> refreshDirectory(source, prefix)));
     }
 
-    /** Waits for a running refresh, which a short-lived process would otherwise never complete. */
-    void awaitRefresh(Duration timeout) {
+    /** Waits up to {@code timeout} for each task that a short-lived process would otherwise never complete. */
+    void awaitTasks(Duration timeout) {
+        var _ = Uninterruptibles.awaitUninterruptibly(comparisonEnded, timeout);
         var _ = Uninterruptibles.awaitUninterruptibly(refreshEnded, timeout);
     }
 
+    private CountDownLatch startTask(Runnable task) {
+        CountDownLatch ended = new CountDownLatch(1);
+        executor.execute(() -> {
+            task.run();
+            ended.countDown();
+        });
+        return ended;
+    }
+
     private void probeMirror(NodeAddress mirror) {
-        try {
+        runProbe(mirror, () -> {
             var _ = readRange(mirror, PROBE_RANGE);
             selector.recordSuccess(mirror);
+        });
+    }
+
+    /** A slightly newer root does not raise the floor: after the origin stops, only a dishonest mirror may have it. */
+    private void compareRoots(NodeAddress source, SignedRoot root, NodeAddress other) {
+        runProbe(other, () -> {
+            QueryTask task = taskFactory.apply(Query.of(PROBE_RANGE));
+            VerifiedAnswer answer = task.fetchResponse(other, COMPARISON_TIMEOUT);
+            long lagMillis =
+                    answer.root().header().timestampMillis() - root.header().timestampMillis();
+            if (lagMillis <= LagMonitor.MAX_LAG.toMillis()) {
+                lagMonitor.recordEqualAge();
+            } else if (task.acceptResponse(other, answer)) {
+                lagMonitor.replaceMirror(source, other);
+            }
+        });
+    }
+
+    private void runProbe(NodeAddress mirror, Probe probe) {
+        try {
+            probe.run();
         } catch (AttemptException e) {
             selector.recordFailure(mirror, e);
         } catch (IOException | InterruptedException e) {

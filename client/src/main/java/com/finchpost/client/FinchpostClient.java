@@ -15,6 +15,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Given a shared {@link NetworkProfile} and a transport, an idle client has no thread and no copy of the node list.
  */
 public final class FinchpostClient implements Closeable {
-    private static final Duration REFRESH_DRAIN_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration MAINTENANCE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final @Nullable EventLoops ownedEventLoops;
@@ -115,7 +116,7 @@ public final class FinchpostClient implements Closeable {
     /** Fails pending lookups, closes the connections and stores the penalties. The floor is already durable. */
     @Override
     public void close() throws IOException {
-        maintenance.awaitRefresh(REFRESH_DRAIN_TIMEOUT);
+        maintenance.awaitTasks(MAINTENANCE_DRAIN_TIMEOUT);
         executor.shutdownNow();
         try (ownedEventLoops;
                 transport) {
@@ -144,8 +145,9 @@ public final class FinchpostClient implements Closeable {
         SearchPlan plan = searchContext.planSearch();
         time.renewIfDue(plan);
         var winner = new HedgedSearch<>(searchContext, Purpose.LOOKUP, plan, createTask(tree, query)).run();
-        maintenance.startDueTasks(winner.node());
-        return new QueryResult(winner.response().root(), winner.response().results(), winner.node());
+        SignedRoot root = winner.response().root();
+        maintenance.startDueTasks(winner.node(), root, time.measureAgeMillis(root));
+        return new QueryResult(root, winner.response().results(), winner.node());
     }
 
     private QueryTask createTask(TreeId tree, Query query) {

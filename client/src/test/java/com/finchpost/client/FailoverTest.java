@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FailoverTest {
     /** For tests that count requests, which a hedge on a busy machine would add to. */
-    private static final RacePolicy NO_HEDGING = new RacePolicy(2, 2, 1000);
+    private static final RacePolicy NO_HEDGING = new RacePolicy(1, 2, 1000);
 
     private final FakeNetwork network = new FakeNetwork();
 

@@ -84,9 +84,10 @@ final class FakeNetwork {
     final Node origin = addNode("origin", "near");
     private final Map<RecordKey, Bytes> records = new HashMap<>();
     private final Map<RecordKey, Bytes> directory = new HashMap<>();
+    private ReferenceTree directoryTree;
     private volatile TestNetwork keys = TestNetwork.create();
     private final List<TrustRoot> trustRoots = new CopyOnWriteArrayList<>(List.of(keys.trustRoot()));
-    private volatile Version latest;
+    volatile Version latest;
     volatile long timeOffsetMillis;
 
     private final DeviceClock clock;
@@ -116,13 +117,16 @@ final class FakeNetwork {
         var entry = new DirectoryEntry(
                 node.id(), node.region(), node.url(), 1, DirectoryEntry.Status.ONLINE, "", "", 1, List.of(0));
         ReferenceTree.applyMutation(directory, entry.toMutation(DirectoryEntry.MIRROR_PARTITION));
+        directoryTree = null;
     }
 
     /** Signs {@code version}, in which the score of {@link #COMPANY} is {@code "score <version>"}. */
     Version publishScore(long version) {
         putRecord(COMPANY, "score", "score " + version);
         var data = new ReferenceTree(4, records);
-        var directoryTree = new ReferenceTree(0, directory);
+        if (directoryTree == null) {
+            directoryTree = new ReferenceTree(0, directory);
+        }
         latest = new Version(keys.signRoot(version, readTime(), data, directoryTree.getRoot()), data, directoryTree);
         return latest;
     }

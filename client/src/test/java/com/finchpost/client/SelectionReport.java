@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /** Prints the simulated waits and costs that journal/failover.md and journal/tail-latency.md quote. */
 final class SelectionReport {
@@ -15,15 +16,17 @@ final class SelectionReport {
 
     private static final List<String> LOST_REGION = REGIONS.subList(0, 1);
 
-    private final int mirrorsPerRegion;
+    private final Pattern rowFilter;
+    private int mirrorsPerRegion = 175;
+    private int clientCount = 2000;
 
-    private SelectionReport(int mirrorsPerRegion) {
-        this.mirrorsPerRegion = mirrorsPerRegion;
+    private SelectionReport(Pattern rowFilter) {
+        this.rowFilter = rowFilter;
     }
 
-    /** The optional argument is the number of mirrors per region. */
+    /** The optional argument is a regular expression that selects scenarios by name. */
     static void main(String[] arguments) {
-        new SelectionReport(arguments.length == 0 ? 175 : Integer.parseInt(arguments[0])).printTable();
+        new SelectionReport(Pattern.compile(arguments.length == 0 ? "" : arguments[0])).printTable();
     }
 
     private void printTable() {
@@ -46,6 +49,23 @@ final class SelectionReport {
             fleet.origins.forEach(origin -> origin.behavior = FakeNetwork.REFUSING);
             clients.runOneLookupEach();
         });
+        mirrorsPerRegion = 20;
+        printLoss("160 mirrors, restart", LOST_REGION, LOST_REGION, true);
+        // 134 lookups/s for each honest mirror.
+        mirrorsPerRegion = 10;
+        clientCount = 5800;
+        for (int shedDelayMillis : List.of(50, 200)) {
+            for (double requestMillis : List.of(3.0, 4.0, 5.0)) {
+                printRow(
+                        "cpu %.2f ms, shed at %d ms".formatted(requestMillis, shedDelayMillis),
+                        REGIONS,
+                        (fleet, clients) -> {
+                            fleet.limitMirrorProcessors(
+                                    new SimulatedProcessor.Settings(requestMillis, shedDelayMillis));
+                            clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 12_000);
+                        });
+            }
+        }
     }
 
     private void printLoss(String name, List<String> clientRegions, List<String> lostRegions, boolean restart) {
@@ -65,9 +85,11 @@ final class SelectionReport {
 
     private void printRow(
             String name, List<String> clientRegions, BiConsumer<SimulatedFleet, SimulatedPopulation> scenario) {
+        if (!rowFilter.matcher(name).find()) {
+            return;
+        }
         var fleet = new SimulatedFleet(mirrorsPerRegion, 1);
-        fleet.signVersions(2, Long.MAX_VALUE);
-        var clients = new SimulatedPopulation(fleet, clientRegions, 2000);
+        var clients = new SimulatedPopulation(fleet, clientRegions, clientCount);
         scenario.accept(fleet, clients);
         IO.println("%-27s %5.0f %5.0f %5.0f %6.2f%% %6.2f%% %6.2f%% %8.2f %8.3f %10.3f %15.3f"
                 .formatted(

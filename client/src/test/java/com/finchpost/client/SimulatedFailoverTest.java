@@ -3,13 +3,105 @@ package com.finchpost.client;
 import static com.finchpost.client.SimulatedFleet.REGIONS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.directory.NodeAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Waits and costs of the selection policy. Time is virtual, so the results do not depend on the machine. */
 class SimulatedFailoverTest {
+    private static final List<String> FIRST_REGION = REGIONS.subList(0, 1);
+
     private SimulatedFleet fleet;
     private SimulatedPopulation clients;
+
+    @Test
+    void steadyTrafficMeetsTheTargetWithFewHandshakes() {
+        startFleet(175, REGIONS, 80);
+        clients.runTraffic(1, 50_000);
+        assertThat(clients.computeWaitMillis(99)).isLessThan(300);
+        assertThat(clients.computeWaitMillis(99, SimulatedPopulation.ClientClass.WARM))
+                .isLessThan(100);
+        // Cold and new clients, 12% of the lookups, need at least one each.
+        assertThat(clients.computePerLookup(fleet.handshakeCount)).isBetween(0.1, 0.16);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"20, false", "20, true", "175, false", "175, true"})
+    void clientsOfALostRegionReachAnotherWithinASecond(int mirrorsPerRegion, boolean restart) {
+        startFleet(mirrorsPerRegion, FIRST_REGION, 100);
+        fleet.silenceRegions(FIRST_REGION);
+        if (restart) {
+            clients.restartClients();
+        }
+        clients.runOneLookupEach();
+        assertThat(clients.computeWaitMillis(92)).isLessThan(1000);
+        assertThat(clients.computePerLookup(fleet.handshakeCount)).isLessThan(3);
+        assertThat(clients.computeOriginShare()).isZero();
+        clients.runOneLookupEach();
+        assertThat(clients.computeWaitMillis(92)).isLessThan(200);
+        assertThat(clients.computePerLookup(fleet.handshakeCount)).isLessThan(0.1);
+    }
+
+    @Test
+    void concurrentLookupsInALostRegionShareTheirHandshakes() {
+        startFleet(175, FIRST_REGION, 50);
+        fleet.silenceRegions(FIRST_REGION);
+        clients.runConcurrentLookups(8);
+        assertThat(clients.computeWaitMillis(90)).isLessThan(1200);
+        assertThat(fleet.handshakeCount).isLessThan(3 * 50);
+    }
+
+    @Test
+    void originAnswersInAboutTwoSecondsWhenEveryMirrorIsSilent() {
+        startFleet(175, REGIONS, 80);
+        fleet.silenceRegions(REGIONS);
+        clients.runOneLookupEach();
+        assertThat(clients.computeOriginShare()).isEqualTo(1);
+        assertThat(clients.computeWaitMillis(99)).isLessThan(2500);
+    }
+
+    @Test
+    void clientsLeaveAFrozenMirrorForANearbyOne() {
+        startFleet(20, FIRST_REGION, 100);
+        NodeAddress frozen = clients.outcomes.getFirst().page().servedBy();
+        fleet.network.mirrors.stream()
+                .filter(mirror -> mirror.address.equals(frozen))
+                .forEach(mirror -> mirror.freezeAt(fleet.network.latest));
+        runLookupsFor(5_000);
+        assertThat(clients.outcomes)
+                .anyMatch(outcome -> outcome.page().servedBy().equals(frozen));
+        runLookupsFor(25_000);
+        assertThat(clients.outcomes)
+                .extracting(outcome -> outcome.page().servedBy())
+                .doesNotContain(frozen)
+                .allMatch(mirror -> FIRST_REGION.contains(mirror.region()));
+    }
+
+    @Test
+    void clientsLeaveARegionWhoseMirrorsAllLag() {
+        startFleet(20, FIRST_REGION, 20);
+        FakeNetwork.Version last = fleet.network.latest;
+        fleet.listMirrorsIn(FIRST_REGION).forEach(mirror -> mirror.pinnedVersion = last);
+        runLookupsFor(150_000);
+        assertThat(clients.outcomes)
+                .allMatch(outcome -> outcome.page().version() > last.root().getVersion());
+    }
+
+    @Test
+    void agingRootsOfAStoppedOriginCauseFewRequestsAndNoWait() {
+        startFleet(20, FIRST_REGION, 20);
+        fleet.signsVersions = false;
+        long requestCount = 0;
+        int roundCount = 200;
+        for (int round = 0; round < roundCount; round++) {
+            clients.runOneLookupEach();
+            requestCount += fleet.requestCount;
+            assertThat(clients.computeWaitMillis(100)).isLessThan(300);
+        }
+        assertThat(clients.computePerLookup(requestCount) / roundCount).isBetween(1.01, 1.07);
+    }
 
     @Test
     void originThatClosesConnectionsIsBackedOff() {
@@ -43,9 +135,16 @@ class SimulatedFailoverTest {
         assertThat(clients.computePerLookup(fleet.handshakeCount)).isEqualTo(2);
     }
 
+    /** Every client makes about one lookup per second. */
+    private void runLookupsFor(long durationMillis) {
+        long endMillis = fleet.time.readTimerMillis() + durationMillis;
+        while (fleet.time.readTimerMillis() < endMillis) {
+            clients.runOneLookupEach();
+        }
+    }
+
     private void startFleet(int mirrorsPerRegion, List<String> clientRegions, int clientCount) {
         fleet = new SimulatedFleet(mirrorsPerRegion, 1);
-        fleet.signVersions(2, Long.MAX_VALUE);
         clients = new SimulatedPopulation(fleet, clientRegions, clientCount);
     }
 }

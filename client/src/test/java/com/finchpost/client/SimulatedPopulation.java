@@ -55,8 +55,14 @@ final class SimulatedPopulation {
 
     /** Replaces {@link #outcomes} and the fleet's counters with those of one lookup per client. */
     void runOneLookupEach() {
+        runConcurrentLookups(1);
+    }
+
+    void runConcurrentLookups(int countPerClient) {
         resetResults();
-        devices.forEach(device -> startLookup(device, ClientClass.WARM));
+        for (int index = 0; index < countPerClient; index++) {
+            devices.forEach(device -> startLookup(device, ClientClass.WARM));
+        }
         awaitLookups();
     }
 

@@ -20,7 +20,7 @@ public final class PolicyBenchmark {
     public enum Variant {
         DEFAULT,
         KNOWN_REGION,
-        COLD_RACE_1,
+        COLD_RACE_2,
         COLD_RACE_3,
         REGION_RACE_1,
         REGION_RACE_3,
@@ -57,7 +57,7 @@ public final class PolicyBenchmark {
         SimulatedClient.Factory variantClients = switch (variant) {
             case DEFAULT -> clients;
             case KNOWN_REGION -> clients.withOptions((builder, index) -> builder.region(fleet.getClientRegion(index)));
-            case COLD_RACE_1 -> applyPolicy(clients, new RacePolicy(1, base.regionWidth(), 1));
+            case COLD_RACE_2 -> applyPolicy(clients, new RacePolicy(2, base.regionWidth(), 1));
             case COLD_RACE_3 -> applyPolicy(clients, new RacePolicy(3, base.regionWidth(), 1));
             case REGION_RACE_1 -> applyPolicy(clients, new RacePolicy(base.coldWidth(), 1, 1));
             case REGION_RACE_3 -> applyPolicy(clients, new RacePolicy(base.coldWidth(), 3, 1));

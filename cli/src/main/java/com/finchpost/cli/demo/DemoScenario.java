@@ -13,7 +13,6 @@ import com.finchpost.harness.cluster.MirrorAttempt;
 import com.finchpost.harness.cluster.Polling;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
-import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
@@ -48,7 +47,7 @@ final class DemoScenario {
 
     void runSteps() throws IOException, InterruptedException {
         String company = dataset.getCompany(0);
-        try (FinchpostClient client = FinchpostClient.builder(omitFrozenMirrors(cluster.getClientConfig()))
+        try (FinchpostClient client = FinchpostClient.builder(cluster.getClientConfig())
                 .stateFile(stateFile)
                 .build()) {
             output.println("\n1. A verified score and page of reviews");
@@ -66,15 +65,6 @@ final class DemoScenario {
                 queryFaultyMirror(mirror, company);
             }
         }
-    }
-
-    /** A client that starts on a frozen mirror may accept its root, and so miss the takedown, until that root expires. */
-    private ClientConfig omitFrozenMirrors(ClientConfig config) {
-        return config.withNodes(
-                config.origins(),
-                config.mirrors().stream()
-                        .filter(mirror -> cluster.getNode(mirror.id()).behavior() != Behavior.FREEZE)
-                        .toList());
     }
 
     private void takeDownReview(FinchpostClient client, String company, String key)

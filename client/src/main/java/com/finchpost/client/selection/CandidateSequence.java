@@ -2,7 +2,6 @@ package com.finchpost.client.selection;
 
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,14 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One pass over the mirrors in the candidate order, drawn lazily: most searches need only one. Not thread-safe. */
 final class CandidateSequence {
-    /** The candidates drawn from the own region before others are, and the period of own-region draws afterwards. */
+    /** The candidates drawn from the own region before others are. */
     private static final int OWN_REGION_COUNT = 6;
 
-    private static final int NEARBY_COUNT_IN_BLACKOUT = 3;
+    /** The period of own-region draws afterwards. */
+    private static final int OWN_REGION_PERIOD = 8;
 
     private final NodeSelector selector;
     private final int maxMirrorCount;
     private final Set<String> takenUrls = new HashSet<>();
+    private final Set<String> takenRegions = new HashSet<>();
     private int lastNearbyNumber = OWN_REGION_COUNT;
     private int nextRegionIndex;
 
@@ -43,7 +44,7 @@ final class CandidateSequence {
     /** Returns at most one mirror to try instead of {@code failed}. An early failure suggests that its region is near. */
     List<NodeAddress> takeReplacement(NodeAddress failed) {
         if (selector.getRegion() == null && takenUrls.size() < maxMirrorCount) {
-            NodeAddress mirror = drawHealthy(selector.getDirectory().getMirrorsIn(failed.region()));
+            NodeAddress mirror = drawHealthy(failed.region());
             if (mirror != null) {
                 markTaken(mirror);
                 return List.of(mirror);
@@ -54,6 +55,7 @@ final class CandidateSequence {
 
     void markTaken(NodeAddress mirror) {
         takenUrls.add(mirror.url());
+        takenRegions.add(mirror.region());
     }
 
     /** Makes {@code mirror} a candidate again, because its attempt was cancelled without an outcome. */
@@ -61,8 +63,9 @@ final class CandidateSequence {
         takenUrls.remove(mirror.url());
     }
 
+    /** Leaves the own region after one more candidate. */
     void includeOtherRegions() {
-        lastNearbyNumber = NEARBY_COUNT_IN_BLACKOUT;
+        lastNearbyNumber = Math.min(lastNearbyNumber, takenUrls.size() + 1);
     }
 
     boolean hasRemainingPreferred() {
@@ -84,15 +87,14 @@ final class CandidateSequence {
                 return mirror;
             }
         }
-        Collection<NodeAddress> allMirrors = selector.getDirectory().getMirrors();
-        if (allMirrors.isEmpty()) {
+        if (selector.getDirectory().getMirrors().isEmpty()) {
             return null;
         }
         NodeAddress mirror = drawByRegion();
         if (mirror == null) {
-            mirror = drawHealthy(allMirrors);
+            mirror = drawHealthy(null);
         }
-        return mirror != null ? mirror : selector.drawByWeight(allMirrors, this::isRemaining);
+        return mirror != null ? mirror : selector.drawCandidate(null, this::isRemaining);
     }
 
     private @Nullable NodeAddress drawByRegion() {
@@ -100,21 +102,26 @@ final class CandidateSequence {
         String region = selector.getRegion();
         if (region == null) {
             List<String> regions = directory.getRegions();
-            return drawHealthy(directory.getMirrorsIn(regions.get(nextRegionIndex++ % regions.size())));
+            return drawHealthy(regions.get(nextRegionIndex++ % regions.size()));
         }
         int candidateNumber = takenUrls.size() + 1;
         boolean hasFailedOver = selector.listPreferred().stream()
                 .limit(1)
                 .anyMatch(first -> !first.region().equals(region));
-        if ((!hasFailedOver && candidateNumber <= lastNearbyNumber) || candidateNumber % OWN_REGION_COUNT == 0) {
-            return drawHealthy(directory.getMirrorsIn(region));
+        if (candidateNumber <= lastNearbyNumber
+                ? !hasFailedOver
+                : (candidateNumber - lastNearbyNumber) % OWN_REGION_PERIOD == 0) {
+            return drawHealthy(region);
         }
-        return selector.drawByWeight(
-                directory.getMirrors(), mirror -> !mirror.region().equals(region) && isHealthyAndRemaining(mirror));
+        // Each region is asked once before any is asked again, because several may be lost.
+        takenRegions.add(region);
+        Set<String> excludedRegions = takenRegions.containsAll(directory.getRegions()) ? Set.of(region) : takenRegions;
+        return selector.drawCandidate(
+                null, mirror -> !excludedRegions.contains(mirror.region()) && isHealthyAndRemaining(mirror));
     }
 
-    private @Nullable NodeAddress drawHealthy(Collection<NodeAddress> mirrors) {
-        return selector.drawByWeight(mirrors, this::isHealthyAndRemaining);
+    private @Nullable NodeAddress drawHealthy(@Nullable String region) {
+        return selector.drawCandidate(region, this::isHealthyAndRemaining);
     }
 
     private boolean isHealthyAndRemaining(NodeAddress mirror) {

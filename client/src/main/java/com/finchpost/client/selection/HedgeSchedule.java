@@ -25,17 +25,38 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
         return hedgeCount;
     }
 
+    /** Returns whether the hedge that is due waits for the response on a connection that has just been established. */
+    final boolean tryPostponeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
+        long responseDueMillis = unanswered.lastConnectStartMillis() + plan.coldResponseMillis();
+        if (hedgeCount >= EARLY_HEDGE_COUNT || unanswered.newConnectionCount() == 0 || nowMillis >= responseDueMillis) {
+            return false;
+        }
+        dueMillis = responseDueMillis;
+        return true;
+    }
+
+    final void restartDelay(long nowMillis) {
+        dueMillis = nowMillis + plan.firstHedgeMillis();
+    }
+
     /** Returns the size of the hedge that is due, and schedules the next. */
     final int takeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
         hedgeCount++;
-        long minIntervalMillis = hedgeCount >= EARLY_HEDGE_COUNT ? MIN_LATE_INTERVAL_MILLIS : 0;
-        dueMillis = nowMillis + Math.max(plan.coldResponseMillis(), minIntervalMillis);
+        dueMillis = nowMillis
+                + (hedgeCount < EARLY_HEDGE_COUNT
+                        ? plan.firstHedgeMillis()
+                        : Math.max(plan.coldResponseMillis(), MIN_LATE_INTERVAL_MILLIS));
         return sizeHedge(nowMillis, unanswered);
     }
 
-    /** Returns whether several mirrors have been asked before the hedge just taken, and none has completed a handshake. */
-    final boolean suspectsBlackout(PendingAttempts.Unanswered unanswered) {
-        return (hedgeCount > 1 || plan.firstNodes().size() > 1) && unanswered.newConnectionCount() == 0;
+    /** Returns whether the hedge just taken goes to other regions. */
+    boolean suspectsBlackout() {
+        return false;
+    }
+
+    /** Returns whether so many mirrors have been silent that the origin's turn comes early. */
+    boolean suspectsTotalBlackout() {
+        return false;
     }
 
     abstract int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered);

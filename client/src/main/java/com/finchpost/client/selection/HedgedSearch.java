@@ -129,8 +129,6 @@ public final class HedgedSearch<R> {
         plan.firstNodes().forEach(this::startAttempt);
         if (plan.firstNodes().isEmpty()) {
             origins.advanceFirstRequest(0);
-        } else if (context.hasOriginShortcut()) {
-            origins.advanceFirstRequest(plan.firstHedgeMillis() + plan.coldResponseMillis());
         }
     }
 
@@ -154,9 +152,15 @@ public final class HedgedSearch<R> {
 
     private void startHedge(long nowMillis) {
         PendingAttempts.Unanswered unanswered = pending.countUnanswered(nowMillis);
+        if (hedges.tryPostponeHedge(nowMillis, unanswered)) {
+            return;
+        }
         int size = hedges.takeHedge(nowMillis, unanswered);
-        if (hedges.suspectsBlackout(unanswered)) {
+        if (hedges.suspectsBlackout()) {
             candidates.includeOtherRegions();
+        }
+        if (hedges.suspectsTotalBlackout() || (hedges.getHedgeCount() > 1 && context.hasOriginShortcut())) {
+            origins.advanceFirstRequest(nowMillis);
         }
         // A concurrent lookup may have found a working mirror.
         if (size == 0
@@ -252,6 +256,7 @@ public final class HedgedSearch<R> {
             // The device may have been offline until now, so earlier failures do not count towards the fallback.
             failures = new FailureSummary();
             completedPassCount = 0;
+            hedges.restartDelay(getElapsedMillis());
             candidates.restartPass();
             endRegionRace(node, getElapsedMillis());
         }
@@ -268,7 +273,7 @@ public final class HedgedSearch<R> {
         }
         racingRegions = false;
         if (purpose == Purpose.LOOKUP) {
-            selector.learnRegion(responder.region(), responseMillis > plan.firstHedgeMillis());
+            selector.learnRegion(responder.region(), responseMillis > plan.coldResponseMillis());
         }
         pending.cancelAttempts(node ->
                         selector.getDirectory().isMirror(node) && !node.region().equals(responder.region()))
@@ -282,7 +287,14 @@ public final class HedgedSearch<R> {
         }
         context.recordWinner(winner.node());
         selector.recordSuccess(winner.node());
-        selector.recordLatency(responseTime, winner.wasConnected());
+        if (selector.getDirectory().isMirror(winner.node())) {
+            long overdueMillis = pending.stream()
+                    .filter(Attempt::wasConnected)
+                    .mapToLong(loser -> getElapsedMillis() - loser.startMillis())
+                    .max()
+                    .orElse(0);
+            selector.recordLatency(winner.node(), responseTime, winner.wasConnected(), overdueMillis);
+        }
         pending.stream()
                 .filter(loser -> loser.hedgeNumber() < winner.hedgeNumber()
                         || (loser.hedgeNumber() == winner.hedgeNumber()

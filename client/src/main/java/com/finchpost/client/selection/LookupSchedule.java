@@ -5,10 +5,20 @@ package com.finchpost.client.selection;
  * the client's retry budget or its one permit (journal/failover.md).
  */
 final class LookupSchedule extends HedgeSchedule {
-    private static final int BLACKOUT_HEDGE_SIZE = 6;
+    /** With 28% of the mirrors silent or faulty, one of 3 answers in 98% of the cases. */
+    static final int REMOTE_HEDGE_SIZE = 3;
+
+    /** Includes one nearby mirror, in case only the client's connections have died. */
+    private static final int BLACKOUT_HEDGE_SIZE = REMOTE_HEDGE_SIZE + 1;
+
+    /** Two such hedges. They ask 7 distant mirrors, which all fail for one client in 7,000 unless all regions are lost. */
+    private static final int TOTAL_BLACKOUT_ATTEMPT_COUNT = 2 * BLACKOUT_HEDGE_SIZE;
 
     /** From this time, hedges double until they cover every mirror. */
     static final long SWEEP_START_MILLIS = 10_000;
+
+    /** For this time, a search without any response or handshake waits for the winner of the one with the permit. */
+    private static final long MAX_FOLLOWING_MILLIS = 2_000;
 
     private static final int MAX_SWEEP_SIZE = 64;
 
@@ -20,12 +30,18 @@ final class LookupSchedule extends HedgeSchedule {
     /** A new connection counts twice, and one is necessary, because the old ones may have died together. */
     private static final int CONGESTED_UNANSWERED_COUNT = 4;
 
+    /** Allows a third handshake, because two stalling mirrors are not rare. */
+    private static final int LATE_CONGESTED_UNANSWERED_COUNT = 5;
+
     private static final int CONGESTED_BUSY_COUNT = 2;
     private static final int NEW_MIRROR_HEDGE_PERIOD = 5;
 
     private final SearchContext context;
+    private final long initialWinnerCount;
     private boolean holdsPermit;
-    private boolean sentBlackoutHedge;
+    private boolean blackout;
+    private boolean totalBlackout;
+    private int blackoutAttemptCount;
     private int busyCount;
     private int unbudgetedCount;
     private int sweepSize = 1;
@@ -33,19 +49,39 @@ final class LookupSchedule extends HedgeSchedule {
     LookupSchedule(SearchContext context, SearchPlan plan) {
         super(plan);
         this.context = context;
+        initialWinnerCount = context.winnerCount.get();
         context.retryBudget.recordSearch();
     }
 
     @Override
     int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
-        if (unanswered.newConnectionCount() > 0
-                && unanswered.count() + unanswered.newConnectionCount() >= CONGESTED_UNANSWERED_COUNT) {
+        boolean isEarly = getHedgeCount() <= EARLY_HEDGE_COUNT;
+        boolean hasHandshake = unanswered.newConnectionCount() > 0;
+        boolean isBusy = busyCount >= CONGESTED_BUSY_COUNT;
+        boolean isSilent =
+                getHedgeCount() > 1 && !hasHandshake && !isBusy && context.winnerCount.get() == initialWinnerCount;
+        if (isSilent && nowMillis < MAX_FOLLOWING_MILLIS && !tryAcquirePermit()) {
+            restartDelay(nowMillis);
             return 0;
         }
-        if (getHedgeCount() <= EARLY_HEDGE_COUNT) {
-            return busyCount >= CONGESTED_BUSY_COUNT
-                    ? 0
-                    : context.retryBudget.withdrawAttempts(sizeEarlyHedge(unanswered));
+        // A race between regions has already asked distant mirrors.
+        blackout =
+                isSilent && blackoutAttemptCount + context.selector.countRacedRegions() < TOTAL_BLACKOUT_ATTEMPT_COUNT;
+        totalBlackout = isSilent && !blackout && getHedgeCount() > EARLY_HEDGE_COUNT + 1;
+        if (hasHandshake
+                && unanswered.count() + unanswered.newConnectionCount()
+                        >= (isEarly ? CONGESTED_UNANSWERED_COUNT : LATE_CONGESTED_UNANSWERED_COUNT)) {
+            return 0;
+        }
+        if (blackout) {
+            int size = context.retryBudget.withdrawAttempts(BLACKOUT_HEDGE_SIZE);
+            blackoutAttemptCount += size;
+            if (size > 0) {
+                return size;
+            }
+        }
+        if (isEarly) {
+            return isBusy || isSilent ? 0 : context.retryBudget.withdrawAttempts(sizeEarlyHedge());
         }
         if (!tryAcquirePermit()) {
             return context.retryBudget.withdrawAttempts(1);
@@ -54,6 +90,16 @@ final class LookupSchedule extends HedgeSchedule {
             sweepSize = Math.min(2 * sweepSize, MAX_SWEEP_SIZE);
         }
         return sweepSize;
+    }
+
+    @Override
+    boolean suspectsBlackout() {
+        return blackout;
+    }
+
+    @Override
+    boolean suspectsTotalBlackout() {
+        return totalBlackout;
     }
 
     @Override
@@ -86,15 +132,11 @@ final class LookupSchedule extends HedgeSchedule {
         }
     }
 
-    private int sizeEarlyHedge(PendingAttempts.Unanswered unanswered) {
-        int size = getHedgeCount() == 1
-                ? Math.max(plan.firstHedgeSize(), context.selector.countRacedRegions())
-                : (unanswered.newConnectionCount() > 0 ? 1 : 2);
-        if (!sentBlackoutHedge && suspectsBlackout(unanswered)) {
-            sentBlackoutHedge = true;
-            return Math.max(size, BLACKOUT_HEDGE_SIZE);
+    private int sizeEarlyHedge() {
+        if (getHedgeCount() > 1) {
+            return 1;
         }
-        return size;
+        return Math.max(plan.firstHedgeSize(), context.selector.countRacedRegions());
     }
 
     private boolean tryAcquirePermit() {

@@ -1,7 +1,8 @@
 package com.finchpost.client.selection;
 
 import com.finchpost.protocol.directory.NodeAddress;
-import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -9,12 +10,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Every node address that a client knows. Immutable, so that clients can share one. Nodes are identified by URL. */
 public final class NodeDirectory {
     private final List<NodeAddress> origins;
     private final Map<String, NodeAddress> mirrorsByUrl;
-    private final ImmutableListMultimap<String, NodeAddress> mirrorsByRegion;
+    private final ImmutableMap<String, WeightedMirrors> mirrorsByRegion;
+    private final WeightedMirrors allMirrors;
     private final Set<String> inactiveUrls;
 
     /**
@@ -24,8 +27,10 @@ public final class NodeDirectory {
      */
     public NodeDirectory(Collection<NodeAddress> origins, Collection<NodeAddress> mirrors, Set<String> inactiveUrls) {
         this.origins = List.copyOf(indexByUrl(origins).values());
-        this.mirrorsByUrl = indexByUrl(mirrors);
-        this.mirrorsByRegion = Multimaps.index(mirrorsByUrl.values(), NodeAddress::region);
+        this.mirrorsByUrl = ImmutableMap.copyOf(indexByUrl(mirrors));
+        this.mirrorsByRegion = ImmutableMap.copyOf(Maps.transformValues(
+                Multimaps.index(getMirrors(), NodeAddress::region).asMap(), WeightedMirrors::new));
+        this.allMirrors = new WeightedMirrors(getMirrors());
         this.inactiveUrls = Set.copyOf(inactiveUrls);
     }
 
@@ -34,15 +39,16 @@ public final class NodeDirectory {
     }
 
     public Collection<NodeAddress> getMirrors() {
-        return mirrorsByRegion.values();
+        return mirrorsByUrl.values();
     }
 
     public Set<String> getInactiveUrls() {
         return inactiveUrls;
     }
 
-    List<NodeAddress> getMirrorsIn(String region) {
-        return mirrorsByRegion.get(region);
+    /** Returns every mirror if {@code region} is null. */
+    WeightedMirrors getMirrorsIn(@Nullable String region) {
+        return region == null ? allMirrors : mirrorsByRegion.getOrDefault(region, WeightedMirrors.EMPTY);
     }
 
     List<String> getRegions() {

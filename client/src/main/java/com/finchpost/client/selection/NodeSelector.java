@@ -3,7 +3,6 @@ package com.finchpost.client.selection;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -26,6 +25,10 @@ public final class NodeSelector {
     private static final long REGION_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
     private static final long PROBE_INTERVAL_MILLIS = 10_000;
     private static final long RACE_LIFETIME_MILLIS = 5_000;
+    private static final int MAX_RACER_COUNT = 32;
+
+    /** A mirror that answered this recently is too likely to be online for a race to be worth its handshake. */
+    private static final long RECENT_SUCCESS_MILLIS = Duration.ofMinutes(15).toMillis();
 
     final SearchRuntime runtime;
     private final @Nullable String configuredRegion;
@@ -38,9 +41,11 @@ public final class NodeSelector {
     private final PenaltyTable penalties = new PenaltyTable();
     private @Nullable String learnedRegion;
     private long regionExpiryMillis;
-    private List<NodeAddress> racers = List.of();
-    private long raceExpiryMillis;
+    private final List<NodeAddress> racers = new ArrayList<>();
+    private long raceExpiryMillis = Long.MIN_VALUE;
     private long nextProbeMillis = Long.MIN_VALUE;
+    private @Nullable String latencyRegion;
+    private long recentSuccessExpiryMillis = Long.MIN_VALUE;
     private double latencyMillis = INITIAL_LATENCY_MILLIS;
 
     public NodeSelector(
@@ -80,23 +85,25 @@ public final class NodeSelector {
 
     /** Plans a search. {@code isConnected} tests whether a base URL has an established connection. */
     public synchronized SearchPlan planSearch(Predicate<String> isConnected) {
-        long coldResponseMillis = computeHedgeDelay(COLD_ROUND_TRIPS + 1);
-        boolean regionKnown = getRegion() != null;
-        if (regionKnown
-                && !preferred.isEmpty()
-                && isConnected.test(preferred.getFirst().url())) {
-            boolean hasConnectedBackup =
-                    preferred.size() > 1 && isConnected.test(preferred.get(1).url());
-            return new SearchPlan(
-                    List.of(preferred.getFirst()),
-                    hasConnectedBackup && !isRemote(preferred.getFirst()) ? 1 : FIRST_HEDGE_SIZE,
-                    computeHedgeDelay(2),
-                    coldResponseMillis);
-        }
-
         int width = Math.max(
-                policy.coldWidth() + (preferred.isEmpty() ? 1 : 0), policy.regionWidth() * countRacedRegions());
-        return new SearchPlan(selectRacers(width), FIRST_HEDGE_SIZE, coldResponseMillis, coldResponseMillis);
+                policy.coldWidth() + (preferred.isEmpty() ? 2 : 1), policy.regionWidth() * countRacedRegions());
+        int firstHedgeSize = FIRST_HEDGE_SIZE;
+        if (getRegion() != null && !preferred.isEmpty()) {
+            boolean connected = isConnected.test(preferred.getFirst().url());
+            if (connected || clock.readMonotonicMillis() < recentSuccessExpiryMillis) {
+                width = connected ? 1 : policy.coldWidth();
+            }
+            if (isRemote(preferred.getFirst())) {
+                firstHedgeSize = LookupSchedule.REMOTE_HEDGE_SIZE;
+            } else if (width == 1) {
+                firstHedgeSize = 1;
+            }
+        }
+        return new SearchPlan(
+                new CandidateSequence(this, Integer.MAX_VALUE).takeMirrors(width),
+                firstHedgeSize,
+                computeHedgeDelay(COLD_ROUND_TRIPS - 1),
+                computeHedgeDelay(COLD_ROUND_TRIPS + 1));
     }
 
     /** Returns a mirror of the own region to probe, if the client is using another region and a probe is due. */
@@ -110,18 +117,19 @@ public final class NodeSelector {
             return Optional.empty();
         }
         nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
-        return Optional.ofNullable(drawByWeight(directory.getMirrorsIn(region), this::isHealthy));
+        return drawOtherMirror(region, preferred.getFirst());
     }
 
     /** Makes {@code node} preferred, unless it is an origin node or a demoted mirror. */
     public synchronized void recordSuccess(NodeAddress node) {
         long nowMillis = clock.readMonotonicMillis();
-        racers = List.of();
+        raceExpiryMillis = Long.MIN_VALUE;
         penalties.clearBackoff(node.url(), nowMillis);
         if (!directory.isMirror(node) || penalties.isPenalized(node.url(), nowMillis)) {
             return;
         }
         preferred.removeIf(other -> other.url().equals(node.url()) || (!isRemote(node) && isRemote(other)));
+        recentSuccessExpiryMillis = nowMillis + RECENT_SUCCESS_MILLIS;
         preferred.addFirst(node);
         preferred.sort(Comparator.comparing(this::isRemote));
         if (preferred.size() > PREFERRED_COUNT) {
@@ -162,11 +170,24 @@ public final class NodeSelector {
         latencyMillis = (double) state.latencyMillis();
         penalties.importPenalties(state.penalties(), directory, nowMillis, wallOffsetMillis);
         setPreferredUrls(state.preferredUrls());
+        latencyRegion = preferred.isEmpty() ? null : preferred.getFirst().region();
     }
 
-    synchronized void recordLatency(Duration responseTime, boolean wasConnected) {
+    /**
+     * Adds a sample to the average latency. A winner in another region than the last restarts the average.
+     *
+     * @param overdueMillis how long an open connection has kept the search waiting. Winners alone would understate an
+     *     overload, in which the client must hedge less.
+     */
+    synchronized void recordLatency(
+            NodeAddress winner, Duration responseTime, boolean wasConnected, long overdueMillis) {
         double sampleMillis = responseTime.toNanos() / 1e6 / (wasConnected ? 1 : COLD_ROUND_TRIPS);
-        latencyMillis += LATENCY_SAMPLE_WEIGHT * (sampleMillis - latencyMillis);
+        if (latencyRegion != null && !latencyRegion.equals(winner.region())) {
+            latencyMillis = sampleMillis;
+        } else {
+            latencyMillis += LATENCY_SAMPLE_WEIGHT * (Math.max(sampleMillis, (double) overdueMillis) - latencyMillis);
+        }
+        latencyRegion = winner.region();
     }
 
     /** Adopts {@code region}, that of the first mirror to respond, unless the region is already known. A slow
@@ -197,31 +218,35 @@ public final class NodeSelector {
                 && !penalties.isPenalized(node.url(), clock.readMonotonicMillis());
     }
 
-    /** Returns an eligible node with probability proportional to its weight, or null if none is eligible. */
-    @Nullable
-    NodeAddress drawByWeight(Collection<NodeAddress> nodes, Predicate<NodeAddress> isEligible) {
-        NodeAddress selected = null;
-        long totalWeight = 0;
-        for (NodeAddress node : nodes) {
-            if (isEligible.test(node)) {
-                totalWeight += node.weight();
-                if (totalWeight == 0 || runtime.getRandom().nextLong(totalWeight) < node.weight()) {
-                    selected = node;
-                }
-            }
-        }
-        return selected;
-    }
-
-    /** Lookups that start during an undecided race join its mirrors, so that they add no connections. */
-    private List<NodeAddress> selectRacers(int width) {
+    /**
+     * Returns an eligible mirror by weight, or null if there is none. Until one of them has a winner, concurrent
+     * searches draw the same mirrors, so that they share connections.
+     *
+     * @param region the mirror's region, or null for any
+     */
+    synchronized @Nullable NodeAddress drawCandidate(@Nullable String region, Predicate<NodeAddress> isEligible) {
         long nowMillis = clock.readMonotonicMillis();
-        racers = racers.stream().filter(this::isHealthy).toList();
-        if (racers.isEmpty() || nowMillis >= raceExpiryMillis) {
-            racers = new CandidateSequence(this, Integer.MAX_VALUE).takeMirrors(width);
+        if (nowMillis >= raceExpiryMillis) {
+            racers.clear();
             raceExpiryMillis = nowMillis + RACE_LIFETIME_MILLIS;
         }
-        return racers;
+        for (NodeAddress racer : racers) {
+            if ((region == null || region.equals(racer.region())) && isEligible.test(racer)) {
+                return racer;
+            }
+        }
+        NodeAddress mirror = directory.getMirrorsIn(region).drawMirror(isEligible, runtime.getRandom());
+        if (mirror != null && racers.size() < MAX_RACER_COUNT) {
+            racers.add(mirror);
+        }
+        return mirror;
+    }
+
+    /** Returns a healthy mirror of {@code region}, or of any region if that is null. */
+    Optional<NodeAddress> drawOtherMirror(@Nullable String region, NodeAddress excluded) {
+        return Optional.ofNullable(directory
+                .getMirrorsIn(region)
+                .drawMirror(mirror -> !mirror.url().equals(excluded.url()) && isHealthy(mirror), runtime.getRandom()));
     }
 
     private boolean isRemote(NodeAddress mirror) {

@@ -28,8 +28,9 @@ final class PendingAttempts {
      * The recent attempts that wait on an established connection.
      *
      * @param newConnectionCount those whose handshake has just shown that the node is alive
+     * @param lastConnectStartMillis when the last of those attempts started, or 0
      */
-    record Unanswered(long count, long newConnectionCount) {}
+    record Unanswered(long count, long newConnectionCount, long lastConnectStartMillis) {}
 
     private final SearchContext context;
     private final Map<String, Attempt> attemptsByUrl = new LinkedHashMap<>();
@@ -81,9 +82,12 @@ final class PendingAttempts {
         List<Attempt> connected = streamRecent(nowMillis)
                 .filter(attempt -> context.isConnected(attempt.node()))
                 .toList();
+        List<Attempt> newlyConnected =
+                connected.stream().filter(attempt -> !attempt.wasConnected()).toList();
         return new Unanswered(
                 connected.size(),
-                connected.stream().filter(attempt -> !attempt.wasConnected()).count());
+                newlyConnected.size(),
+                newlyConnected.isEmpty() ? 0 : newlyConnected.getLast().startMillis());
     }
 
     boolean hasRecentOriginAttempt(long nowMillis) {

@@ -3,6 +3,7 @@ package com.finchpost.client.selection;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** What all searches of one client share. Thread-safe. */
@@ -17,6 +18,8 @@ public final class SearchContext {
 
     /** Held by the one lookup that may search beyond the retry budget. The others follow it to its winner. */
     final Semaphore searchPermit = new Semaphore(1);
+
+    final AtomicLong winnerCount = new AtomicLong();
 
     private final Predicate<String> isConnected;
 
@@ -59,6 +62,7 @@ public final class SearchContext {
 
     /** A shortcut never extends itself, so a full search of the mirrors follows each one. */
     void recordWinner(NodeAddress winner) {
+        winnerCount.incrementAndGet();
         if (selector.getDirectory().isMirror(winner)) {
             originShortcutEndMillis = Long.MIN_VALUE;
         } else if (!hasOriginShortcut()) {

@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * How a search starts. A lookup and its time search use one plan, so that they share connections.
  *
- * @param firstHedgeMillis the delay before the first hedge
+ * @param firstHedgeMillis the time in which a healthy nearby mirror completes a handshake, or responds on an open connection
  * @param coldResponseMillis the time in which a healthy nearby mirror responds on a new connection
  */
 public record SearchPlan(

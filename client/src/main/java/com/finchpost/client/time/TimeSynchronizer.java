@@ -75,6 +75,11 @@ public final class TimeSynchronizer {
         bound.recordSignedTimestamp(root.header().keyEpoch(), root.header().timestampMillis());
     }
 
+    /** Returns an upper bound on the age of an accepted {@code root}. */
+    public long measureAgeMillis(SignedRoot root) {
+        return bound.millis() - root.header().timestampMillis();
+    }
+
     /** Blocks until the freshness of the authentic {@code root} from {@code node} can be judged, and returns the clock. */
     public InstantSource awaitClock(NodeAddress node, SignedRoot root) throws AttemptException, InterruptedException {
         observeRoot(root);
@@ -138,7 +143,6 @@ public final class TimeSynchronizer {
         }
 
         void awaitEnd(NodeAddress responder) throws InterruptedException {
-
             search.suggestNode(responder, true);
             ended.await();
         }
