@@ -150,6 +150,7 @@ final class Connector {
                 } else if (!endpoint.secure()) {
                     succeed(connected.channel(), true);
                 } else {
+                    startHandshake(connected.channel());
                     // The SslHandler's handshake timeout applies from here.
                     timeout.cancel(false);
                     tcpAttempt = null;
@@ -160,9 +161,10 @@ final class Connector {
         @Override
         protected void initChannel(Channel channel) {
             customizer.customize(channel, address);
-            if (!endpoint.secure()) {
-                return;
-            }
+        }
+
+        /** Called after the TCP handshake, because a race cancels most attempts before they need a TLS engine. */
+        private void startHandshake(Channel channel) {
             SslHandler handler = tls.createHandler(channel.alloc(), endpoint.host(), sessionKey);
             channel.pipeline().addLast(handler, CloseOnException.INSTANCE);
             handler.handshakeFuture().addListener(result -> {

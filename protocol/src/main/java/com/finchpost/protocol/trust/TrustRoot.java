@@ -11,9 +11,15 @@ import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** An offline-signed {@link TrustPolicy}, and the checks of everything that its keys sign. */
 public record TrustRoot(TrustPolicy policy, SignedNote note) {
+    /** The latest roots with a valid signature, indexed by version. Raced mirrors and concurrent clients repeat them. */
+    private static final AtomicReferenceArray<VerifiedRoot> VERIFIED_ROOTS = new AtomicReferenceArray<>(16);
+
+    private record VerifiedRoot(TrustPolicy policy, SignedRoot root) {}
+
     /** Signs {@code policy} with each of {@code offlineKeys}. More signatures can be added later, on other machines. */
     public static TrustRoot sign(TrustPolicy policy, List<SigningKey> offlineKeys) {
         TrustRoot root = new TrustRoot(policy, SignedNote.sign(policy.formatLines(), offlineKeys.getFirst()));
@@ -66,7 +72,12 @@ public record TrustRoot(TrustPolicy policy, SignedNote note) {
     }
 
     public void verifyRoot(SignedRoot root) throws VerificationException {
-        verifyOnlineSignature(root.header().networkId(), root.header().keyEpoch(), root.note());
+        int index = Math.floorMod(root.getVersion(), VERIFIED_ROOTS.length());
+        var candidate = new VerifiedRoot(policy, root);
+        if (!candidate.equals(VERIFIED_ROOTS.get(index))) {
+            verifyOnlineSignature(root.header().networkId(), root.header().keyEpoch(), root.note());
+            VERIFIED_ROOTS.set(index, candidate);
+        }
     }
 
     public void verifyManifest(VersionManifest manifest) throws VerificationException {

@@ -74,6 +74,18 @@ class AcceptanceRulesTest {
                 .isEqualTo(NETWORK.trustRoot());
     }
 
+    @Test
+    void verifiedRootIsRejectedWithAnotherSignatureOrTrustRoot() throws VerificationException {
+        VerifiedAnswer genuine = verifyVersion(NETWORK, 7, NOW);
+        TestNetwork forger = new TestNetwork(NETWORK.trustRoot(), RECOVERED.onlineKey());
+
+        for (int repetition = 0; repetition < 2; repetition++) {
+            assertThatThrownBy(() -> verifyVersion(forger, 7, NOW)).hasMessageContaining("0 trusted signatures");
+        }
+        assertThatThrownBy(() -> RECOVERED.trustRoot().verifyRoot(genuine.root()))
+                .hasMessage("key epoch is 1, expected 2");
+    }
+
     private VerifiedAnswer verifyVersion(TestNetwork signer, long version, long timestampMillis)
             throws VerificationException {
         return rules.verifyAnswer(
