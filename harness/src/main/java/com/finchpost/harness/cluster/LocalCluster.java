@@ -133,7 +133,7 @@ public final class LocalCluster implements Closeable {
                 awaitReady(ClusterNode.listIds(nodes));
             }
         } catch (IOException | RuntimeException e) {
-            killNodes(nodesById.keySet());
+            close();
             throw e;
         }
     }
@@ -249,11 +249,14 @@ public final class LocalCluster implements Closeable {
         return statuses.stream().map(CompletableFuture::join).toList();
     }
 
-    /** Kills every node. The directory stays, so the cluster can start again. */
+    /** Kills every node and deletes the restart markers, as a reboot does. The cluster can start again. */
     @Override
     public void close() throws IOException {
         killNodes(nodesById.keySet());
         getProbe().close();
+        for (ClusterNode origin : getOrigins()) {
+            getNodeDirectory(origin.id()).deleteRuntimeDirectory();
+        }
     }
 
     private boolean isReady(ClusterNode node) throws IOException {

@@ -4,6 +4,7 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.config.NodeFiles;
+import com.finchpost.origin.config.OriginConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +35,15 @@ public record NodeDirectory(Path clusterDirectory, String nodeId) {
     /** Returns the output of the process that is named after this node. */
     public Path getLogFile() {
         return getPath().resolve("process.log");
+    }
+
+    /** Deletes an origin node's directory on tmpfs, with its restart marker, as a reboot does. */
+    public void deleteRuntimeDirectory() throws IOException {
+        String directory =
+                OriginConfig.readFile(getOriginConfigFile()).cluster().runtimeDirectory();
+        if (directory != null) {
+            DurableFiles.deleteRecursively(Path.of(directory));
+        }
     }
 
     Path getPidFile() {
