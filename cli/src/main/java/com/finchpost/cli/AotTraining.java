@@ -18,8 +18,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The workloads from which {@code scripts/package} records the JVM's AOT caches. There are two, because a JVM loads
- * every class of its cache at start-up, and a short command needs few of a node's classes.
+ * The workloads from which {@code scripts/package} records the AOT caches of commands and of nodes. They are separate,
+ * because a JVM loads every class of its cache at start-up, and a short command needs few of a node's classes.
  */
 public final class AotTraining {
     private static final int RECORD_COUNT = 5000;

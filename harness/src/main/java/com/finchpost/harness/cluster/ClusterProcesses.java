@@ -55,6 +55,8 @@ final class ClusterProcesses {
                 System.getProperty("java.class.path")));
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(INHERITED_OPTION.asMatchPredicate())
+                .map(option ->
+                        node.role() == ClusterNode.Role.MIRROR ? option.replace("/node.aot", "/mirror.aot") : option)
                 .forEach(command::add);
         command.addAll(listSizeOptions(node));
         command.addAll(
@@ -123,8 +125,9 @@ final class ClusterProcesses {
                 .filter(other -> other.process().equals(node.process()))
                 .count();
         if (mirrorCount == 1) {
-            // The heap of `mirror run` in scripts/launch. One processor selects the serial collector.
-            return List.of("-Xms96m", "-Xmn32m", "-Xmx256m", "-XX:ActiveProcessorCount=1");
+            // The options of `mirror run` in scripts/launch. One processor selects the serial collector.
+            return List.of(
+                    "-Xms96m", "-Xmn32m", "-Xmx256m", "-XX:TrimNativeHeapInterval=5000", "-XX:ActiveProcessorCount=1");
         }
         return List.of(
                 "-Xms96m",

@@ -208,6 +208,10 @@ public final class RepairService implements AutoCloseable {
             writer = opened;
             replica.setCorruptionListener((_, _) -> requireNonNull(writer).reportStoreFailure());
             thread.start();
+            // Opening the store has started the compaction thread.
+            if (Runtime.getRuntime().availableProcessors() == 1) {
+                BackgroundThreads.lowerPriority(BackgroundThreads.NAMES);
+            }
         }
         return opened;
     }
