@@ -139,7 +139,9 @@ final class DiskScenarios {
         for (boolean includesLeader : List.of(false, true)) {
             run.awaitReadyOrigins();
             List<String> majority = run.declareFaulty(run.selectOrigins(run.getMinoritySize() + 1, includesLeader));
-            try (var _ = run.workload.getWriters().pauseOrderedWriters()) {
+            Writers writers = run.workload.getWriters();
+            // Without writes, a batch that the leader sends again has no new entry.
+            try (var _ = includesLeader ? writers.pauseOrderedWriters() : writers.pauseAllWriters()) {
                 for (String node : majority) {
                     run.setBreakpoint(node, Breakpoint.Location.FSYNC);
                 }

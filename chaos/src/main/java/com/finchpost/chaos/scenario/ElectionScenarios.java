@@ -57,7 +57,7 @@ final class ElectionScenarios {
         copyVoterDisk();
         Breakpoint firstWinner = stallWinner(leader, leaderMajority);
         restoreVoterDisk();
-        electChallenger();
+        electChallenger(challengerMajority);
         isolateAllNodes();
         reconnectLeader();
         firstWinner.releaseThreads();
@@ -69,10 +69,9 @@ final class ElectionScenarios {
         isolateAllNodes();
         proposals.releaseThreads();
         Breakpoint staleWinner = stallWinner(leader, leaderMajority);
-        electChallenger();
-        links.connectOnly(challenger, origins);
-        run.sleepSeconds(2, 3);
-        electChallenger();
+        // A vote request must depose it: an append would wait for the stalled thread, and suspend the election timer.
+        electChallenger(origins);
+        electChallenger(challengerMajority);
         isolateAllNodes();
         reconnectLeader();
         staleWinner.releaseThreads();
@@ -157,13 +156,13 @@ final class ElectionScenarios {
 
     private void commitAndForgetTerm() throws IOException, InterruptedException {
         copyVoterDisk();
-        electChallenger();
+        electChallenger(challengerMajority);
         restoreVoterDisk();
     }
 
     /** Returns when the challenger has had time to release roots. */
-    private void electChallenger() throws IOException, InterruptedException {
-        links.connectOnly(challenger, challengerMajority);
+    private void electChallenger(List<String> voters) throws IOException, InterruptedException {
+        links.connectOnly(challenger, voters);
         run.awaitStep(
                 () -> run.fetchStatus(challenger).filter(OriginStatus::leader).isPresent()
                         ? null

@@ -71,13 +71,16 @@ final class KeyScenarios {
         String victim = run.injector.listOrigins().getLast();
         OriginConfig attacker = createAttacker(run, victim);
         run.sleepSeconds(3, 5);
-        run.killNodes(List.of(victim));
+        // Mirrors leave a genuine node only when it fails.
+        run.killNodes(run.injector.listOrigins());
         try (var _ = run.injector.startExtraOrigin(attacker)) {
             for (Readers readers : run.workload.getReaders()) {
                 run.awaitStep(() -> readers.lookupAsReturningClient() >= ScenarioRun.FIRST_FORGED_VERSION
                         ? null
                         : "no mirror serves a forged version");
             }
+            run.injector.startNodes(run.listOtherOrigins(List.of(victim)));
+            run.awaitWrite();
             run.sleepSeconds(2, 6);
             rotateKey(run, true);
             long version = run.awaitWrite();
