@@ -51,6 +51,9 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     boolean isCaughtUp();
 
+    /** Whether this node has proven that its log holds every entry that it acknowledged before it started. */
+    boolean isDiskCurrent();
+
     LogStatus getStatus();
 
     /** Calls {@link StateMachine#handlePeerRequest} on a member, which may be this node. */

@@ -13,6 +13,7 @@ import com.finchpost.consensus.StateMachine;
 import com.finchpost.consensus.checkpoint.CheckpointExports;
 import com.finchpost.consensus.checkpoint.CheckpointExports.ChunkRequest;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.gate.Watermark;
 import com.finchpost.consensus.peer.Futures;
 import com.finchpost.consensus.peer.PeerClient;
 import com.finchpost.consensus.peer.PeerCredentials;
@@ -238,6 +239,19 @@ public final class RaftNode implements ReplicatedLog {
     @Override
     public boolean isCaughtUp() {
         return !stopped.get() && lifecycle.getProgress().gateState() == GateState.OPEN;
+    }
+
+    @Override
+    public boolean isDiskCurrent() {
+        return !stopped.get()
+                && lifecycle
+                        .getRunning()
+                        .filter(running -> {
+                            Watermark floor = running.gate().getFloor();
+                            return floor != null
+                                    && !running.server().getLastPosition().isBefore(floor.position());
+                        })
+                        .isPresent();
     }
 
     @Override

@@ -72,9 +72,11 @@ public final class ClusterClock {
         }
     }
 
-    /** Returns the latest known cluster time, extrapolated. It takes no lock, and is not fit for signing. */
+    /** Returns the latest known cluster time, extrapolated, or else the wall clock. Lock-free, and not fit for signing. */
     public long estimateMillis() {
-        return floor.extrapolateTo(monotonicMillis.getAsLong(), MIN_RATE);
+        return floor.timeMillis() == 0
+                ? wallClock.millis()
+                : floor.extrapolateTo(monotonicMillis.getAsLong(), MIN_RATE);
     }
 
     /** Returns cluster time, or empty unless recent reports from a majority of {@code memberIds} determine it. */
