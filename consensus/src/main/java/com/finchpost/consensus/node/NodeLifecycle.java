@@ -1,5 +1,7 @@
 package com.finchpost.consensus.node;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.finchpost.consensus.LogConfig;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.LogStatus.GateState;
@@ -283,7 +285,13 @@ final class NodeLifecycle {
     }
 
     void requestOverride() {
-        overrideRequested = progress.gateState() != GateState.OPEN;
+        GateState gateState = progress.gateState();
+        // The request would otherwise apply to a survey that can be hours later.
+        checkState(
+                !empty && gateState != GateState.AWAITING_CHECKPOINT,
+                "node %s needs a peer's checkpoint, which an override cannot replace",
+                config.nodeId());
+        overrideRequested = gateState != GateState.OPEN;
     }
 
     /** Interrupts the thread that calls {@link #advanceState}, but not while it starts Ratis or installs a checkpoint. */

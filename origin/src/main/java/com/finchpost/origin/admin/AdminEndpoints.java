@@ -101,7 +101,11 @@ public final class AdminEndpoints {
     /** A gated node has no quorum, so this accepts the credentials that its own disk knows. */
     private Response overrideGate(Request request) {
         Authenticator.requireRole(request, state.machine().getControl(), Credential.Role.OPERATOR);
-        state.log().overrideGate();
+        try {
+            state.log().overrideGate();
+        } catch (IllegalStateException e) {
+            throw new HttpException(409, e.getMessage());
+        }
         return Response.ofNoContent();
     }
 }
