@@ -81,18 +81,29 @@ public final class FinchpostCommand {
             helpEntry.usageMessage().description(command.description());
             commandLine.addSubcommand(command.name(), isSelected.test(command.name()) ? type : helpEntry);
         }
-        CommandLine.IParameterExceptionHandler usageHandler = commandLine.getParameterExceptionHandler();
+
         return commandLine
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
-                .setParameterExceptionHandler((exception, arguments) ->
-                        usageHandler.handleParseException(selectUsageError(exception), arguments))
+                .setParameterExceptionHandler((exception, _) -> printUsageError(selectUsageError(exception)))
                 .setExecutionExceptionHandler((exception, command, _) -> {
                     command.getErr().println("finchpost: " + describeFailure(exception));
                     return 1;
                 });
+    }
+
+    /** Omits the full help, which would scroll the message out of view. */
+    private static int printUsageError(CommandLine.ParameterException exception) {
+        CommandLine command = exception.getCommandLine();
+        command.getErr().println(exception.getMessage());
+        if (!CommandLine.UnmatchedArgumentException.printSuggestions(exception, command.getErr())
+                && !command.getSubcommands().isEmpty()) {
+            command.getErr().print(command.getHelp().commandList());
+        }
+        command.getErr().printf("See '%s --help'.%n", command.getCommandSpec().qualifiedName());
+        return CommandLine.ExitCode.USAGE;
     }
 
     /** For a mistyped required option, picocli would report only that the correct one is missing. */

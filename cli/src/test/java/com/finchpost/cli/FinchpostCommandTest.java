@@ -2,6 +2,11 @@ package com.finchpost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,5 +24,44 @@ class FinchpostCommandTest {
 
         assertThat(result.exitCode()).isEqualTo(2);
         assertThat(result.errors().lines().findFirst().orElseThrow()).contains(expectedName);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"format": 1,\\n\\n"token": "t",}    | line 3: .*invalid JSON
+            {\\n// comment\\n}                   | line 2: .*comment\\? \\(read as
+            {"format": NaN}                    | token 'NaN' \\(read as
+            {"format": 1, "origins": [{}]}     | expected a string \\(read as admin config\\)
+            """)
+    void invalidConfigurationNamesTheLineOrTheKindOfFile(
+            String content, String expectedPattern, @TempDir Path directory) throws IOException {
+        Path file = Files.writeString(directory.resolve("admin.json"), content.translateEscapes());
+
+        assertThat(CommandResult.runCommand("origin", "status", "--config", file)
+                        .errors())
+                .contains(file.toString())
+                .containsPattern(expectedPattern);
+    }
+
+    @Test
+    void directoryInPlaceOfAConfigurationIsNamed(@TempDir Path directory) {
+        assertThat(CommandResult.runCommand("origin", "run", "--config", directory)
+                        .errors())
+                .contains(directory + " is a directory");
+    }
+
+    @Test
+    void fileNameInPlaceOfTheAuthorityCertificateCreatesNoNetwork(@TempDir Path directory) throws IOException {
+        Path specFile = Files.writeString(directory.resolve("network.json"), """
+                {"format": 1, "network_id": "test.example", "ca_certificate": "ca.pem", "origins": [{"id": "a", "region": "r",
+                 "url": "http://127.0.0.1:1", "server": {"listen": "127.0.0.1:1"}, "peer_address": "127.0.0.1:2"}]}
+                """);
+        Path network = directory.resolve("network");
+
+        assertThat(CommandResult.runCommand(
+                                "network", "create", "--defer-import", "--spec", specFile, "--directory", network)
+                        .errors())
+                .contains("ca_certificate must be the PEM text");
+        assertThat(network).doesNotExist();
     }
 }

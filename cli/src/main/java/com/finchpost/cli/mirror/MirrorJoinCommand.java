@@ -21,8 +21,10 @@ import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -96,11 +98,25 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
         output.printf(
                 "Enrolled %s in region %s with %d of %d shards%n",
                 entry.id(), entry.region(), entry.shards().size(), entry.shardCount());
+        warnOfNewRegion(invitation.network(), output);
         output.println("To start it later: finchpost mirror run --config " + configFile);
         if (!enrolOnly) {
             MirrorRunner.runUntilTerminated(config, output);
         }
         return 0;
+    }
+
+    private void warnOfNewRegion(ClientConfig network, PrintWriter output) {
+        List<String> regions = Stream.concat(network.origins().stream(), network.mirrors().stream())
+                .map(NodeAddress::region)
+                .distinct()
+                .sorted()
+                .toList();
+        if (!regions.contains(region)) {
+            output.printf(
+                    "Warning: the invitation lists the regions %s. If --region %s is mistyped, repeat the command.%n",
+                    regions, region);
+        }
     }
 
     private MirrorConfig buildConfig(ClientConfig network, Path configFile) throws IOException {

@@ -3,7 +3,9 @@ package com.finchpost.cli.mirror;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.server.Metrics;
 import com.finchpost.server.ServerConfig;
+import com.finchpost.server.tls.ServerTls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -99,6 +101,8 @@ final class MirrorServerOptions {
         if (certificateFile != null && certificateKeyFile != null) {
             config = config.withTls(new ServerConfig.Tls(
                     resolveReadableFile(certificateFile), resolveReadableFile(certificateKeyFile)));
+            // An invalid pair must fail before the enrolment uses up the invitation.
+            new ServerTls(certificateFile, certificateKeyFile, new Metrics()).loadCertificate();
         }
         if (acme) {
             config = config.withAcme(new ServerConfig.Acme(

@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.terminal.PrintingCommand;
@@ -85,8 +86,15 @@ public final class ReviewCommand extends PrintingCommand {
             description = "Remove a company's score and all its reviews. Subdomains are separate companies.")
     void removeCompany(@Mixin AdminOptions admin, @Parameters(paramLabel = "COMPANY") String company) throws Exception {
         String host = CompanyHost.normalize(company);
+        // The lookup lags the newest version by the root delay, so the removal does not depend on it.
+        CompanyPage page = lookupCompany(admin, host);
         commitTransaction(
                 admin, Transaction.of(Operation.ofDeleteCompany(host)), "Removed every record of " + host, "");
+        checkArgument(
+                page.score() != null || !page.reviews().isEmpty(),
+                "%s had no score or review in version %s; check the spelling and the subdomain",
+                host,
+                page.version());
     }
 
     private void commitTransaction(

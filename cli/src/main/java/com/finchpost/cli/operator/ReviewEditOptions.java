@@ -30,6 +30,9 @@ final class ReviewEditOptions {
                 List.of(new Precondition(company, requireNonNull(operation.key()), mustExist, null)),
                 score == null
                         ? List.of(operation)
-                        : List.of(operation, Operation.ofPut(company, CompanyKeys.SCORE, score)));
+                        : List.of(
+                                operation,
+                                Operation.ofPut(
+                                        company, CompanyKeys.SCORE, ReviewValue.checkSyntax("--score", score))));
     }
 }

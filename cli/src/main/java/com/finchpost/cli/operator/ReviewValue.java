@@ -1,11 +1,14 @@
 package com.finchpost.cli.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -21,11 +24,26 @@ final class ReviewValue {
     @Option(names = "--file", required = true, paramLabel = "FILE", description = "A UTF-8 file that holds the review.")
     private @Nullable Path file;
 
+    /** Returns {@code value}, unless it starts like a JSON object and is none. The extension would display its source. */
+    static String checkSyntax(String name, String value) {
+        try {
+            if (value.stripLeading().startsWith("{")) {
+                var _ = Json.decode(value.getBytes(UTF_8), Map.class);
+            }
+            return value;
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    name + " starts with '{': " + e.getMessage() + "; nothing was changed", e);
+        }
+    }
+
     String readValue() throws IOException {
         try {
-            return file == null
-                    ? requireNonNull(text)
-                    : Files.readString(file).replaceFirst("^\uFEFF", "").stripTrailing();
+            return checkSyntax(
+                    "the review",
+                    file == null
+                            ? requireNonNull(text)
+                            : Files.readString(file).replaceFirst("^\uFEFF", "").stripTrailing());
         } catch (CharacterCodingException e) {
             throw new IllegalArgumentException(file + " is not valid UTF-8", e);
         }

@@ -198,6 +198,39 @@ class VolunteerTest {
         assertThat(directory).isEmptyDirectory();
     }
 
+    @Test
+    void invalidCertificateFailsBeforeTheEnrolment(@TempDir Path otherDirectory) throws IOException {
+        Path file = Files.createFile(otherDirectory.resolve("empty.pem"));
+
+        CommandResult result = runCommand(
+                "mirror",
+                "join",
+                token,
+                "--url=" + volunteer.url().replace("http", "https"),
+                "--region=region-0",
+                "--directory=" + directory,
+                "--certificate=" + file,
+                "--certificate-key=" + file,
+                "--enrol-only");
+
+        assertThat(result.errors()).contains(file + " has no PEM certificate");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void tokenWithInvisibleCharactersEnrolsAndAMistypedRegionIsNamed() {
+        String output = runSuccessfully(
+                "mirror",
+                "join",
+                "\uFEFF" + token + "\u00A0\r\n",
+                "--url=" + volunteer.url(),
+                "--region=regoin-0",
+                "--directory=" + directory,
+                "--enrol-only");
+
+        assertThat(output).contains("lists the regions [region-0]", "--region regoin-0");
+    }
+
     private static ConditionFactory await() {
         return Awaitility.await().atMost(Duration.ofMinutes(2));
     }

@@ -121,6 +121,12 @@ class OperatorCommandsTest {
         assertThat(lookupOnMirror()).contains("corrected").doesNotContain("defamatory");
         assertThat(executeCommand("review takedown shop.example 10" + moderator).output())
                 .contains("has no review/10");
+        Execution mistyped = executeCommand("review takedown-company shpo.example" + moderator);
+        assertThat(mistyped.exitCode()).isOne();
+        assertThat(mistyped.output()).contains("shpo.example had no score or review");
+        assertThat(executeCommand("review add shop.example --value {\"rating\":5" + moderator)
+                        .output())
+                .contains("invalid JSON", "nothing was changed");
 
         awaitSpread(runCommand("review takedown-company shop.example" + moderator));
         assertThat(lookupOnMirror()).contains("\"score\":null", "\"reviews\":[]");

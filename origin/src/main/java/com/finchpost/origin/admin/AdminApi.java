@@ -8,12 +8,14 @@ import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.replica.enrolment.Invitation;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The paths and JSON bodies of the admin API; see docs/operator.md. */
@@ -52,12 +54,24 @@ public final class AdminApi {
                     allowPrivateAddresses);
         }
 
-        /** An invitation carries the first trust root, because a mirror must be able to relay the whole chain. */
+        /**
+         * An invitation carries the first trust root, because a mirror must be able to relay the whole chain, and one
+         * online mirror per region, so that {@code mirror join} can detect a mistyped region.
+         */
         public Invitation toInvitation(String secret) {
+            Map<String, NodeAddress> mirrorByRegion = new TreeMap<>();
+            mirrors.stream()
+                    .map(MirrorRecord::entry)
+                    .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE)
+                    .forEach(entry -> mirrorByRegion.putIfAbsent(entry.region(), entry.toAddress()));
             return new Invitation(
                     secret,
                     ClientConfig.of(
-                            decodeTrustRoots().getFirst(), origins, List.of(), caCertificate, allowPrivateAddresses));
+                            decodeTrustRoots().getFirst(),
+                            origins,
+                            List.copyOf(mirrorByRegion.values()),
+                            caCertificate,
+                            allowPrivateAddresses));
         }
     }
 

@@ -70,6 +70,9 @@ public record NetworkSpec(
                 "network_id '%s' must be up to 64 of a-z, 0-9, '.', '/' and '-'",
                 networkId);
         checkArgument(!origins.isEmpty(), "origins is empty");
+        checkArgument(
+                caCertificate == null || caCertificate.contains("-----BEGIN CERTIFICATE-----"),
+                "ca_certificate must be the PEM text of a certificate, not a file name");
         var _ = new TreeLayout(requireNonNullElse(bucketBits, Limits.MAX_BUCKET_BITS), this.shardCount);
         checkDistinct(
                 "id",

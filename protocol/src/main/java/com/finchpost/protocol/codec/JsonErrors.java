@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -19,6 +20,10 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 /** Words Jackson's errors in terms of the JSON that the user wrote, without Java class names. */
 final class JsonErrors {
     private static final int MAX_LISTED_NAMES = 32;
+
+    /** Jackson's advice to programmers after a comment or a NaN. */
+    private static final Pattern FEATURE_HINT =
+            Pattern.compile("(: enable `| \\(not recognized as one since Feature ).*");
 
     private JsonErrors() {}
 
@@ -48,7 +53,8 @@ final class JsonErrors {
             case MismatchedInputException mismatch
             when mismatch.getTargetType() != null ->
                 "expected " + describeType(Primitives.wrap(mismatch.getTargetType()));
-            case StreamReadException _ -> "invalid JSON: " + message;
+            case StreamReadException _ ->
+                "invalid JSON: " + FEATURE_HINT.matcher(message).replaceFirst("");
             default -> message;
         };
     }

@@ -14,9 +14,9 @@ import java.util.Base64;
 public record Invitation(String secret, ClientConfig network) {
     private static final String PREFIX = "finchpost-invitation-1.";
 
-    /** Parses a token, ignoring whitespace that a mail client added. Errors never quote the token. */
+    /** Parses a token, ignoring whitespace and other invisible characters. Errors never quote the token. */
     public static Invitation parse(String token) {
-        String compact = token.replaceAll("\\s", "");
+        String compact = token.replaceAll("[\\s\\p{Z}\\p{Cf}]", "");
         checkArgument(compact.startsWith(PREFIX), "an invitation token must start with '%s'", PREFIX);
         try {
             return Json.decode(Base64.getUrlDecoder().decode(compact.substring(PREFIX.length())), Invitation.class);
