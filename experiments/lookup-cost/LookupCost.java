@@ -14,8 +14,9 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.replica.Replica;
+import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.lookup.LookupHandler;
-import com.finchpost.replica.lookup.SectionCache;
+import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.replica.lookup.SectionSource;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.Request;
@@ -86,7 +87,7 @@ public final class LookupCost {
             replica.activate(SignedRoot.sign(header, NETWORK.onlineKey()));
             return header;
         };
-        SectionCache sections = new SectionCache(replica, SectionSource.NONE, 1L << 30, Runnable::run, new Metrics());
+        SectionLoader sections = new SectionLoader(replica, SectionSource.NONE, new TieredCache(1L << 30, null), Runnable::run, new Metrics());
         LookupHandler handler = new LookupHandler(TreeId.DATA, replica, sections, Runnable::run);
 
         int companyCount = DATASET.getCompanyCount();

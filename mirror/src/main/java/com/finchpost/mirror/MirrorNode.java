@@ -8,6 +8,7 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.repair.RepairService;
 import com.finchpost.mirror.status.MirrorStatus;
 import com.finchpost.mirror.status.StatusService;
+import com.finchpost.mirror.storage.FileCacheBudget;
 import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.mirror.storage.StoreSink;
 import com.finchpost.mirror.sync.Synchronizer;
@@ -18,6 +19,8 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
+import com.finchpost.replica.cache.FileCache;
+import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
@@ -65,11 +68,15 @@ public final class MirrorNode implements AutoCloseable {
         var repair = new RepairService(replica, config.resolvePath("store"), holders, transport, server.getMetrics());
         resources.register(repair::close);
         resources.register(replica::close);
+        FileCache fileCache = resources.register(FileCache.start(
+                config.resolvePath("section-cache"),
+                () -> FileCacheBudget.computeBytes(repair.getDiskUsageBytes(), config.diskQuotaBytes()),
+                runtime));
         ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
                 replica,
-                config.cacheBytes(),
+                new TieredCache(config.cacheBytes(), fileCache),
                 new TimeRelay(peers, holders, replica, transport, runtime, server.getMetrics()),
                 new Forwarder(holders, transport, runtime, server.getMetrics()),
                 repair::getReadyShards);

@@ -5,9 +5,10 @@ import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.lookup.LookupHandler;
-import com.finchpost.replica.lookup.SectionCache;
 import com.finchpost.replica.lookup.SectionHandler;
+import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.replica.lookup.SectionSource;
 import com.finchpost.replica.repair.RepairEndpoints;
 import com.finchpost.replica.time.NonceBatcher;
@@ -36,7 +37,7 @@ public final class ReplicaEndpoints {
                 server,
                 runtime,
                 replica,
-                cacheBytes,
+                new TieredCache(cacheBytes, null),
                 timeSource,
                 SectionSource.NONE,
                 () -> ReadyShards.of(replica.getLatestVersion(), 1, Set.of(0)));
@@ -47,13 +48,13 @@ public final class ReplicaEndpoints {
             HttpServer server,
             NodeRuntime runtime,
             Replica replica,
-            long cacheBytes,
+            TieredCache cache,
             TimeSource timeSource,
             SectionSource forwarder,
             Supplier<ReadyShards> readyShards) {
         Router router = server.getRouter();
-        SectionCache sections =
-                new SectionCache(replica, forwarder, cacheBytes, runtime.getDiskExecutor(), server.getMetrics());
+        SectionLoader sections =
+                new SectionLoader(replica, forwarder, cache, runtime.getDiskExecutor(), server.getMetrics());
         addQueryRoute(
                 router,
                 "/v1/lookup",

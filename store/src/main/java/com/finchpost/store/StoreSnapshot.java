@@ -62,6 +62,11 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
         return getTree(tree).readValue(leaf);
     }
 
+    /** Returns the values of adjacent leaves of one partition, with a single seek. */
+    public List<Bytes> readAdjacentValues(TreeId tree, List<TrieLeaf> leaves) {
+        return getTree(tree).readAdjacentValues(leaves);
+    }
+
     /** Returns the minimal proof of {@code ranges}, which must all lie in the given bucket. */
     public ProofNode prove(TreeId tree, int bucketIndex, List<KeyRange> ranges) {
         return TrieProver.proveRanges(getTrie(tree, bucketIndex), ranges, getTree(tree)::readAdjacentValues);

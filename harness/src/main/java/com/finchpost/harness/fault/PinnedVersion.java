@@ -45,7 +45,7 @@ record PinnedVersion(SignedRoot root, TopTree topTree, StoreSnapshot snapshot) {
                                     bucket.query().ranges()),
                             bucket.query()))
                     .toList();
-            return Response.ofBinary(AnswerEncoder.encodeParts(claimedRoot, TreeId.DATA, topTree, buckets, sections));
+            return Response.ofBinary(AnswerEncoder.encode(claimedRoot, TreeId.DATA, topTree, buckets, sections));
         }
     }
 }

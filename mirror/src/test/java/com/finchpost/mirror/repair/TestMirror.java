@@ -9,6 +9,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
+import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.server.Metrics;
@@ -48,7 +49,7 @@ public record TestMirror(
                 server.getHttpServer(),
                 runtime,
                 replica,
-                1 << 20,
+                new TieredCache(1 << 20, null),
                 new TimeRelay(peers, holders, replica, transport, runtime, metrics),
                 new Forwarder(holders, transport, runtime, metrics),
                 repair::getReadyShards);

@@ -10,8 +10,8 @@ import java.util.Set;
 
 /** The {@code section} framing of docs/protocol.md: bytes with their length, as one zstd frame when that is smaller. */
 public final class CompressedBlock {
-    private static final int IDENTITY = 0;
-    private static final int ZSTD = 1;
+    static final int IDENTITY = 0;
+    static final int ZSTD = 1;
 
     /** Below this size, level 1 is within 1% of level 3 and a third faster. */
     private static final int MIN_LEVEL_3_BYTES = 16 * 1024;
@@ -22,10 +22,10 @@ public final class CompressedBlock {
             new ContextPool<>(ZstdDecompressCtx::new, ZstdDecompressCtx::close);
 
     /** Shorter content is mostly hashes, which do not compress. */
-    private static final int MIN_COMPRESSIBLE_BYTES = 640;
+    static final int MIN_COMPRESSIBLE_BYTES = 640;
 
-    private static final int FRAME_MAGIC = 0x28B52FFD;
-    private static final int DESCRIPTOR_OFFSET = 4;
+    static final int FRAME_MAGIC = 0x28B52FFD;
+    static final int DESCRIPTOR_OFFSET = 4;
     private static final Set<Integer> SINGLE_SEGMENT_DESCRIPTORS = Set.of(0x20, 0x60, 0xA0);
 
     private CompressedBlock() {}
@@ -70,7 +70,7 @@ public final class CompressedBlock {
         };
     }
 
-    private static byte[] compressFrame(byte[] content) {
+    static byte[] compressFrame(byte[] content) {
         int level = content.length < MIN_LEVEL_3_BYTES ? 1 : 3;
         // zstd shrinks the window to the content, and emits a single segment when the window covers it.
         return COMPRESSORS.useContext(

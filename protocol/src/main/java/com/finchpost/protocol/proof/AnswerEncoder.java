@@ -7,17 +7,20 @@ import com.finchpost.protocol.version.SignedRoot;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Assembles an answer from a signed root, a top tree and encoded sections, without hashing or copying the sections. */
+/** Assembles an answer from a signed root, a top tree and encoded sections, without copying large buffers. */
 public final class AnswerEncoder {
+    /** Copying a shorter buffer costs less than sending it as a separate part. */
+    private static final int MIN_SHARED_BUFFER_BYTES = 1024;
+
     private final int bucketBits;
     private final TopTreeView topTree;
     private final List<BucketQuery> buckets;
-    private final List<byte[]> sections;
+    private final List<List<byte[]>> sections;
     private final List<byte[]> parts = new ArrayList<>(3);
-    private final ByteWriter pending = new ByteWriter(1024);
+    private final ByteWriter pending = new ByteWriter(1536);
     private int sectionIndex;
 
-    private AnswerEncoder(int bucketBits, TopTreeView topTree, List<BucketQuery> buckets, List<byte[]> sections) {
+    private AnswerEncoder(int bucketBits, TopTreeView topTree, List<BucketQuery> buckets, List<List<byte[]>> sections) {
         this.bucketBits = bucketBits;
         this.topTree = topTree;
         this.buckets = buckets;
@@ -28,10 +31,10 @@ public final class AnswerEncoder {
      * Returns buffers whose concatenation is the answer.
      *
      * @param buckets the result of {@link Query#splitByBucket}
-     * @param sections the encoded section of each of {@code buckets}
+     * @param sections the buffers of the encoded section of each of {@code buckets}
      */
     public static List<byte[]> encodeParts(
-            SignedRoot root, TreeId tree, TopTreeView topTree, List<BucketQuery> buckets, List<byte[]> sections) {
+            SignedRoot root, TreeId tree, TopTreeView topTree, List<BucketQuery> buckets, List<List<byte[]>> sections) {
         AnswerEncoder encoder = new AnswerEncoder(root.header().getBucketBits(tree), topTree, buckets, sections);
         encoder.pending.writeU8(Answer.FORMAT).writeU16Prefixed(root.getEncoded());
         encoder.writeNode(0, 0);
@@ -39,11 +42,17 @@ public final class AnswerEncoder {
         return encoder.parts;
     }
 
-    /** Like {@link #encodeParts}, as one array. */
+    /** Like {@link #encodeParts}, with each section and the answer as one array. */
     public static byte[] encode(
             SignedRoot root, TreeId tree, TopTreeView topTree, List<BucketQuery> buckets, List<byte[]> sections) {
         ByteWriter writer = new ByteWriter();
-        encodeParts(root, tree, topTree, buckets, sections).forEach(writer::writeBytes);
+        encodeParts(
+                        root,
+                        tree,
+                        topTree,
+                        buckets,
+                        sections.stream().map(List::of).toList())
+                .forEach(writer::writeBytes);
         return writer.toByteArray();
     }
 
@@ -52,11 +61,19 @@ public final class AnswerEncoder {
                 || buckets.get(sectionIndex).bucketIndex() >>> (bucketBits - depth) != index) {
             pending.writeHash(topTree.getNodeHash(depth, index));
         } else if (depth == bucketBits) {
-            flushPending();
-            parts.add(sections.get(sectionIndex++));
+            sections.get(sectionIndex++).forEach(this::writeBuffer);
         } else {
             writeNode(depth + 1, 2 * index);
             writeNode(depth + 1, 2 * index + 1);
+        }
+    }
+
+    private void writeBuffer(byte[] buffer) {
+        if (buffer.length < MIN_SHARED_BUFFER_BYTES) {
+            pending.writeBytes(buffer);
+        } else {
+            flushPending();
+            parts.add(buffer);
         }
     }
 

@@ -41,7 +41,11 @@ public final class ProofCodec {
     }
 
     public byte[] encode(ProofNode proof) {
-        List<ProofNode> nodes = proof.listNodes();
+        return encodeNodes(proof.listNodes());
+    }
+
+    /** Encodes consecutive elements of {@link ProofNode#listNodes}. */
+    public byte[] encodeNodes(List<ProofNode> nodes) {
         int estimatedBytes = 2 * Hash.BYTES * nodes.size();
         for (ProofNode node : nodes) {
             estimatedBytes +=
@@ -79,11 +83,20 @@ public final class ProofCodec {
         throw VerificationException.malformed("proof is deeper than " + MAX_DEPTH + " branches");
     }
 
+    /** Starts a branch, which the encodings of its two children must follow. */
+    public static void writeBranchTag(ByteWriter writer) {
+        writer.writeU8(BRANCH);
+    }
+
+    public static void writePruned(ByteWriter writer, Hash subtreeHash) {
+        writer.writeU8(PRUNED).writeHash(subtreeHash);
+    }
+
     private void writeNode(ByteWriter writer, ProofNode node) {
         switch (node) {
             case ProofNode.EmptyBucket _ -> writer.writeU8(EMPTY_BUCKET);
-            case ProofNode.Branch _ -> writer.writeU8(BRANCH);
-            case ProofNode.Pruned pruned -> writer.writeU8(PRUNED).writeHash(pruned.hash());
+            case ProofNode.Branch _ -> writeBranchTag(writer);
+            case ProofNode.Pruned pruned -> writePruned(writer, pruned.hash());
             case ProofNode.HashLeaf leaf ->
                 writeKey(writer.writeU8(HASH_LEAF), leaf.key()).writeHash(leaf.valueHash());
             case ProofNode.ValueLeaf leaf ->

@@ -3,7 +3,6 @@ package com.finchpost.replica.lookup;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.AnswerEncoder;
 import com.finchpost.protocol.proof.BucketQuery;
 import com.finchpost.protocol.proof.Query;
@@ -20,7 +19,9 @@ import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -42,10 +43,10 @@ public final class LookupHandler implements Handler {
 
     private final TreeId tree;
     private final Replica replica;
-    private final SectionCache sections;
+    private final SectionLoader sections;
     private final Executor eventLoops;
 
-    public LookupHandler(TreeId tree, Replica replica, SectionCache sections, Executor eventLoops) {
+    public LookupHandler(TreeId tree, Replica replica, SectionLoader sections, Executor eventLoops) {
         this.tree = tree;
         this.replica = replica;
         this.sections = sections;
@@ -104,25 +105,46 @@ public final class LookupHandler implements Handler {
                             409, requireNonNull(version.root()).getEncoded().toUtf8())
                     .toFuture();
         }
-        Response cachedAnswer = tree == TreeId.DATA ? sections.findAnswer(encodedQuery, version) : null;
-        if (cachedAnswer != null) {
-            return cachedAnswer.toFuture();
-        }
         List<BucketQuery> buckets =
                 decodeQuery(encodedQuery).splitByBucket(version.header().getBucketBits(tree));
+        List<@Nullable List<byte[]>> cached = findCachedSections(version, buckets);
+        int missCount = Collections.frequency(cached, null);
+        if (missCount == 0) {
+            return encodeAnswer(version, buckets, Lists.transform(cached, Objects::requireNonNull))
+                    .toFuture();
+        }
         return sections.getLoadQuota()
                 .admitRequest(
                         request.clientAddress(),
-                        buckets.size(),
-                        () -> answerAtVersion(version, buckets, minVersion, 0));
+                        missCount,
+                        () -> answerAtVersion(version, buckets, cached, minVersion, 0));
+    }
+
+    private List<@Nullable List<byte[]>> findCachedSections(PublishedVersion version, List<BucketQuery> buckets) {
+        List<@Nullable List<byte[]>> cached = new ArrayList<>(buckets.size());
+        for (BucketQuery bucket : buckets) {
+            cached.add(sections.findCachedSection(tree, bucket, version.getBucketHash(tree, bucket.bucketIndex())));
+        }
+        return cached;
     }
 
     private CompletableFuture<Response> answerAtVersion(
-            PublishedVersion version, List<BucketQuery> buckets, long minVersion, int attemptIndex) {
-        List<CompletableFuture<byte[]>> loads = new ArrayList<>(buckets.size());
+            PublishedVersion version,
+            List<BucketQuery> buckets,
+            List<@Nullable List<byte[]>> cached,
+            long minVersion,
+            int attemptIndex) {
+        List<CompletableFuture<List<byte[]>>> loads = new ArrayList<>(buckets.size());
         for (BucketQuery bucket : buckets) {
-            Hash bucketHash = version.getBucketHash(tree, bucket.bucketIndex());
-            loads.add(sections.getSection(tree, bucket, bucketHash, attemptIndex < MAX_FORWARDED_VERSIONS));
+            List<byte[]> section = cached.get(loads.size());
+            loads.add(
+                    section != null
+                            ? CompletableFuture.completedFuture(section)
+                            : sections.loadSection(
+                                    tree,
+                                    bucket,
+                                    version.getBucketHash(tree, bucket.bucketIndex()),
+                                    attemptIndex < MAX_FORWARDED_VERSIONS));
         }
         return CompletableFuture.allOf(loads.toArray(CompletableFuture<?>[]::new))
                 .handle((_, error) -> error == null)
@@ -134,13 +156,14 @@ public final class LookupHandler implements Handler {
                     PublishedVersion older = findOlderVersion(version, buckets, loads);
                     return older == null || older.getVersion() < minVersion
                             ? NO_SOURCE.toFuture()
-                            : answerAtVersion(older, buckets, minVersion, attemptIndex + 1);
+                            : answerAtVersion(
+                                    older, buckets, findCachedSections(older, buckets), minVersion, attemptIndex + 1);
                 });
     }
 
     /** Returns the newest servable version before {@code failed} that needs none of the bucket states that failed. */
     private @Nullable PublishedVersion findOlderVersion(
-            PublishedVersion failed, List<BucketQuery> buckets, List<CompletableFuture<byte[]>> loads) {
+            PublishedVersion failed, List<BucketQuery> buckets, List<CompletableFuture<List<byte[]>>> loads) {
         int[] failedBuckets = IntStream.range(0, buckets.size())
                 .filter(index -> loads.get(index).isCompletedExceptionally())
                 .map(index -> buckets.get(index).bucketIndex())
@@ -156,7 +179,8 @@ public final class LookupHandler implements Handler {
                 .orElse(null);
     }
 
-    private Response encodeAnswer(PublishedVersion version, List<BucketQuery> buckets, List<byte[]> encodedSections) {
+    private Response encodeAnswer(
+            PublishedVersion version, List<BucketQuery> buckets, List<List<byte[]>> encodedSections) {
         return Response.ofBinary(AnswerEncoder.encodeParts(
                 requireNonNull(version.root()), tree, version.topTree(), buckets, encodedSections));
     }

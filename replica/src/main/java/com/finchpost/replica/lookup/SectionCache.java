@@ -2,183 +2,136 @@ package com.finchpost.replica.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.BucketQuery;
 import com.finchpost.protocol.proof.BucketSection;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.ProofCodec;
 import com.finchpost.protocol.proof.ProofNode;
+import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.replica.BinaryParameters;
-import com.finchpost.replica.PublishedVersion;
-import com.finchpost.replica.Replica;
-import com.finchpost.server.HttpException;
-import com.finchpost.server.Metrics;
-import com.finchpost.server.Response;
-import com.finchpost.store.StoreException;
+import com.finchpost.replica.cache.CacheEntry;
+import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.store.StoreSnapshot;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiConsumer;
+import com.finchpost.store.trie.TrieNode;
+import com.finchpost.store.trie.TrieSearch;
+import com.google.common.base.Suppliers;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Verified, encoded sections: from memory, else from the store, else from a {@link SectionSource}. Thread-safe and
- * non-blocking.
+ * Caches sections, each a list of buffers. Thread-safe.
  *
- * <p>An entry is valid exactly while its bucket has the entry's hash, so nothing expires. The map's key is the
- * sub-query as it appears in a URL, which lets a single-bucket lookup find its entry without decoding the query, and
- * makes a bucket's new section replace its old one.
+ * <p>A stored section of one partition is cached as a {@link BucketOutline} and a {@link PartitionProof}. So an edit
+ * invalidates the compressed values of its own company only, and one outline answers every absence in its bucket. Other
+ * sections, forwarded ones included, are cached whole. Every entry is validated by the hash of its subtree, which also
+ * keeps the two trees apart.
  */
-public final class SectionCache {
-    private static final Logger LOG = LoggerFactory.getLogger(SectionCache.class);
+final class SectionCache {
+    private static final List<byte[]> EMPTY_SECTION =
+            List.of(CompressedBlock.encode(new ProofCodec(List.of()).encode(new ProofNode.EmptyBucket())));
 
-    private static final String DIRECTORY_KEY_PREFIX = "/";
-    /** The objects of an entry, its cached path, and an answer's signed root and path. */
-    private static final int ENTRY_OVERHEAD_BYTES = 1600;
+    private static final int WHOLE_SECTION = 0;
+    private static final int PARTITION_PROOF = 1;
 
-    /** A decoded sub-query is about three times as large as its key. */
-    private static final int BYTES_PER_KEY_CHARACTER = 4;
+    private final TieredCache entries;
 
-    private final Replica replica;
-    private final SectionSource forwarder;
-    private final Executor diskExecutor;
-    private final LoadQuota loadQuota = new LoadQuota();
-    private final Cache<String, CachedSection> entries;
-
-    // Separate, because a peer's request that joined a forwarded load could wait for itself.
-    private final Map<LoadKey, CompletableFuture<byte[]>> storeLoads = new ConcurrentHashMap<>();
-    private final Map<LoadKey, CompletableFuture<byte[]>> forwardedLoads = new ConcurrentHashMap<>();
-
-    private final LongAdder hitCount;
-    private final LongAdder coalescedCount;
-    private final LongAdder storeCount;
-    private final LongAdder forwardedCount;
-
-    private record LoadKey(String cacheKey, Hash bucketHash) {}
-
-    public SectionCache(
-            Replica replica, SectionSource forwarder, long maxBytes, Executor diskExecutor, Metrics metrics) {
-        this.replica = replica;
-        this.forwarder = forwarder;
-        this.diskExecutor = diskExecutor;
-        entries = Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(maxBytes)
-                .weigher((String key, CachedSection entry) ->
-                        ENTRY_OVERHEAD_BYTES + BYTES_PER_KEY_CHARACTER * key.length() + entry.getSection().length)
-                .build();
-        hitCount = createCounter(metrics, "cache");
-        coalescedCount = createCounter(metrics, "coalesced");
-        storeCount = createCounter(metrics, "store");
-        forwardedCount = createCounter(metrics, "forwarded");
-        var eviction = entries.policy().eviction().orElseThrow();
-        metrics.registerGauge("finchpost_section_cache_bytes", "Estimated size of the section cache.", () ->
-                (double) eviction.weightedSize().orElse(0));
+    SectionCache(TieredCache entries) {
+        this.entries = entries;
     }
 
-    /** Returns the quota under which handlers call {@link #getSection}. */
-    LoadQuota getLoadQuota() {
-        return loadQuota;
-    }
-
-    /** Returns the answer to a single-bucket data query, if its section is cached for {@code version}. */
+    /** Returns a section if all of it is cached. Does not block. */
     @Nullable
-    Response findAnswer(String encodedQuery, PublishedVersion version) {
-        CachedSection entry = encodedQuery.startsWith(DIRECTORY_KEY_PREFIX) ? null : entries.getIfPresent(encodedQuery);
-        Response answer = entry == null ? null : entry.findAnswer(version);
-        if (answer != null) {
-            hitCount.increment();
-        }
-        return answer;
-    }
-
-    /** Returns the section for {@code bucketHash}. The future fails if no permitted source has it. */
-    CompletableFuture<byte[]> getSection(TreeId tree, BucketQuery bucket, Hash bucketHash, boolean mayForward) {
-        String encodedQuery = BinaryParameters.encode(bucket.query().encode());
-        LoadKey key = new LoadKey(tree == TreeId.DATA ? encodedQuery : DIRECTORY_KEY_PREFIX + encodedQuery, bucketHash);
-        CachedSection entry = entries.getIfPresent(key.cacheKey());
-        if (entry != null && entry.getBucketHash().equals(bucketHash)) {
-            hitCount.increment();
-            return CompletableFuture.completedFuture(entry.getSection());
-        }
-        CompletableFuture<byte[]> stored =
-                loadOnce(storeLoads, key, bucket, () -> readSection(tree, bucket, bucketHash));
-        if (!mayForward || tree != TreeId.DATA) {
-            return stored;
-        }
-        return stored.exceptionallyCompose(_ -> loadOnce(forwardedLoads, key, bucket, () -> {
-            forwardedCount.increment();
-            return forwarder.fetchSection(bucket, bucketHash);
-        }));
-    }
-
-    /** Runs {@code loader} and caches its result, unless the same load is already in {@code pendingLoads}. */
-    private CompletableFuture<byte[]> loadOnce(
-            Map<LoadKey, CompletableFuture<byte[]>> pendingLoads,
-            LoadKey key,
-            BucketQuery bucket,
-            Supplier<CompletableFuture<byte[]>> loader) {
-        CompletableFuture<byte[]> result = new CompletableFuture<>();
-        CompletableFuture<byte[]> pending = pendingLoads.putIfAbsent(key, result);
-        if (pending != null) {
-            coalescedCount.increment();
-            return pending;
-        }
-        BiConsumer<byte @Nullable [], @Nullable Throwable> completion = (section, error) -> {
-            if (section != null) {
-                entries.put(key.cacheKey(), new CachedSection(bucket, key.bucketHash(), section));
-            }
-            pendingLoads.remove(key);
-            var _ = section != null ? result.complete(section) : result.completeExceptionally(requireNonNull(error));
-        };
-        try {
-            var _ = loader.get().whenComplete(completion);
-        } catch (RuntimeException e) {
-            completion.accept(null, e);
-        }
-        return result;
-    }
-
-    private CompletableFuture<byte[]> readSection(TreeId tree, BucketQuery bucket, Hash bucketHash) {
+    List<byte[]> findSection(TreeId tree, BucketQuery bucket, Hash bucketHash) {
         if (bucketHash.equals(TreeHashes.EMPTY_BUCKET)) {
-            return CompletableFuture.completedFuture(BucketSection.encode(new ProofNode.EmptyBucket(), bucket.query()));
+            return EMPTY_SECTION;
         }
-        StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), bucketHash);
-        if (snapshot == null) {
-            throw new HttpException(404, "node does not hold the bucket with this hash");
+        BucketOutline outline = usesOutline(tree, bucket) ? findOutline(bucket, bucketHash) : null;
+        if (outline == null || outline.isOversized()) {
+            CacheEntry entry = entries.findEntry(computeKey(WHOLE_SECTION, bucket.query()), bucketHash::equals);
+            return entry == null ? null : List.of(entry.body());
         }
-        storeCount.increment();
-        long queuedNanos = System.nanoTime();
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    loadQuota.recordReadStart(queuedNanos);
-                    return proveSection(snapshot, tree, bucket);
-                },
-                diskExecutor);
+        return assembleSection(outline, bucket.query());
     }
 
-    /** Builds a section and closes {@code snapshot}. The store checks every page and value against the bucket hash. */
-    private byte[] proveSection(StoreSnapshot snapshot, TreeId tree, BucketQuery bucket) {
-        try (snapshot) {
-            return BucketSection.encode(
-                    snapshot.prove(tree, bucket.bucketIndex(), bucket.query().ranges()), bucket.query());
-        } catch (StoreException e) {
-            LOG.debug("Store read failed", e);
-            replica.reportCorruption(tree, bucket.bucketIndex());
-            throw new HttpException(404, "node's copy of the bucket is unreadable");
-        }
+    /** Caches a whole section that is verified against {@code bucketHash}, and returns it. */
+    List<byte[]> putSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
+        entries.putEntry(computeKey(WHOLE_SECTION, bucket.query()), new CacheEntry(bucketHash, section));
+        return List.of(section);
     }
 
-    private static LongAdder createCounter(Metrics metrics, String source) {
-        return metrics.registerCounter(
-                "finchpost_sections_total", "Bucket sections requested, by source.", "source", source);
+    /** Returns the section of a non-empty bucket, and reads from {@code snapshot} what the cache lacks. Blocks. */
+    List<byte[]> readSection(StoreSnapshot snapshot, TreeId tree, BucketQuery bucket) {
+        Query query = bucket.query();
+        Hash bucketHash = snapshot.getBucketHash(tree, bucket.bucketIndex());
+        Supplier<TrieNode> trie = Suppliers.memoize(() -> requireNonNull(snapshot.getTrie(tree, bucket.bucketIndex())));
+        BucketOutline outline = usesOutline(tree, bucket) ? readOutline(bucket, bucketHash, trie) : null;
+        if (outline == null || outline.isOversized()) {
+            ProofNode proof = snapshot.prove(tree, bucket.bucketIndex(), query.ranges());
+            return putSection(bucket, bucketHash, BucketSection.encode(proof, query));
+        }
+        List<byte[]> section = assembleSection(outline, query);
+        if (section != null) {
+            return section;
+        }
+        TrieNode subtree = requireNonNull(TrieSearch.findPartition(trie.get(), getPartitionHash(query)));
+        Hash key = computeKey(PARTITION_PROOF, query);
+        CacheEntry outdated = entries.findEntry(key, _ -> true);
+        PartitionProof proof = PartitionProver.provePartition(
+                snapshot, subtree, query, outdated == null ? null : PartitionProof.fromEntry(outdated));
+        entries.putEntry(key, proof.toEntry(subtree.hash()));
+        return outline.encodeSection(outline.findPartition(getPartitionHash(query)), proof);
+    }
+
+    private @Nullable List<byte[]> assembleSection(BucketOutline outline, Query query) {
+        int index = outline.findPartition(getPartitionHash(query));
+        if (index < 0) {
+            return outline.encodeAbsence(-index - 1);
+        }
+        CacheEntry entry = entries.findEntry(computeKey(PARTITION_PROOF, query), outline.getSubtreeHash(index)::equals);
+        return entry == null ? null : outline.encodeSection(index, PartitionProof.fromEntry(entry));
+    }
+
+    private @Nullable BucketOutline findOutline(BucketQuery bucket, Hash bucketHash) {
+        CacheEntry entry = entries.findEntry(getOutlineKey(bucket), bucketHash::equals);
+        return entry == null ? null : new BucketOutline(entry.body());
+    }
+
+    private BucketOutline readOutline(BucketQuery bucket, Hash bucketHash, Supplier<TrieNode> trie) {
+        BucketOutline outline = findOutline(bucket, bucketHash);
+        if (outline == null) {
+            outline = OutlineBuilder.buildOutline(trie.get());
+            entries.putEntry(getOutlineKey(bucket), new CacheEntry(bucketHash, outline.encoded()));
+        }
+        return outline;
+    }
+
+    private static boolean usesOutline(TreeId tree, BucketQuery bucket) {
+        for (KeyRange range : bucket.query().ranges()) {
+            if (!range.partitionHash().equals(getPartitionHash(bucket.query()))) {
+                return false;
+            }
+        }
+        return tree == TreeId.DATA;
+    }
+
+    private static Hash getPartitionHash(Query query) {
+        return query.ranges().getFirst().partitionHash();
+    }
+
+    private static Hash getOutlineKey(BucketQuery bucket) {
+        return new Hash(0, 0, 0, bucket.bucketIndex());
+    }
+
+    private static Hash computeKey(int entryType, Query query) {
+        byte[] encoded = query.encode();
+        return new ByteWriter(1 + encoded.length)
+                .writeU8(entryType)
+                .writeBytes(encoded)
+                .digestBytes();
     }
 }

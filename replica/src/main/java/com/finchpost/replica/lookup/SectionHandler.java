@@ -23,9 +23,9 @@ public final class SectionHandler implements Handler {
     private static final int MAX_GET_PARAMETER_CHARACTERS = 6000;
 
     private final Replica replica;
-    private final SectionCache sections;
+    private final SectionLoader sections;
 
-    public SectionHandler(Replica replica, SectionCache sections) {
+    public SectionHandler(Replica replica, SectionLoader sections) {
         this.replica = replica;
         this.sections = sections;
     }
@@ -57,11 +57,15 @@ public final class SectionHandler implements Handler {
         if (replica.findBucketHash(TreeId.DATA, bucket.bucketIndex(), bucketHash::equals) == null) {
             throw new HttpException(404, "bucket_hash is in no recent version");
         }
+        List<byte[]> cached = sections.findCachedSection(TreeId.DATA, bucket, bucketHash);
+        if (cached != null) {
+            return Response.ofBinary(cached).toFuture();
+        }
         return sections.getLoadQuota()
                 .admitRequest(
                         request.clientAddress(),
                         1,
-                        () -> sections.getSection(TreeId.DATA, bucket, bucketHash, false)
+                        () -> sections.loadSection(TreeId.DATA, bucket, bucketHash, false)
                                 .thenApply(Response::ofBinary));
     }
 }

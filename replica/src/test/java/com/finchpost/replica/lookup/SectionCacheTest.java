@@ -1,73 +1,161 @@
 package com.finchpost.replica.lookup;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.BucketQuery;
+import com.finchpost.protocol.proof.BucketSection;
+import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.proof.ProofCodec;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
-import com.finchpost.server.HttpException;
-import com.finchpost.server.Metrics;
-import java.util.ArrayList;
+import com.finchpost.store.StoreSnapshot;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** All partitions of these tests are in bucket 0. */
 class SectionCacheTest extends OriginTestBase {
-    private static final Hash BUCKET_HASH = new Hash(1, 2, 3, 4);
-    private static final BucketQuery BUCKET =
-            SCORE_QUERY.splitByBucket(TestOrigin.BUCKET_BITS).getFirst();
+    private static final int SORT_KEY_COUNT = 6;
 
-    private final List<CompletableFuture<byte[]>> fetches = new ArrayList<>();
-    private SectionCache cache;
+    private final SectionCache cache = new SectionCache(new TieredCache(32 << 20, null));
 
-    @BeforeEach
-    void createCache() {
-        SectionSource forwarder = (_, _) -> {
-            fetches.add(new CompletableFuture<>());
-            return fetches.getLast();
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 12, 3 * OutlineBuilder.MAX_PARTITIONS})
+    void sectionsEqualTheStoresProofsUnderRandomEdits(int partitionCount) throws VerificationException {
+        List<Query> queries = Stream.generate(() -> createRandomQuery(partitionCount))
+                .limit(100)
+                .toList();
+        int hitCount = 0;
+        for (int version = 0; version < 40; version++) {
+            origin.sealVersion(Stream.generate(() -> createRandomMutation(partitionCount))
+                    .limit(3)
+                    .toList());
+            for (Query query : queries) {
+                hitCount += verifySection(query) ? 1 : 0;
+                assertThat(verifySection(query)).as("repeated query is cached").isTrue();
+            }
+        }
+        assertThat(hitCount).isPositive();
+    }
+
+    @Test
+    void editInvalidatesOnlyItsOwnPartition() throws VerificationException {
+        origin.sealVersion(List.of(createPut(0, 1, "a"), createPut(1, 1, "b")));
+        assertThat(verifySection(createFullQuery(0))).isFalse();
+        assertThat(verifySection(createFullQuery(1))).isFalse();
+
+        origin.sealVersion(List.of(createPut(1, 1, "c")));
+
+        assertThat(verifySection(createFullQuery(2)))
+                .as("first absence reads the outline")
+                .isFalse();
+        assertThat(verifySection(createFullQuery(3))).as("second absence").isTrue();
+        assertThat(verifySection(createFullQuery(0))).as("unchanged partition").isTrue();
+        assertThat(verifySection(createFullQuery(1))).as("edited partition").isFalse();
+    }
+
+    @Test
+    void fragmentIsReusedOnlyWhileItsValuesAreUnchanged() throws VerificationException {
+        origin.sealVersion(List.of(createPut(0, 1, "review ".repeat(200))));
+        PartitionProof first = proveAfterEdit(createPut(0, 2, "4.1"), null);
+        PartitionProof second = proveAfterEdit(createPut(0, 2, "4.2"), first);
+        PartitionProof third = proveAfterEdit(createPut(0, 1, "edited ".repeat(200)), second);
+
+        assertThat(second.fragment()).isSameAs(first.fragment());
+        assertThat(second.suffix()).isNotEqualTo(first.suffix());
+        assertThat(third.fragment().encoded()).isNotEqualTo(first.fragment().encoded());
+    }
+
+    @Test
+    void partitionTooDeepForAnOutlineIsServed() throws VerificationException {
+        origin.sealVersion(IntStream.range(0, 255 * Byte.SIZE)
+                .mapToObj(bit -> {
+                    byte[] sortKey = new byte[255];
+                    sortKey[bit / Byte.SIZE] = (byte) (1 << (bit % Byte.SIZE));
+                    return TestOrigin.createPut(new RecordKey(createPartition(0), Bytes.wrap(sortKey)), "a");
+                })
+                .toList());
+
+        assertThat(verifySection(createFullQuery(0))).isFalse();
+        assertThat(verifySection(createFullQuery(1))).isFalse();
+    }
+
+    private PartitionProof proveAfterEdit(Mutation edit, @Nullable PartitionProof outdated)
+            throws VerificationException {
+        origin.sealVersion(List.of(edit));
+        try (StoreSnapshot snapshot = origin.getStore().openSnapshot()) {
+            return PartitionProver.provePartition(
+                    snapshot, requireNonNull(snapshot.getTrie(TreeId.DATA, 0)), createFullQuery(0), outdated);
+        }
+    }
+
+    /** Checks the section of {@code query} at the latest version, and returns whether it was cached. */
+    private boolean verifySection(Query query) throws VerificationException {
+        try (StoreSnapshot snapshot = requireNonNull(origin.getReplica().acquireLatestSnapshot())) {
+            BucketQuery bucket = new BucketQuery(0, query);
+            Hash bucketHash = snapshot.getBucketHash(TreeId.DATA, 0);
+            List<byte[]> cached = cache.findSection(TreeId.DATA, bucket, bucketHash);
+            List<byte[]> buffers = cached != null ? cached : cache.readSection(snapshot, TreeId.DATA, bucket);
+            byte[] section = com.google.common.primitives.Bytes.concat(buffers.toArray(byte[][]::new));
+            assertThat(BucketSection.verify(section, query, bucketHash)).hasSameSizeAs(query.ranges());
+            assertThat(CompressedBlock.decode(section, query.getMaxAnswerBytes()))
+                    .isEqualTo(ProofCodec.forQuery(query).encode(snapshot.prove(TreeId.DATA, 0, query.ranges())));
+            return cached != null;
+        }
+    }
+
+    private Query createRandomQuery(int partitionCount) {
+        int partitionIndex = random.nextInt(partitionCount + 2);
+        return new Query(Stream.generate(() -> {
+                    int low = random.nextInt(SORT_KEY_COUNT);
+                    return new KeyRange(
+                            createPartition(random.nextInt(10) == 0 ? 0 : partitionIndex),
+                            createSortKey(low),
+                            createSortKey(random.nextInt(low, SORT_KEY_COUNT + 1)),
+                            random.nextInt(1, SORT_KEY_COUNT));
+                })
+                .limit(random.nextInt(1, 4))
+                .toList());
+    }
+
+    private Mutation createRandomMutation(int partitionCount) {
+        Mutation.Put put = createPut(
+                random.nextInt(partitionCount), random.nextInt(SORT_KEY_COUNT), "review ".repeat(random.nextInt(2000)));
+        return switch (random.nextInt(5)) {
+            case 0 -> new Mutation.Delete(put.key());
+            case 1 -> TestOrigin.createRandomPut(put.key(), random.nextInt(1000), random);
+            case 2 -> TestOrigin.createRandomPut(put.key(), random.nextInt(100), random);
+            default -> put;
         };
-        cache = new SectionCache(origin.getReplica(), forwarder, 100_000, Runnable::run, new Metrics());
     }
 
-    @Test
-    void concurrentMissesShareOneFetch() {
-        List<CompletableFuture<byte[]>> loads = List.of(loadSection(), loadSection());
-        fetches.getFirst().complete(new byte[] {7});
-
-        assertThat(loads).allMatch(load -> load.join()[0] == 7);
-        assertThat(loadSection().join()).containsExactly(7);
-        assertThat(fetches).hasSize(1);
+    private static Query createFullQuery(int partitionIndex) {
+        return Query.of(KeyRange.ofPrefix(createPartition(partitionIndex), "", 20));
     }
 
-    @Test
-    void peerRequestDoesNotWaitForAForwardedLoad() {
-        assertThat(loadSection()).isNotDone();
-
-        assertThat(cache.getSection(TreeId.DATA, BUCKET, BUCKET_HASH, false)).isCompletedExceptionally();
+    private static Mutation.Put createPut(int partitionIndex, int sortKeyIndex, String value) {
+        return TestOrigin.createPut(new RecordKey(createPartition(partitionIndex), createSortKey(sortKeyIndex)), value);
     }
 
-    @Test
-    void failureIsNotCached() {
-        CompletableFuture<byte[]> failed = loadSection();
-        fetches.getFirst().completeExceptionally(new HttpException(503, "no source"));
-
-        assertThat(failed).isCompletedExceptionally();
-        assertThat(loadSection()).isNotDone();
+    private static Hash createPartition(int index) {
+        return new Hash(0, Hash.digest(new byte[] {(byte) index}).word0(), 0, 0);
     }
 
-    @Test
-    void sectionAboveTheByteLimitIsServedButNotRetained() {
-        CompletableFuture<byte[]> load = loadSection();
-        fetches.getFirst().complete(new byte[100_001]);
-
-        assertThat(load).isCompleted();
-        assertThat(loadSection()).isNotDone();
-    }
-
-    private CompletableFuture<byte[]> loadSection() {
-        return cache.getSection(TreeId.DATA, BUCKET, BUCKET_HASH, true);
+    private static Bytes createSortKey(int index) {
+        return Bytes.ofUtf8("review/" + index);
     }
 }

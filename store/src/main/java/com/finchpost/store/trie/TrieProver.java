@@ -15,48 +15,62 @@ import org.jspecify.annotations.Nullable;
 /** Builds the one minimal proof that docs/protocol.md accepts for a bucket's sub-query. */
 public final class TrieProver {
     private final TrieNode root;
-    private final Function<List<TrieLeaf>, List<Bytes>> valueReader;
     private final NavigableMap<Integer, ProofNode.Leaf> revealedByRank = new TreeMap<>();
     private int nextRank;
+    private boolean needsPredecessor;
+    private boolean needsSuccessor;
 
-    private TrieProver(TrieNode root, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
+    private TrieProver(TrieNode root) {
         this.root = root;
-        this.valueReader = valueReader;
     }
 
     /** Calls {@code valueReader} once per range, with the adjacent leaves that form its result. */
     public static ProofNode proveRanges(
             @Nullable TrieNode root, List<KeyRange> ranges, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
-        if (root == null) {
-            return new ProofNode.EmptyBucket();
-        }
-        TrieProver prover = new TrieProver(root, valueReader);
-        ranges.forEach(prover::revealRange);
-        return TrieFold.foldTrie(
-                root, (_, node) -> prover.pruneNode(node), (_, left, right) -> new ProofNode.Branch(left, right));
+        return root == null
+                ? new ProofNode.EmptyBucket()
+                : proveSubtree(root, ranges, valueReader).root();
     }
 
-    private void revealRange(KeyRange range) {
+    /** Like {@link #proveRanges}, for a subtree that holds every record of the bucket that lies in {@code ranges}. */
+    public static SubtreeProof proveSubtree(
+            TrieNode subtree, List<KeyRange> ranges, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
+        TrieProver prover = new TrieProver(subtree);
+        ranges.forEach(range -> prover.revealRange(range, valueReader));
+        return new SubtreeProof(prover.buildProof(), prover.needsPredecessor, prover.needsSuccessor);
+    }
+
+    /** Returns {@code subtree} pruned to the leaf of {@code rank}, without its value. */
+    public static ProofNode proveNeighbor(TrieNode subtree, int rank) {
+        TrieProver prover = new TrieProver(subtree);
+        prover.revealNeighbor(rank);
+        return prover.buildProof();
+    }
+
+    private ProofNode buildProof() {
+        return TrieFold.foldTrie(
+                root, (_, node) -> pruneNode(node), (_, left, right) -> new ProofNode.Branch(left, right));
+    }
+
+    private void revealRange(KeyRange range, Function<List<TrieLeaf>, List<Bytes>> valueReader) {
         RecordKey low = range.getLowKey();
         RecordKey high = range.getHighKey();
         int firstRank = TrieSearch.findRank(root, low);
-        if (firstRank > 0
-                && (firstRank == root.leafCount()
-                        || !TrieSearch.getLeaf(root, firstRank).key().equals(low))) {
+        if (firstRank == root.leafCount()
+                || !TrieSearch.getLeaf(root, firstRank).key().equals(low)) {
             revealNeighbor(firstRank - 1);
         }
         List<TrieLeaf> results = new ArrayList<>();
         long valueBytes = 0;
-        for (int rank = firstRank; rank < root.leafCount(); rank++) {
-            TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
-            int order = leaf.key().compareTo(high);
-            if (order > 0) {
+        for (int rank = firstRank; ; rank++) {
+            TrieLeaf leaf = rank < root.leafCount() ? TrieSearch.getLeaf(root, rank) : null;
+            if (leaf == null || leaf.key().compareTo(high) > 0) {
                 revealNeighbor(rank);
                 break;
             }
             results.add(leaf);
             valueBytes += leaf.valueLength();
-            if (order == 0 || range.isFilledBy(results.size(), valueBytes)) {
+            if (leaf.key().equals(high) || range.isFilledBy(results.size(), valueBytes)) {
                 break;
             }
         }
@@ -69,8 +83,14 @@ public final class TrieProver {
     }
 
     private void revealNeighbor(int rank) {
-        TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
-        revealedByRank.putIfAbsent(rank, new ProofNode.HashLeaf(leaf.key(), leaf.valueHash()));
+        if (rank < 0) {
+            needsPredecessor = true;
+        } else if (rank == root.leafCount()) {
+            needsSuccessor = true;
+        } else {
+            TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
+            revealedByRank.putIfAbsent(rank, new ProofNode.HashLeaf(leaf.key(), leaf.valueHash()));
+        }
     }
 
     /** Returns null for a branch that has a revealed leaf. Nodes arrive from left to right. */

@@ -1,0 +1,156 @@
+package com.finchpost.replica.cache;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.server.NodeRuntime;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The second tier of a {@link TieredCache}: decides when its file exists and is written. Thread-safe.
+ *
+ * <p>It is written only under heavy load. At a mirror's usual rate, an entry that is evicted from memory is outdated
+ * before its next request, so writing it would only wear the disk.
+ */
+public final class FileCache implements Closeable {
+    static final int MIN_EVICTIONS_PER_SECOND = 400;
+    static final int LOAD_WINDOW_SECONDS = 16;
+
+    /** Limits the age of a file and of the entries written to it, so a removed record leaves the disk in twice this. */
+    static final long MAX_AGE_NANOS = HOURS.toNanos(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(FileCache.class);
+    private static final int MAX_PENDING_WRITES = 256;
+
+    /** The file is replaced when its budget changes by more than this factor. */
+    private static final double BUDGET_TOLERANCE = 1.25;
+
+    private final Path path;
+    private final LongSupplier budgetBytes;
+    private final Executor diskExecutor;
+    private final AtomicInteger evictionCount = new AtomicInteger();
+    private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITES);
+    private volatile @Nullable CacheFile file;
+    private volatile boolean writing;
+
+    /** Cancelled by {@link #close}. */
+    private volatile Future<?> timer = new CompletableFuture<>();
+
+    private record CacheFile(FileStorage storage, SlabCache entries, long createdNanos) {}
+
+    FileCache(Path path, LongSupplier budgetBytes, Executor diskExecutor) throws IOException {
+        this.path = path;
+        this.budgetBytes = budgetBytes;
+        this.diskExecutor = diskExecutor;
+        Files.deleteIfExists(path);
+    }
+
+    /** Deletes the file that a crash may have left at {@code path}. {@code budgetBytes} may block. */
+    public static FileCache start(Path path, LongSupplier budgetBytes, NodeRuntime runtime) throws IOException {
+        FileCache cache = new FileCache(path, budgetBytes, runtime.getDiskExecutor());
+        cache.timer =
+                runtime.getScheduler().scheduleWithFixedDelay(() -> cache.endSecond(System.nanoTime()), 1, 1, SECONDS);
+        return cache;
+    }
+
+    void endSecond(long nowNanos) {
+        // In a steady state, this moving sum is LOAD_WINDOW_SECONDS times the rate.
+        writing = evictionCount.getAndUpdate(count -> count - count / LOAD_WINDOW_SECONDS)
+                >= LOAD_WINDOW_SECONDS * MIN_EVICTIONS_PER_SECOND;
+        if (writing || file != null) {
+            diskExecutor.execute(() -> updateFile(nowNanos));
+        }
+    }
+
+    /** Creates or deletes the file as the load, its age and its budget require. */
+    private synchronized void updateFile(long nowNanos) {
+        if (timer.isCancelled()) {
+            return;
+        }
+        long maxBytes = budgetBytes.getAsLong();
+        try {
+            CacheFile current = file;
+            if (current != null
+                    && (nowNanos - current.createdNanos() >= MAX_AGE_NANOS
+                            || maxBytes > BUDGET_TOLERANCE * current.entries().getMaxBytes()
+                            || current.entries().getMaxBytes() > BUDGET_TOLERANCE * maxBytes)) {
+                deleteFile();
+            }
+            if (file == null && writing && maxBytes >= SlabCache.MIN_STORAGE_BYTES) {
+                FileStorage storage = new FileStorage(path);
+                file = new CacheFile(storage, new SlabCache(storage, maxBytes, (_, _) -> {}), nowNanos);
+            }
+        } catch (IOException e) {
+            LOG.warn("Cannot replace the cache file {}: {}", path, e.toString());
+        }
+    }
+
+    @Nullable
+    CacheEntry findEntry(Hash key, Predicate<Hash> filter) {
+        CacheFile current = file;
+        return current == null ? null : current.entries().findEntry(key, filter);
+    }
+
+    /** Writes an evicted entry in the background, or drops it. */
+    void offerEntry(Hash key, Supplier<@Nullable CacheEntry> evicted) {
+        evictionCount.incrementAndGet();
+        CacheFile current = file;
+        if (current == null || !writing) {
+            return;
+        }
+        CacheEntry entry = evicted.get();
+        if (entry != null
+                && entry.getLength() <= SlabAllocator.MAX_SLOT_BYTES
+                && System.nanoTime() - entry.createdNanos() < MAX_AGE_NANOS
+                && writePermits.tryAcquire()) {
+            diskExecutor.execute(() -> {
+                try {
+                    current.entries().putEntry(key, entry);
+                } finally {
+                    writePermits.release();
+                }
+            });
+        }
+    }
+
+    void removeEntry(Hash key) {
+        CacheFile current = file;
+        if (current != null) {
+            current.entries().removeEntry(key);
+        }
+    }
+
+    long getFileBytes() {
+        CacheFile current = file;
+        return current == null ? 0 : current.entries().getStorageBytes();
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        timer.cancel(false);
+        deleteFile();
+    }
+
+    private void deleteFile() throws IOException {
+        CacheFile current = file;
+        file = null;
+        if (current != null) {
+            current.storage().close();
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package com.finchpost.replica.cache;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Slabs in a temporary file, which has no format of its own because it never outlives its index. Thread-safe.
+ *
+ * <p>A read succeeds only from the page cache ({@code RWF_NOWAIT}), so an event loop can do it. A mapping or a
+ * {@code FileChannel} would block the loop on the disk.
+ */
+final class FileStorage implements SlabStorage, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(FileStorage.class);
+
+    private static final int O_NOATIME = 0x40000;
+    private static final int O_CLOEXEC = 0x80000;
+    private static final int RWF_NOWAIT = 8;
+
+    private static final MethodHandle OPEN = linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+    private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    private static final MethodHandle PREADV2 =
+            linkFunction("preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
+    private static final ThreadLocal<ReadBuffer> BUFFERS = ThreadLocal.withInitial(ReadBuffer::new);
+
+    private final Path file;
+    private final FileChannel writer;
+    private final int descriptor;
+
+    private static final class ReadBuffer {
+        final MemorySegment bytes = Arena.ofAuto().allocate(SlabAllocator.MAX_SLOT_BYTES);
+
+        /** A {@code struct iovec}: address and length. */
+        final MemorySegment vector = Arena.ofAuto().allocateFrom(JAVA_LONG, bytes.address(), 0);
+    }
+
+    FileStorage(Path file) throws IOException {
+        this.file = file;
+        writer = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        int result;
+        try (Arena arena = Arena.ofConfined()) {
+            result = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_NOATIME | O_CLOEXEC);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call open", e);
+        }
+        if (result < 0) {
+            writer.close();
+            throw new IOException("cannot open " + file + " for reading");
+        }
+        descriptor = result;
+    }
+
+    @Override
+    public @Nullable ByteBuffer tryRead(long offset, int length) {
+        ReadBuffer buffer = BUFFERS.get();
+        MemorySegment target = buffer.bytes.asSlice(0, length);
+        buffer.vector.setAtIndex(JAVA_LONG, 1, length);
+        try {
+            long readBytes = (long) PREADV2.invokeExact(descriptor, buffer.vector, 1, offset, RWF_NOWAIT);
+            return readBytes == length ? target.asByteBuffer() : null;
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call preadv2", e);
+        }
+    }
+
+    @Override
+    public void writeBytes(long offset, byte[] bytes) {
+        try {
+            writer.write(ByteBuffer.wrap(bytes), offset);
+        } catch (IOException e) {
+            LOG.debug("Cannot write to {}", file, e);
+        }
+    }
+
+    /** Deletes the file. Call it once. */
+    @Override
+    public void close() throws IOException {
+        try {
+            int _ = (int) CLOSE.invokeExact(descriptor);
+        } catch (Throwable e) {
+            throw new LinkageError("cannot call close", e);
+        }
+        try (writer) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    @SuppressWarnings("restricted")
+    private static MethodHandle linkFunction(String name, FunctionDescriptor signature) {
+        Linker linker = Linker.nativeLinker();
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
+    }
+}

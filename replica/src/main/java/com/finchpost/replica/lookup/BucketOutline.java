@@ -1,0 +1,135 @@
+package com.finchpost.replica.lookup;
+
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.CompressedBlock;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.ProofCodec;
+import java.util.List;
+
+/**
+ * A bucket's trie down to its partitions, with the paths to each partition's first and last leaf. That is all of a
+ * single-partition section except the {@link PartitionProof}, and all of the section of an absent partition.
+ *
+ * <pre>
+ * outline   = u8 partition_count || partition_hash... || node
+ * node      = hash || u8 left_partition_count || u16 left_length || node || node     over several partitions
+ *           | hash || u16 length || first_leaf_proof || u16 length || last_leaf_proof
+ * </pre>
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record BucketOutline(byte[] encoded) {
+    /** Stands for a bucket that is too large for an outline. */
+    static final BucketOutline OVERSIZED = new BucketOutline(new byte[] {0});
+
+    static final int BRANCH_HEADER_BYTES = Hash.BYTES + 1 + Short.BYTES;
+
+    boolean isOversized() {
+        return getPartitionCount() == 0;
+    }
+
+    /** Returns the partition's index or, as a binary search does, {@code -(insertion index) - 1}. */
+    int findPartition(Hash partitionHash) {
+        int index = 0;
+        for (; index < getPartitionCount(); index++) {
+            int order = Hash.read(encoded, 1 + index * Hash.BYTES).compareTo(partitionHash);
+            if (order >= 0) {
+                return order == 0 ? index : -index - 1;
+            }
+        }
+        return -index - 1;
+    }
+
+    /** Returns the hash of the subtree that holds exactly one partition's records. */
+    Hash getSubtreeHash(int partitionIndex) {
+        int offset = getRootOffset();
+        int index = partitionIndex;
+        for (int count = getPartitionCount(); count > 1; ) {
+            int leftCount = encoded[offset + Hash.BYTES];
+            if (index < leftCount) {
+                count = leftCount;
+                offset += BRANCH_HEADER_BYTES;
+            } else {
+                index -= leftCount;
+                count -= leftCount;
+                offset = getRightOffset(offset);
+            }
+        }
+        return Hash.read(encoded, offset);
+    }
+
+    /** Returns the section of any query for a partition that would be inserted at {@code insertionIndex}. */
+    List<byte[]> encodeAbsence(int insertionIndex) {
+        SectionWriter writer = new SectionWriter(insertionIndex - 1, -1, insertionIndex, new byte[0]);
+        return List.of(CompressedBlock.encodeUncompressed(writer.output.toByteArray()));
+    }
+
+    /** Returns the buffers of the section that has {@code proof} for the partition of {@code partitionIndex}. */
+    List<byte[]> encodeSection(int partitionIndex, PartitionProof proof) {
+        SectionWriter writer = new SectionWriter(
+                partitionIndex - (proof.needsPredecessor() ? 1 : 0),
+                partitionIndex,
+                partitionIndex + (proof.needsSuccessor() ? 1 : 0),
+                proof.suffix());
+        return proof.fragment().embedBetween(writer.prefix, writer.output.toByteArray());
+    }
+
+    private int getPartitionCount() {
+        return encoded[0];
+    }
+
+    private int getRootOffset() {
+        return 1 + getPartitionCount() * Hash.BYTES;
+    }
+
+    private int getRightOffset(int branchOffset) {
+        return branchOffset + BRANCH_HEADER_BYTES + readLength(branchOffset + Hash.BYTES + 1);
+    }
+
+    private int readLength(int offset) {
+        return ((encoded[offset] & 0xFF) << Byte.SIZE) | (encoded[offset + 1] & 0xFF);
+    }
+
+    /** Writes the proof that reveals the partitions from {@code firstIndex} to {@code lastIndex}, where they exist. */
+    private final class SectionWriter {
+        private final int firstIndex;
+        private final int queriedIndex;
+        private final int lastIndex;
+        private final byte[] queriedSuffix;
+
+        /** The bytes before the queried partition. */
+        byte[] prefix = {};
+
+        /** The bytes after the queried partition's fragment; all bytes if {@code queriedIndex} is -1. */
+        final ByteWriter output = new ByteWriter(640);
+
+        SectionWriter(int firstIndex, int queriedIndex, int lastIndex, byte[] queriedSuffix) {
+            this.queriedSuffix = queriedSuffix;
+            this.firstIndex = firstIndex;
+            this.queriedIndex = queriedIndex;
+            this.lastIndex = lastIndex;
+            writeNode(getRootOffset(), 0, getPartitionCount());
+        }
+
+        private void writeNode(int offset, int index, int count) {
+            if (index > lastIndex || index + count <= firstIndex) {
+                ProofCodec.writePruned(output, Hash.read(encoded, offset));
+            } else if (count > 1) {
+                int leftCount = encoded[offset + Hash.BYTES];
+                ProofCodec.writeBranchTag(output);
+                writeNode(offset + BRANCH_HEADER_BYTES, index, leftCount);
+                writeNode(getRightOffset(offset), index + leftCount, count - leftCount);
+            } else if (index == queriedIndex) {
+                prefix = output.toByteArray();
+                output.clear();
+                output.writeBytes(queriedSuffix);
+            } else {
+                int proofOffset = offset + Hash.BYTES;
+                if (index == firstIndex) {
+                    // The preceding partition reveals its last leaf.
+                    proofOffset += Short.BYTES + readLength(proofOffset);
+                }
+                output.writeBytes(encoded, proofOffset + Short.BYTES, readLength(proofOffset));
+            }
+        }
+    }
+}

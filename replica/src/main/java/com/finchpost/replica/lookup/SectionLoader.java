@@ -1,0 +1,154 @@
+package com.finchpost.replica.lookup;
+
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.BucketQuery;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.server.HttpException;
+import com.finchpost.server.Metrics;
+import com.finchpost.store.StoreException;
+import com.finchpost.store.StoreSnapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Supplies verified sections, each a list of buffers: from the cache, else from the store, else from a
+ * {@link SectionSource}. Thread-safe and non-blocking.
+ */
+public final class SectionLoader {
+    private static final Logger LOG = LoggerFactory.getLogger(SectionLoader.class);
+
+    private final Replica replica;
+    private final SectionSource forwarder;
+    private final Executor diskExecutor;
+    private final SectionCache cache;
+    private final LoadQuota loadQuota = new LoadQuota();
+
+    // Separate, because a peer's request that joined a forwarded load could wait for itself.
+    private final Map<LoadKey, CompletableFuture<List<byte[]>>> storeLoads = new ConcurrentHashMap<>();
+    private final Map<LoadKey, CompletableFuture<List<byte[]>>> forwardedLoads = new ConcurrentHashMap<>();
+
+    private final LongAdder hitCount;
+    private final LongAdder coalescedCount;
+    private final LongAdder storeCount;
+    private final LongAdder forwardedCount;
+
+    private record LoadKey(Query subQuery, Hash bucketHash) {}
+
+    public SectionLoader(
+            Replica replica, SectionSource forwarder, TieredCache entries, Executor diskExecutor, Metrics metrics) {
+        this.replica = replica;
+        this.forwarder = forwarder;
+        this.diskExecutor = diskExecutor;
+        cache = new SectionCache(entries);
+        hitCount = createCounter(metrics, "cache");
+        coalescedCount = createCounter(metrics, "coalesced");
+        storeCount = createCounter(metrics, "store");
+        forwardedCount = createCounter(metrics, "forwarded");
+        metrics.registerGauge("finchpost_section_cache_bytes", "Estimated memory of the section cache.", () ->
+                (double) entries.getMemoryBytes());
+        metrics.registerGauge("finchpost_section_cache_file_bytes", "Size of the section cache's file.", () ->
+                (double) entries.getFileBytes());
+    }
+
+    /** Returns the quota under which handlers call {@link #loadSection}. */
+    LoadQuota getLoadQuota() {
+        return loadQuota;
+    }
+
+    @Nullable
+    List<byte[]> findCachedSection(TreeId tree, BucketQuery bucket, Hash bucketHash) {
+        List<byte[]> section = cache.findSection(tree, bucket, bucketHash);
+        if (section != null) {
+            hitCount.increment();
+        }
+        return section;
+    }
+
+    /** Loads a section that {@link #findCachedSection} lacks. The future fails if no permitted source has it. */
+    CompletableFuture<List<byte[]>> loadSection(TreeId tree, BucketQuery bucket, Hash bucketHash, boolean mayForward) {
+        boolean forwards = mayForward && tree == TreeId.DATA;
+        try (StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), bucketHash)) {
+            if (snapshot == null) {
+                return forwards
+                        ? forwardSection(bucket, bucketHash)
+                        : CompletableFuture.failedFuture(createNotHeldException());
+            }
+        }
+        CompletableFuture<List<byte[]>> stored = loadOnce(storeLoads, bucket, bucketHash, () -> {
+            storeCount.increment();
+            long queuedNanos = System.nanoTime();
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        loadQuota.recordReadStart(queuedNanos);
+                        return readSection(tree, bucket, bucketHash);
+                    },
+                    diskExecutor);
+        });
+        return forwards ? stored.exceptionallyCompose(_ -> forwardSection(bucket, bucketHash)) : stored;
+    }
+
+    private CompletableFuture<List<byte[]>> forwardSection(BucketQuery bucket, Hash bucketHash) {
+        return loadOnce(forwardedLoads, bucket, bucketHash, () -> {
+            forwardedCount.increment();
+            return forwarder
+                    .fetchSection(bucket, bucketHash)
+                    .thenApply(section -> cache.putSection(bucket, bucketHash, section));
+        });
+    }
+
+    /** Runs {@code loader}, unless the same load is already in {@code pendingLoads}. */
+    private CompletableFuture<List<byte[]>> loadOnce(
+            Map<LoadKey, CompletableFuture<List<byte[]>>> pendingLoads,
+            BucketQuery bucket,
+            Hash bucketHash,
+            Supplier<CompletableFuture<List<byte[]>>> loader) {
+        LoadKey key = new LoadKey(bucket.query(), bucketHash);
+        CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
+        CompletableFuture<List<byte[]>> pending = pendingLoads.putIfAbsent(key, result);
+        if (pending != null) {
+            coalescedCount.increment();
+            return pending;
+        }
+        var _ = CompletableFuture.completedFuture(loader)
+                .thenCompose(Supplier::get)
+                .whenComplete((section, error) -> {
+                    pendingLoads.remove(key);
+                    var _ = error == null ? result.complete(section) : result.completeExceptionally(error);
+                });
+        return result;
+    }
+
+    /** The store checks every page and value against the bucket hash. */
+    private List<byte[]> readSection(TreeId tree, BucketQuery bucket, Hash bucketHash) {
+        try (StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), bucketHash)) {
+            if (snapshot == null) {
+                throw createNotHeldException();
+            }
+            return cache.readSection(snapshot, tree, bucket);
+        } catch (StoreException e) {
+            LOG.debug("Store read failed", e);
+            replica.reportCorruption(tree, bucket.bucketIndex());
+            throw new HttpException(404, "node's copy of the bucket is unreadable");
+        }
+    }
+
+    private static HttpException createNotHeldException() {
+        return new HttpException(404, "node does not hold the bucket with this hash");
+    }
+
+    private static LongAdder createCounter(Metrics metrics, String source) {
+        return metrics.registerCounter(
+                "finchpost_sections_total", "Bucket sections requested, by source.", "source", source);
+    }
+}

@@ -1,0 +1,192 @@
+package com.finchpost.replica.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.protocol.codec.Hash;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TieredCacheTest {
+    private static final Hash SOURCE_HASH = new Hash(1, 2, 3, 4);
+    private static final long TIER_BYTES = SlabCache.MIN_STORAGE_BYTES;
+    private static final int ENTRY_BYTES = 2000;
+
+    /** More than one tier holds, and fewer than two do. */
+    private static final int ENTRY_COUNT = 10_000;
+
+    private Path path;
+    private long budgetBytes = TIER_BYTES;
+    private FileCache file;
+    private TieredCache cache;
+
+    @BeforeEach
+    void createCache(@TempDir Path directory) throws IOException {
+        path = Files.writeString(directory.resolve("section-cache"), "written before a crash");
+        file = new FileCache(path, () -> budgetBytes, Runnable::run);
+        cache = new TieredCache(TIER_BYTES, file);
+    }
+
+    @AfterEach
+    void closeCache() throws IOException {
+        file.close();
+        assertThat(path).doesNotExist();
+    }
+
+    @Test
+    void entryOfAnotherSourceHashIsNotReturned() {
+        putEntries(0, 1, ENTRY_BYTES);
+
+        assertThat(cache.findEntry(createKey(0), new Hash(4, 3, 2, 1)::equals)).isNull();
+        assertThat(countEntries(0, 1, ENTRY_BYTES)).isEqualTo(1);
+    }
+
+    @Test
+    void entryAboveTheSlotLimitIsCached() {
+        putEntries(0, 1, SlabAllocator.MAX_SLOT_BYTES + 1);
+
+        assertThat(countEntries(0, 1, SlabAllocator.MAX_SLOT_BYTES + 1)).isEqualTo(1);
+    }
+
+    @Test
+    void lightLoadCreatesNoFile() {
+        putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+        file.endSecond(0);
+
+        assertThat(path).doesNotExist();
+        assertThat(countEntries(0, ENTRY_COUNT, ENTRY_BYTES)).isLessThan(TIER_BYTES / ENTRY_BYTES);
+    }
+
+    @Test
+    void entriesEvictedUnderHeavyLoadAreReadFromTheFile() {
+        startHeavyLoad();
+        putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+
+        assertThat(countEntries(0, ENTRY_COUNT, ENTRY_BYTES)).isEqualTo(ENTRY_COUNT);
+    }
+
+    @Test
+    void damagedFileCausesOnlyMisses() throws IOException {
+        startHeavyLoad();
+        putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+        byte[] content = Files.readAllBytes(path);
+        for (int offset = 0; offset < content.length; offset += ENTRY_BYTES) {
+            content[offset] ^= 1;
+        }
+        Files.write(path, content);
+
+        assertThat(countEntries(0, ENTRY_COUNT, ENTRY_BYTES)).isLessThan(TIER_BYTES / ENTRY_BYTES);
+    }
+
+    @Test
+    void fileIsDeletedAtItsMaximumAge() {
+        startHeavyLoad();
+        putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+        file.endSecond(FileCache.MAX_AGE_NANOS - 1);
+        assertThat(path).isNotEmptyFile();
+
+        file.endSecond(FileCache.MAX_AGE_NANOS);
+
+        assertThat(path).isEmptyFile();
+    }
+
+    @Test
+    void entryAboveTheMaximumAgeIsNotWritten() {
+        startHeavyLoad();
+        var entry = new CacheEntry(
+                SOURCE_HASH, new byte[] {1}, new byte[] {2}, System.nanoTime() - FileCache.MAX_AGE_NANOS);
+
+        file.offerEntry(createKey(0), () -> entry);
+
+        assertThat(path).isEmptyFile();
+    }
+
+    @Test
+    void fileIsDeletedWhenItsBudgetIsWithdrawn() {
+        startHeavyLoad();
+        budgetBytes = 0;
+
+        file.endSecond(0);
+
+        assertThat(path).doesNotExist();
+    }
+
+    @Test
+    void fullCacheAdaptsToAnotherEntrySize() {
+        putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+        for (int round = 0; round < 5; round++) {
+            putEntries(ENTRY_COUNT, 500, 20_000);
+        }
+
+        assertThat(countEntries(ENTRY_COUNT, 500, 20_000)).isEqualTo(500);
+    }
+
+    @Test
+    void concurrentReplacementReturnsNoForeignBytesAndKeepsTheBudget() throws IOException {
+        startHeavyLoad();
+
+        long hitCount = new SplittableRandom(1)
+                .ints(20_000, 0, 4000)
+                .parallel()
+                .mapToLong(index -> {
+                    long count = countEntries(index, 1, 8 * index);
+                    putEntries(index, 1, 8 * index);
+                    return count;
+                })
+                .sum();
+
+        assertThat(hitCount).isPositive();
+        assertThat(Files.size(path)).isBetween(TIER_BYTES / 2, TIER_BYTES);
+    }
+
+    private void startHeavyLoad() {
+        for (int count = 0; count < FileCache.LOAD_WINDOW_SECONDS * FileCache.MIN_EVICTIONS_PER_SECOND; count++) {
+            file.offerEntry(createKey(0), () -> null);
+        }
+        file.endSecond(0);
+        assertThat(path).exists();
+    }
+
+    private void putEntries(int firstIndex, int count, int length) {
+        for (int index = firstIndex; index < firstIndex + count; index++) {
+            cache.putEntry(
+                    createKey(index),
+                    new CacheEntry(
+                            SOURCE_HASH,
+                            createBytes(~index, index % 8),
+                            createBytes(index, length),
+                            System.nanoTime()));
+        }
+    }
+
+    /** Returns how many of the entries are cached, and checks their contents. */
+    private long countEntries(int firstIndex, int count, int length) {
+        long foundCount = 0;
+        for (int index = firstIndex; index < firstIndex + count; index++) {
+            CacheEntry entry = cache.findEntry(createKey(index), SOURCE_HASH::equals);
+            if (entry != null) {
+                assertThat(Arrays.mismatch(entry.body(), createBytes(index, length)))
+                        .isNegative();
+                assertThat(entry.header()).isEqualTo(createBytes(~index, index % 8));
+                foundCount++;
+            }
+        }
+        return foundCount;
+    }
+
+    private static Hash createKey(int index) {
+        return new Hash(0, 0, 0, index);
+    }
+
+    private static byte[] createBytes(int index, int length) {
+        byte[] bytes = new byte[length];
+        new SplittableRandom(index).nextBytes(bytes);
+        return bytes;
+    }
+}
