@@ -66,7 +66,7 @@ public final class BlackoutBenchmark {
         OriginMonitor origins = new OriginMonitor(fleet.network.directory().getOrigins(), schedule, LAST_LOSS_SHARE);
         LoadReport report = fleet.runLoad(settings, schedule, createRestartingClients(origins));
         faults.get();
-        Figures figures = report.summarize()
+        Figures figures = settings.summarizeReport(report)
                 .putRounded(
                         "worst_1s_p99_ms",
                         report.findWorstWindow(1, second -> second.computeWaitMillis(99, ClientClass.values())));

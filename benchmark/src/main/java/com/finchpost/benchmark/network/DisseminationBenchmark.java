@@ -35,8 +35,7 @@ public final class DisseminationBenchmark {
             try (var fleetMonitor = new FleetMonitor(fleet.cluster, schedule);
                     var syncMonitor = new SyncMonitor(fleet.cluster, schedule)) {
                 LoadReport report = fleet.runLoad(settings, schedule, fleet.createClientFactory(settings));
-                Figures figures =
-                        report.summarize().putCount("seed", settings.dataset().seed());
+                Figures figures = settings.summarizeReport(report);
                 fleetMonitor.putFigures(report, figures);
                 syncMonitor.putFigures(figures);
                 return BenchmarkResult.of(figures, report);

@@ -13,6 +13,9 @@ import com.finchpost.harness.load.ReadLoad;
 import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.harness.load.WriteLoad;
+import com.finchpost.harness.load.check.AnswerChecker;
+import com.finchpost.harness.load.check.AnswerLog;
+import com.finchpost.harness.load.check.WrittenEdit;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
@@ -104,7 +107,7 @@ final class Fleet implements Closeable {
         writeResults.add(writeEdits(dataset, LoadSchedule.startNow(0, seconds), editsPerSecond));
     }
 
-    /** Runs the read load and the write load together, and checks the answers. Fails if the host disturbed the run. */
+    /** Runs the read load and the write load together, and checks the answers. */
     LoadReport runLoad(FleetSettings settings, LoadSchedule schedule, SimulatedClient.Factory clients)
             throws IOException, InterruptedException, ExecutionException {
         FutureTask<LoadResult> writes =
@@ -113,13 +116,27 @@ final class Fleet implements Closeable {
         long editCount = countWrittenEdits() + WriteLoad.countEdits(schedule, settings.editsPerSecond());
         LoadResult reads = ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, editCount);
         writeResults.add(writes.get());
-        LoadReport report = new LoadReport(
+        return createValidReport(
                 Stream.concat(Stream.of(reads), writeResults.stream()).toList());
+    }
+
+    /** Fails with the evidence if a clock step or a stall disturbed the generator. */
+    static LoadReport createValidReport(List<LoadResult> results) throws IOException {
+        LoadReport report = new LoadReport(results);
         if (!report.listDisturbances().isEmpty()) {
             throw new IOException("the measurement is invalid: " + String.join("; ", report.listDisturbances())
                     + ". Its figures were " + report.summarize().format(true) + " with " + report.listFailureCauses());
         }
         return report;
+    }
+
+    /** Checks answers that were received outside {@link #runLoad} against every edit written so far. */
+    long countWrongAnswers(Dataset dataset, AnswerLog answers) {
+        List<WrittenEdit> edits =
+                writeResults.stream().flatMap(result -> result.edits().stream()).toList();
+        return AnswerChecker.checkAnswers(dataset, edits, List.of(answers.compact(dataset, edits.size())))
+                .mismatches()
+                .size();
     }
 
     @Override

@@ -3,9 +3,12 @@ package com.finchpost.benchmark.network;
 import com.finchpost.client.selection.RacePolicy;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.Figures;
+import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.load.ReadTraffic;
 import com.finchpost.harness.network.RoundTrips;
+import java.util.List;
 
 /**
  * The fleet and the load of a network benchmark.
@@ -25,25 +28,43 @@ public record FleetSettings(
         int durationSeconds,
         RacePolicy racePolicy,
         boolean regionIsKnown) {
-    private static final int MIN_PROCESS_COUNT = 4;
+    private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
+
+    /** A process uses at most four processors, and each further one repeats the JIT compiler's work. */
+    private static final int MIN_PROCESS_COUNT = Math.clamp(PROCESSOR_COUNT / 4, 1, 4);
+
+    /** With few processors, the optimising compilers of all nodes would still occupy them after the warm-up. */
+    private static final List<String> JVM_OPTIONS =
+            PROCESSOR_COUNT < 16 ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+
     static final int MAX_MIRRORS_PER_PROCESS = 50;
 
     /** Returns the fleet without faults. */
     ClusterSpec createClusterSpec() {
-        return createWideAreaSpec(mirrorCount, regionCount, dataset)
-                .origins(originCount)
-                .mirrorCoverage(mirrorCoverage);
-    }
-
-    static ClusterSpec createWideAreaSpec(int mirrorCount, int regionCount, Dataset dataset) {
         return new ClusterSpec()
+                .origins(originCount)
+                .mirrorCoverage(mirrorCoverage)
                 .mirrors(mirrorCount)
                 .regions(regionCount)
                 .mirrorsPerProcess(Math.clamp(Math.ceilDiv(mirrorCount, MIN_PROCESS_COUNT), 1, MAX_MIRRORS_PER_PROCESS))
                 .roundTrips(RoundTrips.REFERENCE)
+                .originJvmOptions(JVM_OPTIONS)
+                .mirrorJvmOptions(JVM_OPTIONS)
                 .tls(true)
                 .seed(dataset.seed())
                 .dataset(dataset);
+    }
+
+    /** Returns the figures of {@code report}, followed by the scale at which they were measured. */
+    Figures summarizeReport(LoadReport report) {
+        return report.summarize()
+                .putCount("processors", PROCESSOR_COUNT)
+                .putCount("origins", originCount)
+                .putCount("mirrors", mirrorCount)
+                .putExact("mirror_coverage", mirrorCoverage)
+                .putCount("records", dataset.recordCount())
+                .putCount("edits_per_second", editsPerSecond)
+                .putCount("seed", dataset.seed());
     }
 
     LoadSchedule startSchedule() {

@@ -4,20 +4,28 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
+import com.finchpost.client.NetworkProfile;
 import com.finchpost.client.selection.AttemptListener;
+import com.finchpost.client.selection.RacePolicy;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.load.Figures;
-import com.finchpost.harness.load.check.AnswerChecker;
+import com.finchpost.harness.load.LoadReport;
+import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.harness.load.ReadTraffic;
+import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.harness.load.check.AnswerLog;
 import com.finchpost.harness.network.PacketLoss;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.transport.ChannelCustomizer;
 import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -26,15 +34,20 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
  * New clients that cannot reach the origin search for the only honest mirror. Every other mirror is silent, which is
- * the slowest failure to detect, or lies. A client that does not find it fails the benchmark.
+ * the slowest failure to detect, or lies. A client that does not find it fails the benchmark. Meanwhile the
+ * origin takes edits, and clients that know only the honest mirror put it under read load.
  */
 public final class HonestMirrorBenchmark {
+    private static final int ORIGIN_COUNT = 3;
     private static final int REGION_COUNT = 8;
+    private static final int WARMUP_SECONDS = 30;
+    private static final double LIAR_COVERAGE = 1.0 / TreeLayout.DEFAULT_SHARD_COUNT;
     private static final Dataset DATASET = new Dataset(1, 1000);
     private static final List<Behavior> FORGING_BEHAVIORS =
             List.of(Behavior.TAMPER, Behavior.OMIT, Behavior.FORGE_ABSENCE);
@@ -49,13 +62,32 @@ public final class HonestMirrorBenchmark {
     }
 
     /** {@code lyingShare} is the fraction of the other mirrors that lie. */
-    public static BenchmarkResult run(int mirrorCount, double lyingShare, int clientCount)
+    public static BenchmarkResult run(
+            int mirrorCount,
+            double lyingShare,
+            int clientCount,
+            int lookupsPerSecond,
+            int editsPerSecond,
+            int durationSeconds)
             throws IOException, InterruptedException, ExecutionException {
         checkArgument(
                 mirrorCount >= 1 && clientCount >= 1,
                 "mirror count %s and client count %s must be positive",
                 mirrorCount,
                 clientCount);
+        checkArgument(lyingShare >= 0 && lyingShare <= 1, "lying share is %s; expected 0 to 1", lyingShare);
+        var settings = new FleetSettings(
+                ORIGIN_COUNT,
+                mirrorCount,
+                REGION_COUNT,
+                LIAR_COVERAGE,
+                DATASET,
+                ReadTraffic.ofReference(lookupsPerSecond, lookupsPerSecond),
+                editsPerSecond,
+                WARMUP_SECONDS,
+                durationSeconds,
+                RacePolicy.DEFAULT,
+                false);
         Map<Behavior, Integer> counts = new EnumMap<>(Behavior.class);
         int otherCount = mirrorCount - 1;
         for (int index = 0; index < otherCount; index++) {
@@ -69,14 +101,58 @@ public final class HonestMirrorBenchmark {
         // A silent mirror is only a socket, whereas each further JVM repeats the JIT compiler's work.
         int runningCount = mirrorCount - counts.getOrDefault(Behavior.OFFLINE, 0);
         int processCount = Math.ceilDiv(runningCount, FleetSettings.MAX_MIRRORS_PER_PROCESS);
-        try (Fleet fleet = Fleet.start(FleetSettings.createWideAreaSpec(mirrorCount, REGION_COUNT, DATASET)
+        try (Fleet fleet = Fleet.start(settings.createClusterSpec()
+                .fullHonestMirrors()
                 .mirrorsPerProcess(Math.ceilDiv(mirrorCount, processCount))
                 .faulty(counts))) {
-            return new HonestMirrorBenchmark(fleet).measureSearches(clientCount);
+            return new HonestMirrorBenchmark(fleet).measureUnderLoad(settings, clientCount);
         }
     }
 
-    private BenchmarkResult measureSearches(int clientCount) throws InterruptedException, ExecutionException {
+    private BenchmarkResult measureUnderLoad(FleetSettings settings, int clientCount)
+            throws IOException, InterruptedException, ExecutionException {
+        LoadSchedule schedule = settings.startSchedule();
+        FutureTask<List<Double>> searches = new FutureTask<>(() -> {
+            schedule.waitForMeasuredShare(0);
+            return measureSearches(clientCount);
+        });
+        Thread.startVirtualThread(searches);
+        LoadReport report;
+        Figures figures;
+        try (FleetMonitor monitor = new FleetMonitor(fleet.cluster, schedule)) {
+            report = fleet.runLoad(settings, schedule, createBackgroundClients());
+            figures = settings.summarizeReport(report);
+            monitor.putFigures(report, figures);
+        }
+        List<Double> seconds = searches.get();
+        long wrongAnswerCount = report.countWrongAnswers() + fleet.countWrongAnswers(DATASET, answers);
+        figures.putCount("wrong_answers", wrongAnswerCount)
+                .putCount("clients", clientCount)
+                .putCount(
+                        "found_under_load",
+                        seconds.stream()
+                                .filter(elapsed -> elapsed <= settings.durationSeconds())
+                                .count())
+                .putRounded("median_s", Quantiles.median().compute(seconds))
+                .putRounded("max_s", Collections.max(seconds))
+                .putRounded("attempts_per_client", attemptCount.doubleValue() / clientCount);
+        return new BenchmarkResult(figures, report.listTimeline(), wrongAnswerCount);
+    }
+
+    private VerifyingClientFactory createBackgroundClients() {
+        ClientConfig config = fleet.cluster.getClientConfig();
+        List<NodeAddress> honest = fleet.cluster.getMirrors().stream()
+                .filter(mirror -> mirror.behavior() == Behavior.HONEST)
+                .map(ClusterNode::toAddress)
+                .toList();
+        return new VerifyingClientFactory(
+                NetworkProfile.of(config.withNodes(config.origins(), honest)),
+                fleet.eventLoops,
+                this::createNetworkPath,
+                (_, _) -> {});
+    }
+
+    private List<Double> measureSearches(int clientCount) throws InterruptedException, ExecutionException {
         List<Double> seconds = new ArrayList<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             List<Callable<Double>> searches = IntStream.range(0, clientCount)
@@ -86,17 +162,7 @@ public final class HonestMirrorBenchmark {
                 seconds.add(search.get());
             }
         }
-        int wrongAnswerCount = AnswerChecker.checkAnswers(DATASET, List.of(), List.of(answers.compact(DATASET, 0)))
-                .mismatches()
-                .size();
-        Figures figures = new Figures()
-                .putCount("mirrors", fleet.cluster.getMirrors().size())
-                .putCount("clients", clientCount)
-                .putCount("wrong_answers", wrongAnswerCount)
-                .putRounded("median_s", Quantiles.median().compute(seconds))
-                .putRounded("max_s", Quantiles.percentiles().index(100).compute(seconds))
-                .putRounded("attempts_per_client", attemptCount.doubleValue() / clientCount);
-        return new BenchmarkResult(figures, List.of(), wrongAnswerCount);
+        return seconds;
     }
 
     private double measureSearchSeconds(int clientIndex) throws IOException {
@@ -106,10 +172,9 @@ public final class HonestMirrorBenchmark {
                 attemptCount.increment();
             }
         };
-        ChannelCustomizer path = fleet.getLinkDelay(clientIndex).andThen(createOriginPartition());
         try (FinchpostClient client = FinchpostClient.builder(fleet.network)
                 .inMemoryState()
-                .transport(fleet.network.createTransport(fleet.eventLoops, path))
+                .transport(fleet.network.createTransport(fleet.eventLoops, createNetworkPath(clientIndex)))
                 .listener(counter)
                 .build()) {
             long startNanos = System.nanoTime();
@@ -120,10 +185,12 @@ public final class HonestMirrorBenchmark {
         }
     }
 
-    private ChannelCustomizer createOriginPartition() {
+    /** Returns the delay of a client's region, with every packet to the origin lost. */
+    private ChannelCustomizer createNetworkPath(int clientIndex) {
         List<Integer> originPorts =
                 fleet.cluster.getOrigins().stream().map(ClusterNode::getPort).toList();
-        return (channel, address) ->
-                new PacketLoss(() -> originPorts.contains(address.getPort())).customize(channel, address);
+        return fleet.getLinkDelay(clientIndex)
+                .andThen((channel, address) ->
+                        new PacketLoss(() -> originPorts.contains(address.getPort())).customize(channel, address));
     }
 }

@@ -24,7 +24,7 @@ public final class NetworkBenchmark {
             LoadSchedule schedule = settings.startSchedule();
             try (FleetMonitor monitor = new FleetMonitor(fleet.cluster, schedule)) {
                 report = fleet.runLoad(settings, schedule, fleet.createClientFactory(settings));
-                figures = report.summarize().putCount("seed", settings.dataset().seed());
+                figures = settings.summarizeReport(report);
                 monitor.putFigures(report, figures);
             }
         }
@@ -47,7 +47,7 @@ public final class NetworkBenchmark {
     private static LoadReport measureCentralApi(FleetSettings settings) throws IOException, InterruptedException {
         try (CentralApi api = new CentralApi(settings.dataset(), settings.regionCount())) {
             // The earlier runs have already compiled the client's transport.
-            return new LoadReport(List.of(ReadLoad.run(
+            return Fleet.createValidReport(List.of(ReadLoad.run(
                     settings.dataset(),
                     settings.traffic(),
                     LoadSchedule.startNow(settings.warmupSeconds() / 3, settings.durationSeconds()),

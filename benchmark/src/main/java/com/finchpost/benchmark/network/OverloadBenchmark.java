@@ -37,7 +37,7 @@ public final class OverloadBenchmark {
             Thread.startVirtualThread(faults);
             LoadReport report = fleet.runLoad(settings, schedule, fleet.createClientFactory(settings));
             faults.get();
-            Figures figures = report.summarize()
+            Figures figures = settings.summarizeReport(report)
                     .putRounded(
                             "worst_10s_attempts_per_lookup",
                             report.findWorstWindow(10, window -> window.computePerLookup(LoadCounter.LOOKUP_ATTEMPTS)));

@@ -116,7 +116,7 @@ public final class RepairBenchmark {
                 recoveries.stream().mapToDouble(Recovery::transferredBytes).sum();
         MissedChanges missed =
                 new MissedChanges(settings.dataset(), (long) offlineSeconds * backlogRate + warmupEditCount);
-        Figures figures = report.summarize().putCount("returning_mirrors", recoveries.size());
+        Figures figures = settings.summarizeReport(report).putCount("returning_mirrors", recoveries.size());
         putSeconds(figures, "first_fresh_answer", Lists.transform(recoveries, Recovery::firstAnswerSeconds));
         putSeconds(figures, "repair_complete", Lists.transform(recoveries, Recovery::completeSeconds));
         figures.putRounded("repair_bytes_per_mirror", transferredBytes / recoveries.size())
@@ -148,7 +148,7 @@ public final class RepairBenchmark {
 
     private List<Recovery> restartMirrors(List<ClusterNode> mirrors, LoadSchedule schedule, long minFreshVersion)
             throws IOException, InterruptedException, ExecutionException {
-        Thread.sleep(Math.max(0, SECONDS.toMillis(schedule.getFirstMeasuredSecond()) - System.currentTimeMillis()));
+        schedule.waitForMeasuredShare(0);
         long startNanos = System.nanoTime();
         fleet.cluster.startNodes(ClusterNode.listIds(mirrors));
         List<Recovery> recoveries = new ArrayList<>();

@@ -1,6 +1,9 @@
 package com.finchpost.cli.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.benchmark.network.BenchmarkResult;
+import com.finchpost.benchmark.network.FleetScale;
 import com.finchpost.benchmark.network.FleetSettings;
 import com.finchpost.client.selection.RacePolicy;
 import com.finchpost.harness.data.Dataset;
@@ -16,20 +19,24 @@ import picocli.CommandLine.Spec;
 
 /** The options and the output of the benchmarks that put a fleet under load. */
 final class FleetOptions {
+    private static final String SCALED_DEFAULT = " Default: by the number of processors.";
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
     @Option(names = "--origins", description = "Origin nodes, each in another region.")
     private int originCount = 5;
 
-    @Option(names = "--mirrors", description = "Mirrors, offline ones included.")
-    private int mirrorCount = 160;
+    @Option(names = "--mirrors", description = "Mirrors, offline ones included." + SCALED_DEFAULT)
+    private @Nullable Integer mirrorCount;
 
     @Option(names = "--regions", description = "Regions, with round trips of 30 ms inside and 150 ms between them.")
     private int regionCount = 8;
 
-    @Option(names = "--mirror-coverage", description = "Fraction of the shards that each mirror holds.")
-    private double mirrorCoverage = 0.25;
+    @Option(
+            names = "--mirror-coverage",
+            description = "Fraction of the shards that each mirror holds." + SCALED_DEFAULT)
+    private @Nullable Double mirrorCoverage;
 
     @Option(names = "--records", description = "Generated records.")
     private long recordCount = 30_000;
@@ -37,14 +44,14 @@ final class FleetOptions {
     @Option(names = "--seed", description = "Seeds the data and the choice of faulty mirrors. Default: random.")
     private @Nullable Long seed;
 
-    @Option(names = "--rate", description = "Lookups per second.")
-    private double rate = 1000;
+    @Option(names = "--rate", description = "Lookups per second." + SCALED_DEFAULT)
+    private @Nullable Double rate;
 
-    @Option(names = "--clients", description = "The most simulated clients.")
-    private int clientCount = 2000;
+    @Option(names = "--clients", description = "The most simulated clients. Default: twice the rate.")
+    private @Nullable Integer clientCount;
 
-    @Option(names = "--edit-rate", description = "Edits per second.")
-    private int editRate = 300;
+    @Option(names = "--edit-rate", description = "Edits per second." + SCALED_DEFAULT)
+    private @Nullable Integer editRate;
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured time in which the load rises.")
     private int warmupSeconds = 60;
@@ -71,14 +78,17 @@ final class FleetOptions {
     private boolean json;
 
     FleetSettings createSettings() {
+        FleetScale scale = FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
+        double lookupsPerSecond = requireNonNullElse(rate, scale.lookupsPerSecond());
         return new FleetSettings(
                 originCount,
-                mirrorCount,
+                requireNonNullElse(mirrorCount, scale.mirrorCount()),
                 regionCount,
-                mirrorCoverage,
+                requireNonNullElse(mirrorCoverage, scale.mirrorCoverage()),
                 new Dataset(seed == null ? ThreadLocalRandom.current().nextLong(1_000_000) : seed, recordCount),
-                ReadTraffic.ofReference(rate, clientCount),
-                editRate,
+                ReadTraffic.ofReference(
+                        lookupsPerSecond, requireNonNullElse(clientCount, (int) Math.ceil(2 * lookupsPerSecond))),
+                requireNonNullElse(editRate, scale.editsPerSecond()),
                 warmupSeconds,
                 durationSeconds,
                 new RacePolicy(coldWidth, regionWidth, hedgeDelayFactor),

@@ -19,12 +19,25 @@ public final class HonestMirrorBenchCommand extends PrintingCommand implements C
     @Option(names = "--clients", description = "Clients, each with its own search.")
     private int clientCount = 16;
 
+    @Option(names = "--rate", description = "Lookups per second by other clients, on the honest mirror.")
+    private int rate = 134;
+
+    @Option(names = "--edit-rate", description = "Edits per second.")
+    private int editRate = 300;
+
+    @Option(
+            names = "--duration",
+            paramLabel = "SECONDS",
+            description = "Time under load, from the start of the searches.")
+    private int durationSeconds = 75;
+
     @Option(names = "--json", description = "Print one JSON object.")
     private boolean json;
 
     @Override
     public Integer call() throws Exception {
-        BenchmarkResult result = HonestMirrorBenchmark.run(mirrorCount, lyingShare, clientCount);
+        BenchmarkResult result =
+                HonestMirrorBenchmark.run(mirrorCount, lyingShare, clientCount, rate, editRate, durationSeconds);
         getOutput().println(result.figures().format(json));
         return result.wrongAnswerCount() == 0 ? 0 : 1;
     }

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.harness.fault.Behavior;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeSpec;
@@ -125,12 +126,16 @@ public final class ClusterCreator {
     }
 
     private List<DirectoryEntry> listDirectoryEntries() {
-        int capacity = (int) Math.ceil(spec.mirrorCoverage * SHARD_COUNT);
         Map<String, List<Integer>> shardsById = ShardPlanner.planShards(
                 SHARD_COUNT,
                 mirrors.stream()
                         .map(mirror -> new ShardPlanner.Holder(
-                                mirror.id(), mirror.region(), mirror.id(), List.of(), capacity, true))
+                                mirror.id(),
+                                mirror.region(),
+                                mirror.id(),
+                                List.of(),
+                                computeShardCapacity(mirror),
+                                true))
                         .toList());
         int weight = (int) Math.ceil(requireNonNullElse(spec.uplinkMbps, DEFAULT_WEIGHT));
         List<DirectoryEntry> entries = new ArrayList<>();
@@ -148,6 +153,12 @@ public final class ClusterCreator {
                     requireNonNull(shardsById.get(mirror.id()))));
         }
         return entries;
+    }
+
+    private int computeShardCapacity(ClusterNode mirror) {
+        return spec.honestMirrorsAreFull && mirror.behavior() == Behavior.HONEST
+                ? SHARD_COUNT
+                : (int) Math.ceil(spec.mirrorCoverage * SHARD_COUNT);
     }
 
     private void writeMirrorFiles(ClusterNode mirror, SigningKey key, ClientConfig client, TrustRoot trustRoot) {

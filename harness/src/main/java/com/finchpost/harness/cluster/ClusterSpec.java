@@ -23,6 +23,7 @@ public final class ClusterSpec {
     int regionCount = 1;
     int mirrorsPerProcess = 1;
     double mirrorCoverage = 1;
+    boolean honestMirrorsAreFull;
     boolean tls;
     boolean referenceFaults;
     long seed = 1;
@@ -77,6 +78,12 @@ public final class ClusterSpec {
     public ClusterSpec mirrorCoverage(double fraction) {
         checkArgument(fraction >= 0 && fraction <= 1, "mirror coverage is %s; expected 0 to 1", fraction);
         mirrorCoverage = fraction;
+        return this;
+    }
+
+    /** Gives the honest mirrors every shard, so that the coverage applies only to the faulty ones. */
+    public ClusterSpec fullHonestMirrors() {
+        honestMirrorsAreFull = true;
         return this;
     }
 

@@ -1,0 +1,14 @@
+package com.finchpost.benchmark.network;
+
+/** The default size of a fleet and its load. A larger one would measure the wait for a processor. */
+public record FleetScale(int mirrorCount, double mirrorCoverage, double lookupsPerSecond, int editsPerSecond) {
+    public static FleetScale selectScale(int processorCount) {
+        if (processorCount >= 16) {
+            return new FleetScale(160, 0.25, 1000, 300);
+        }
+        if (processorCount >= 8) {
+            return new FleetScale(80, 0.5, 400, 150);
+        }
+        return processorCount >= 4 ? new FleetScale(48, 1, 200, 40) : new FleetScale(32, 1, 100, 10);
+    }
+}
