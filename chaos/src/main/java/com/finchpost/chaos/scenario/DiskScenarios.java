@@ -3,6 +3,7 @@ package com.finchpost.chaos.scenario;
 import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.chaos.fault.OriginDisk;
+import com.finchpost.chaos.workload.Writers;
 import com.finchpost.origin.admin.AdminClient;
 import java.io.IOException;
 import java.util.List;
