@@ -27,14 +27,38 @@ No run had a wrong answer. In the first two pairs the candidate's p99 is 0.36 an
 The baseline's load generator had another ramp, with more new clients (see [fleet.md](fleet.md) and
 [failover.md](failover.md)), so the difference is not the product's alone.
 
-**The third run of each commit failed, and we have not found the cause.** The baseline made 71 attempts
-per lookup and received 252,472 unavailable responses. The candidate recorded no attempts, connections or
-bytes, so its 40.1% means only "not counted as failed" and is an upper bound. Its write p99 was 10.6 s.
-The two comparisons that followed in that run completed, with p99s of 182 ms and 458 ms.
+## The failed runs
 
-The failures were consecutive, but host contention is not established: the vCPUs waited for the host for
-172, 233, 20, 148, 256 and 148 s in total, in the table's order. To see whether the
-fleet's layout was the cause, we ran seed 341038 once more, at `2bea663` on another machine: every lookup
-succeeded, with a p99 of 154 ms. That does not explain the failure, which stays in the figures. Zero attempts
-suggest that the generator's JVM stalled, as a process with many mirrors once did on class loading in virtual
-threads; that is a guess.
+The third run of each commit failed. The baseline made 71 attempts per lookup and received 252,472
+unavailable responses. The candidate recorded no attempts, connections or bytes, and a write p99 of 10.6 s.
+Its seed passed when repeated.
+
+**We first guessed that the generator's virtual threads had stalled. The figures refute that.** No attempt
+in 20 s needs a stall of 20 s, but the writer also runs on virtual threads, and its p99 was half of that. A
+success is recorded only with a verified page, so 40.1% of the lookups were answered, and the mirrors
+used nearly twice their usual CPU time.
+
+**The zeros come from a forward step of the wall clock,** as when a virtual machine is suspended and resumed.
+Waits were assigned to seconds by the monotonic clock and counters by the wall clock, so after a step the
+counters fell outside the measured interval. We stepped the clock of every process during the warm-up:
+
+```sh
+experiments/clock-step/run 70 STEP_SECONDS ./finchpost bench network --json --no-peers --warmup 50 --duration 20 --seed 341038
+```
+
+| Step | Machine | Attempts, bytes per lookup | Success ratio | p99, ms | Write p99, ms |
+|---|---|---|---|---|---|
+| 40 s | Quiet | 0.36, 2,182 | 100% | 140 | 1,029 |
+| 1,500 s | Quiet | **0, 0** | 100% | 153 | 1,006 |
+| 400 s | Busy | **0, 0** | **97.1%** | null | 1,172 |
+| 400 s, counters on the monotonic clock | Quiet | 1.40, 10,890 | 100% | 139 | 990 |
+
+**We did not reproduce the 60% of failed lookups.** A step voids every client's time proof, and one of over
+300 s expires every root until the next arrives: 2,047 attempts were refused for that in the last row. On a
+quiet machine the network had recovered when the measurement began, about 20 s later. The busy run failed
+only in its last 2 s, a minute after the step. A host that was also slow after it resumed would explain the
+rest, and the baseline's failure just before, but we have no record of the host.
+
+A benchmark now ends with an error if the wall clock steps by over 1 s or the generator stalls for 5 s. The
+error has the time, the size, the run's figures and, for a stall, a thread dump. Our first dump used
+`HotSpotDiagnosticMXBean.dumpThreads`, which crashed JDK 25.0.3 under load; it is now `Thread.print`.
