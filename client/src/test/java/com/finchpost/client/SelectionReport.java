@@ -55,7 +55,7 @@ final class SelectionReport {
         mirrorsPerRegion = 10;
         clientCount = 5800;
         for (int shedDelayMillis : List.of(50, 200)) {
-            for (double requestMillis : List.of(3.0, 4.0, 5.0)) {
+            for (double requestMillis : List.of(3.0, 4.0, 4.5, 5.0)) {
                 printRow(
                         "cpu %.2f ms, shed at %d ms".formatted(requestMillis, shedDelayMillis),
                         REGIONS,

@@ -95,7 +95,8 @@ final class SimulatedConnection implements HttpTransport {
             double queueMillis = processor.enqueueWork(admitted ? HANDSHAKE_COST : REFUSAL_COST);
             time.scheduleAction(roundTripMillis + queueMillis + fleet.drawJitterMillis(), () -> {
                 if (!admitted) {
-                    handshake.completeExceptionally(new TransportException(Reason.CONNECT_FAILED, "closed before TLS"));
+                    handshake.completeExceptionally(
+                            new TransportException(Reason.HANDSHAKE_CLOSED, "closed before TLS"));
                 } else if (handshake.complete(null)) {
                     fleet.handshakeCount++;
                 }

@@ -6,10 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Waits and costs of the selection policy. Time is virtual, so the results do not depend on the machine. */
+@Isolated("see VirtualTime")
+@Execution(ExecutionMode.SAME_THREAD)
 class SimulatedFailoverTest {
     private static final List<String> FIRST_REGION = REGIONS.subList(0, 1);
 
@@ -60,6 +65,17 @@ class SimulatedFailoverTest {
         clients.runOneLookupEach();
         assertThat(clients.computeOriginShare()).isEqualTo(1);
         assertThat(clients.computeWaitMillis(99)).isLessThan(2500);
+    }
+
+    @Test
+    void clientsDoNotCollapseMirrorsThatRunNearTheirCapacity() {
+        // 134 lookups/s for each of 7 honest mirrors take 84% of a processor, without any hedge.
+        startFleet(10, FIRST_REGION, 720);
+        fleet.silenceRegions(REGIONS.subList(1, REGIONS.size()));
+        fleet.limitMirrorProcessors(new SimulatedProcessor.Settings(4, 200));
+        clients.runTraffic(1.3, 8_000);
+        assertThat(clients.computeWaitMillis(99)).isLessThan(1000);
+        assertThat(clients.computeOriginShare()).isLessThan(0.005);
     }
 
     @Test

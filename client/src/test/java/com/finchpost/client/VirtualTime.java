@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
 /**
  * A discrete-event scheduler for unmodified clients. Their virtual threads all run on the thread that calls
  * {@link #advanceTime}, and time advances only while all of them are blocked, so computation takes no time.
+ *
+ * <p>Nothing else may run in the JVM meanwhile: a thread that waits for a JVM-wide lock, such as that of
+ * {@code SecureRandom}, counts as blocked, and delays the lock's other waiters until this scheduler runs it.
  */
 final class VirtualTime implements SearchRuntime, DeviceClock {
     private static final long START_WALL_MILLIS =

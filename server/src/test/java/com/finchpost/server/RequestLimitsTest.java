@@ -214,7 +214,7 @@ class RequestLimitsTest extends ServerFixture {
         peer.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
         List<HttpTransport> clients =
                 Stream.generate(this::createTransport).limit(3).toList();
-        for (var stage : List.of(Map.entry(100, "requests"), Map.entry(300, "connections"))) {
+        for (var stage : List.of(Map.entry(400, "requests"), Map.entry(1200, "connections"))) {
             BooleanSupplier hasShed =
                     () -> server.getMetrics().getTotal("finchpost_http_shed_" + stage.getValue() + "_total") > 0;
             var loads = clients.stream()

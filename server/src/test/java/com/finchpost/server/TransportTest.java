@@ -11,6 +11,8 @@ import com.finchpost.transport.TransportException.Reason;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.ReferenceCountUtil;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -144,6 +146,15 @@ class TransportTest extends ServerFixture {
         pollResponse.complete(Response.ofNoContent());
         assertThat(poll.join().status()).isEqualTo(204);
         awaitMetric(live, "finchpost_http_accepted_connections_total", 1);
+    }
+
+    @Test
+    void connectionClosedBeforeTlsIsDistinguishedFromARefusedOne() throws Exception {
+        try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            var response = createTransport().send(HttpRequest.get("https://127.0.0.1:" + listener.getLocalPort()));
+            listener.accept().close();
+            assertThat(awaitFailure(response).getReason()).isEqualTo(Reason.HANDSHAKE_CLOSED);
+        }
     }
 
     @Test

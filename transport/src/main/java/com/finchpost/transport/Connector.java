@@ -16,6 +16,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens channels to one endpoint, one at a time: name resolution, address policy, TCP, TLS. Confined to its loop. */
@@ -171,7 +172,9 @@ final class Connector {
                 if (result.isSuccess()) {
                     succeed(channel, ApplicationProtocolNames.HTTP_2.equals(handler.applicationProtocol()));
                 } else {
-                    fail("TLS handshake failed: " + Throwables.getRootCause(result.cause()));
+                    fail(
+                            result.cause() instanceof SSLException ? Reason.CONNECT_FAILED : Reason.HANDSHAKE_CLOSED,
+                            "TLS handshake failed: " + Throwables.getRootCause(result.cause()));
                 }
             });
         }
@@ -188,6 +191,10 @@ final class Connector {
         }
 
         private void fail(String detail) {
+            fail(Reason.CONNECT_FAILED, detail);
+        }
+
+        private void fail(Reason reason, String detail) {
             if (!tryFinish()) {
                 return;
             }
@@ -198,7 +205,7 @@ final class Connector {
             if (remainingAddresses.hasNext()) {
                 connectToNext(remainingAddresses, listener);
             } else {
-                listener.onConnectFailed(Reason.CONNECT_FAILED, detail);
+                listener.onConnectFailed(reason, detail);
             }
         }
 

@@ -12,6 +12,8 @@ public final class TransportException extends IOException {
         ADDRESS_REFUSED,
         /** Name resolution, the TCP connection or the TLS handshake failed. Nothing was sent. */
         CONNECT_FAILED,
+        /** The server closed the connection before TLS was established, as an overloaded node does. Nothing was sent. */
+        HANDSHAKE_CLOSED,
         /** The node's monthly traffic cap is exhausted. Nothing was sent. */
         TRAFFIC_CAP,
         /** The connection or stream ended early, or the server violated HTTP. */

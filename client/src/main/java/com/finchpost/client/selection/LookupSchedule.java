@@ -22,9 +22,7 @@ final class LookupSchedule extends HedgeSchedule {
 
     private static final int MAX_SWEEP_SIZE = 64;
 
-    /** A failure before this time is a refusal or a rejected answer, never a timeout. */
-    private static final long FAST_FAILURE_MILLIS = 2_000;
-
+    /** Only for rejected answers: an overloaded mirror closes connections, but does not send those. */
     private static final int MAX_UNBUDGETED_REPLACEMENTS = 32;
 
     /** A new connection counts twice, and one is necessary, because the old ones may have died together. */
@@ -107,7 +105,7 @@ final class LookupSchedule extends HedgeSchedule {
         if (failure.isBusy()) {
             return ++busyCount < CONGESTED_BUSY_COUNT && context.retryBudget.withdrawAttempts(1) > 0;
         }
-        if (nowMillis < FAST_FAILURE_MILLIS && unbudgetedCount < MAX_UNBUDGETED_REPLACEMENTS && tryAcquirePermit()) {
+        if (failure.getRejection().isPresent() && unbudgetedCount < MAX_UNBUDGETED_REPLACEMENTS && tryAcquirePermit()) {
             unbudgetedCount++;
             return true;
         }

@@ -17,7 +17,12 @@ public final class EventLoopDelay {
     static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-    private static final long FULL_LOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /**
+     * Lookups are shed only when they would wait longer than a connection to another mirror takes, because that handshake
+     * costs the fleet more than the lookup (journal/admission-control.md).
+     */
+    private static final long FULL_LOAD_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
     /** The accumulated delay that counts as a standing queue. One probe adds at most a quarter of it. */
     private static final long STANDING_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

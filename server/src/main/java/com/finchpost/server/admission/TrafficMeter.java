@@ -31,6 +31,9 @@ public final class TrafficMeter implements ChannelCustomizer {
     /** The share of a saturated uplink that handshakes get. Some must succeed, since new peers need one too. */
     private static final double HANDSHAKE_SHARE = 0.05;
 
+    /** Measured in journal/admission-control.md: more clients get a Retry-After, and fewer lookups are served. */
+    private static final double LAST_RESORT_HANDSHAKE_SHARE = 0.5;
+
     private static final long HANDSHAKE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final LongAdder sentBytes;
@@ -44,6 +47,8 @@ public final class TrafficMeter implements ChannelCustomizer {
 
     /** The same for the handshakes admitted under saturation, at their share of the rate. */
     private final AtomicLong handshakeBacklogEndNanos;
+
+    private volatile double handshakeShare = HANDSHAKE_SHARE;
 
     public TrafficMeter(@Nullable Double uplinkMbps, Metrics metrics, LongSupplier nanoTime) {
         this.nanosPerByte = uplinkMbps == null ? 0 : 8_000 / uplinkMbps;
@@ -63,6 +68,11 @@ public final class TrafficMeter implements ChannelCustomizer {
     @Override
     public void customize(Channel channel, InetSocketAddress remoteAddress) {
         channel.pipeline().addLast(countingHandler);
+    }
+
+    /** Admits more handshakes under saturation, on a node whose clients have no alternative to which they could move. */
+    public void useLastResortHandshakeShare() {
+        handshakeShare = LAST_RESORT_HANDSHAKE_SHARE;
     }
 
     public void recordSent(long byteCount) {
@@ -96,7 +106,7 @@ public final class TrafficMeter implements ChannelCustomizer {
         if (handshakeBacklogEndNanos.get() - nowNanos > (infrequentClient ? 2 : 1) * HANDSHAKE_BURST_NANOS) {
             return false;
         }
-        extendBacklog(handshakeBacklogEndNanos, HANDSHAKE_BYTES / HANDSHAKE_SHARE, nowNanos);
+        extendBacklog(handshakeBacklogEndNanos, HANDSHAKE_BYTES / handshakeShare, nowNanos);
         return true;
     }
 

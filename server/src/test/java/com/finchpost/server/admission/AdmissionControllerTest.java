@@ -28,6 +28,8 @@ class AdmissionControllerTest {
     Path directory;
 
     private long nowNanos;
+    private final Metrics metrics = new Metrics();
+    private final TrafficMeter meter = new TrafficMeter(40.0, metrics, () -> nowNanos);
 
     /** Requests spread evenly over the client slots from {@code firstSlot}. */
     private static final class Source {
@@ -113,6 +115,17 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void saturatedLastResortNodeCompletesHandshakesSoThatItCanSendRetryAfter() throws IOException {
+        meter.useLastResortHandshakeShare();
+        Source warmClients = new Source(TrafficClass.CLIENT, 0, 300, 2000, 10_000);
+        Source coldClients = new Source(TrafficClass.CLIENT, 0, 300, 400, 10_000);
+        coldClients.handshakeBytes = 3000;
+        simulateTraffic(warmClients, coldClients);
+        assertThat(coldClients.handshakeCount).isEqualTo(coldClients.offeredCount);
+        assertThat(warmClients.uplinkShare() + coldClients.uplinkShare()).isCloseTo(1, withinPercentage(2));
+    }
+
+    @Test
     void floodSpreadOverClassesLeavesOtherClientsServed() throws IOException {
         Source clients = new Source(TrafficClass.CLIENT, 1, 300, 134, 10_000);
         simulateTraffic(
@@ -152,8 +165,6 @@ class AdmissionControllerTest {
     }
 
     private void simulateTraffic(Source... sources) throws IOException {
-        Metrics metrics = new Metrics();
-        TrafficMeter meter = new TrafficMeter(40.0, metrics, () -> nowNanos);
         MonthlyTraffic monthly =
                 MonthlyTraffic.open(directory.resolve("traffic"), null, meter::getTotalBytes, Clock.systemUTC());
         AdmissionController controller =

@@ -24,7 +24,7 @@ class EventLoopDelayTest {
     void standingQueueSurvivesAPunctualProbeAndEndsWhenIdle() {
         createStandingQueue();
         runIteration(20);
-        assertThat(runIteration(80)).isEqualTo(0.8);
+        assertThat(runIteration(80)).isEqualTo(0.2);
         runIteration(20);
         nowNanos += TimeUnit.SECONDS.toNanos(1);
         assertThat(runIteration(80)).isZero();
