@@ -42,13 +42,13 @@ final class OriginMonitor implements AttemptListener {
         if (!isMeasuredAttempt(purpose, node)) {
             return;
         }
-        if (failure.getRetryAfter().isPositive()) {
-            withRetryAfterCount.increment();
-        } else if (failure.getMessage().startsWith("HTTP ")) {
-            withoutRetryAfterCount.increment();
-        } else {
+        if (!failure.getMessage().startsWith("HTTP ")) {
             // Includes the connections that a node sheds before TLS.
             otherFailureCount.increment();
+        } else if (failure.getRetryAfter().isPositive()) {
+            withRetryAfterCount.increment();
+        } else {
+            withoutRetryAfterCount.increment();
         }
     }
 

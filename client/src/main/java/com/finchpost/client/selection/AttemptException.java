@@ -50,7 +50,7 @@ public final class AttemptException extends Exception {
         return retryAfter.isPositive() && retryAfter.compareTo(MAX_BUSY_DELAY) <= 0;
     }
 
-    /** Returns the response's {@code Retry-After}, or zero if there was none. */
+    /** Returns the response's {@code Retry-After}, the one that a connection closed before TLS implies, or zero. */
     public Duration getRetryAfter() {
         return retryAfter;
     }
