@@ -1,8 +1,10 @@
 package com.finchpost.client.write;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
@@ -16,9 +18,11 @@ final class WriteBatch {
     /** With the largest transaction added, a batch still fits {@link WriteRequest#MAX_BODY_BYTES}. */
     private static final int FULL_BYTES = 6 * 1024 * 1024;
 
+    private static final byte[] REQUEST_PREFIX = "{\"transactions\":[".getBytes(UTF_8);
+
     private static final class Entry {
         final String id;
-        final Transaction transaction;
+        final byte[] json;
         boolean mayBeInLog;
 
         @Nullable
@@ -26,7 +30,7 @@ final class WriteBatch {
 
         Entry(Transaction transaction, String newId) {
             this.id = requireNonNullElse(transaction.id(), newId);
-            this.transaction = transaction.withId(id);
+            this.json = Json.encode(transaction.withId(id));
             this.mayBeInLog = transaction.id() != null;
         }
     }
@@ -40,7 +44,7 @@ final class WriteBatch {
     void addTransaction(Transaction transaction, String newId) {
         Entry entry = new Entry(transaction, newId);
         entries.add(entry);
-        encodedBytes += Json.encode(entry.transaction).length;
+        encodedBytes += entry.json.length;
     }
 
     boolean isFull() {
@@ -51,8 +55,17 @@ final class WriteBatch {
         return selectUndecided().isEmpty();
     }
 
-    List<Transaction> listUndecided() {
-        return selectUndecided().stream().map(entry -> entry.transaction).toList();
+    /** Returns the JSON of a {@link WriteRequest} with the undecided transactions. */
+    byte[] encodeRequest() {
+        ByteWriter body = new ByteWriter(Math.toIntExact(REQUEST_PREFIX.length + encodedBytes + entries.size() + 2))
+                .writeBytes(REQUEST_PREFIX);
+        for (Entry entry : selectUndecided()) {
+            if (body.size() > REQUEST_PREFIX.length) {
+                body.writeU8(',');
+            }
+            body.writeBytes(entry.json);
+        }
+        return body.writeU8(']').writeU8('}').toByteArray();
     }
 
     /** Returns why some transactions are undecided. */
@@ -60,7 +73,7 @@ final class WriteBatch {
         return failure;
     }
 
-    /** Records the response to {@link #listUndecided}, or throws {@link IllegalArgumentException} if it is not one. */
+    /** Records the response to {@link #encodeRequest}, or throws {@link IllegalArgumentException} if it is not one. */
     void recordResults(List<WriteResult> results) {
         List<Entry> sent = selectUndecided();
         checkArgument(

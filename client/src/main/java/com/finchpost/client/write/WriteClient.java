@@ -139,7 +139,7 @@ public final class WriteClient implements AutoCloseable {
 
     /** Records one request's outcome in {@code batch}, and returns its HTTP status, or 0 without a response. */
     private int sendUndecided(WriteBatch batch, String origin, int timeoutSeconds) throws InterruptedException {
-        byte[] body = Json.encode(new WriteRequest(batch.listUndecided()));
+        byte[] body = batch.encodeRequest();
         HttpRequest request = HttpRequest.post(origin + WriteRequest.PATH, body)
                 .withHeader("authorization", "Bearer " + config.token())
                 .withHeader("content-type", "application/json")

@@ -5,6 +5,7 @@ import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.tree.RecordKey;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import com.ibm.icu.text.IDNA;
 import com.ibm.icu.util.ICUInputTooLongException;
 import java.util.EnumSet;
@@ -17,26 +18,29 @@ import java.util.regex.Pattern;
 /** The host normalisation of docs/protocol.md, applied on write and on lookup. */
 public final class CompanyHost {
     private static final int MAX_LENGTH = 253;
+    private static final int MAX_LABEL_LENGTH = 63;
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final int MAX_PUNYCODE_INPUT_LENGTH = 1000;
     private static final CharMatcher PADDING = CharMatcher.inRange('\t', '\r').or(CharMatcher.anyOf(" \u00A0\uFEFF"));
     private static final CharMatcher AUTHORITY_END = CharMatcher.anyOf("/\\?#");
     private static final Pattern SCHEME = Pattern.compile("^([A-Za-z][A-Za-z0-9+.-]*+:)?//");
     private static final Pattern PORT = Pattern.compile(":[0-9]*+\\z");
-    private static final Pattern LABEL = Pattern.compile("[a-z0-9_-]{1,63}");
+    private static final CharMatcher HOST_CHARACTERS =
+            CharMatcher.inRange('a', 'z').or(CharMatcher.anyOf("0123456789_-.")).precomputed();
     private static final Pattern NUMERIC_LABEL = Pattern.compile("[0-9]+|0x[0-9a-f]*");
 
     private CompanyHost() {}
 
     /** Returns the partition key for a host name or pasted URL, or throws {@link IllegalArgumentException}. */
     public static String normalize(String input) {
-        String host = convertToAscii(extractHost(input), input);
+        String host = convertToAscii(HOST_CHARACTERS.matchesAllOf(input) ? input : extractHost(input), input);
         List<String> labels =
                 List.of((host.endsWith(".") ? host.substring(0, host.length() - 1) : host).split("\\.", -1));
         while (labels.size() > 2 && labels.getFirst().equals("www")) {
             labels = labels.subList(1, labels.size());
         }
-        if (!labels.stream().allMatch(LABEL.asMatchPredicate())) {
+        if (!HOST_CHARACTERS.matchesAllOf(host)
+                || Iterables.any(labels, label -> label.isEmpty() || label.length() > MAX_LABEL_LENGTH)) {
             throw createError(input, "each label must be 1 to 63 letters, digits, hyphens or underscores");
         }
         if (NUMERIC_LABEL.matcher(labels.getLast()).matches()) {

@@ -50,11 +50,15 @@ public final class CompanyKeys {
 
     /** Encodes {@code text} as UTF-8, refusing unpaired surrogates, which would silently become question marks. */
     public static Bytes encodeText(String memberName, String text) {
+        Bytes encoded = Bytes.ofUtf8(text);
         try {
-            var _ = Utf8.encodedLength(text);
+            // The round trip is vectorised; the slower scan only locates the unpaired surrogate.
+            if (!encoded.toUtf8().equals(text)) {
+                var _ = Utf8.encodedLength(text);
+            }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(memberName + " is not valid Unicode: " + e.getMessage(), e);
         }
-        return Bytes.ofUtf8(text);
+        return encoded;
     }
 }

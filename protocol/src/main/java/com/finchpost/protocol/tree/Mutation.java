@@ -5,10 +5,26 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import java.util.List;
 
 /** One change to a tree. A list of mutations applies in order, and applying it twice equals applying it once. */
 public sealed interface Mutation {
     Hash partitionHash();
+
+    /** Returns the total size of the partition hashes, sort keys and values. */
+    static long countBytes(List<Mutation> mutations) {
+        long byteCount = 0;
+        for (Mutation mutation : mutations) {
+            byteCount += Hash.BYTES
+                    + switch (mutation) {
+                        case Put put ->
+                            put.key().sortKey().length() + put.value().length();
+                        case Delete delete -> delete.key().sortKey().length();
+                        case DeletePartition _ -> 0;
+                    };
+        }
+        return byteCount;
+    }
 
     record Put(RecordKey key, Bytes value) implements Mutation {
         public Put {

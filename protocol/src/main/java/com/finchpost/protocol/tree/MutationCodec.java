@@ -13,7 +13,16 @@ public final class MutationCodec {
     private static final int DELETE = 1;
     private static final int DELETE_PARTITION = 2;
 
+    /** A tag, a key length and a value length. */
+    private static final int MAX_FRAMING_BYTES = 5;
+
     private MutationCodec() {}
+
+    /** Returns a writer that holds {@code mutations} and a short header without growing. */
+    public static ByteWriter createWriter(List<Mutation> mutations) {
+        return new ByteWriter(
+                Math.toIntExact(Mutation.countBytes(mutations) + (mutations.size() + 2L) * MAX_FRAMING_BYTES));
+    }
 
     public static void writeMutations(ByteWriter writer, List<Mutation> mutations) {
         writer.writeVarint(mutations.size());

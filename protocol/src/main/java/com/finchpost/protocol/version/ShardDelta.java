@@ -27,7 +27,7 @@ public record ShardDelta(List<Mutation> mutations) {
     }
 
     public byte[] encode() {
-        ByteWriter writer = new ByteWriter().writeU8(FORMAT);
+        ByteWriter writer = MutationCodec.createWriter(mutations).writeU8(FORMAT);
         MutationCodec.writeMutations(writer, mutations);
         return writer.toByteArray();
     }

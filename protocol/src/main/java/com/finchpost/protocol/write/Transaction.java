@@ -4,14 +4,12 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.protocol.Limits;
-import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyRecord;
 import com.finchpost.protocol.tree.Mutation;
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * id is optional; the write API requires it.
  */
 public record Transaction(@Nullable String id, @Nullable List<Precondition> preconditions, List<Operation> operations) {
-    private static final Pattern ID = Pattern.compile("[!-~]{1,128}");
+    private static final CharMatcher ID_CHARACTERS = CharMatcher.inRange('!', '~');
+    private static final int MAX_ID_LENGTH = 128;
 
     public static Transaction of(Operation... operations) {
         return new Transaction(null, null, List.of(operations));
@@ -36,7 +35,7 @@ public record Transaction(@Nullable String id, @Nullable List<Precondition> prec
     /** Validates the whole transaction, or throws {@link IllegalArgumentException} naming the member or limit. */
     public List<Mutation> toMutations() {
         checkArgument(
-                id == null || ID.matcher(id).matches(),
+                id == null || (!id.isEmpty() && id.length() <= MAX_ID_LENGTH && ID_CHARACTERS.matchesAllOf(id)),
                 "id must be 1 to 128 printable ASCII characters without spaces");
         checkArgument(!operations.isEmpty(), "operations is empty");
         int stepCount = operations.size() + listPreconditions().size();
@@ -53,9 +52,7 @@ public record Transaction(@Nullable String id, @Nullable List<Precondition> prec
                 condition -> new CompanyRecord(
                                 condition.company(), condition.key(), requireNonNullElse(condition.value(), ""))
                         .toMutation());
-        long byteCount = Stream.concat(mutations.stream(), conditions.stream())
-                .mapToLong(Transaction::countBytes)
-                .sum();
+        long byteCount = Mutation.countBytes(mutations) + Mutation.countBytes(conditions);
         checkArgument(
                 byteCount <= Limits.MAX_TRANSACTION_BYTES,
                 "transaction has %s bytes; the limit is %s",
@@ -74,15 +71,5 @@ public record Transaction(@Nullable String id, @Nullable List<Precondition> prec
             }
         }
         return mutations;
-    }
-
-    private static int countBytes(Mutation mutation) {
-        return Hash.BYTES
-                + switch (mutation) {
-                    case Mutation.Put put ->
-                        put.key().sortKey().length() + put.value().length();
-                    case Mutation.Delete delete -> delete.key().sortKey().length();
-                    case Mutation.DeletePartition _ -> 0;
-                };
     }
 }
