@@ -28,6 +28,11 @@ public final class AdmissionController {
     private static final int REQUEST_COST_BYTES = 1024;
 
     private static final int BODY_MEMORY_BYTES = 64 << 20;
+
+    /** A write holds its body until its version is signed, so this quota limits the write rate. */
+    private static final int WRITE_BODY_MEMORY_BYTES =
+            Math.clamp(Runtime.getRuntime().maxMemory() / 32, BODY_MEMORY_BYTES, 4 * BODY_MEMORY_BYTES);
+
     private static final double BAND_WIDTH = 0.1;
 
     /** Long polls are cheap, and every mirror of the network may hold several at an origin node. */
@@ -90,7 +95,8 @@ public final class AdmissionController {
                     new ClassState(
                             getMaxLoad(trafficClass),
                             requests,
-                            new FairQuota(BODY_MEMORY_BYTES),
+                            new FairQuota(
+                                    trafficClass == TrafficClass.WRITE ? WRITE_BODY_MEMORY_BYTES : BODY_MEMORY_BYTES),
                             new RecentDemand(nanoTime.getAsLong()),
                             new ConcurrentHashMap<>()));
             metrics.registerGauge(
