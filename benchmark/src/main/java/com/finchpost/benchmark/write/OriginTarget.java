@@ -27,22 +27,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /** Three origin processes. Reads are verified. */
 final class OriginTarget implements WriteTarget {
-    /** Like etcd, a node may use every core. A fixed heap keeps its growth out of a short run. */
-    private static final List<String> JVM_OPTIONS =
-            List.of("-Xms4g", "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
+    private static final int CONNECTION_COUNT = 4;
 
     private final LocalCluster cluster;
     private final EventLoops eventLoops = EventLoops.create();
-    private final WriteClient writer;
+    private final List<WriteClient> writers;
     private final FinchpostClient reader;
     private final AtomicLong acknowledgedVersion = new AtomicLong();
 
-    OriginTarget(Path directory, Dataset dataset, OriginSettings settings) throws IOException {
+    OriginTarget(Path directory, Dataset dataset, OriginSettings settings, List<String> jvmOptions) throws IOException {
         cluster = LocalCluster.create(
                 directory,
                 new ClusterSpec()
@@ -50,15 +50,17 @@ final class OriginTarget implements WriteTarget {
                         .mirrors(0)
                         .dataset(dataset)
                         .originSettings(settings)
-                        .originJvmOptions(JVM_OPTIONS));
+                        .originJvmOptions(jvmOptions));
         cluster.startAll();
         AdminConfig config = cluster.getAdminConfig();
         List<String> leaderUrl =
                 cluster.findLeader().map(leader -> List.of(leader.url())).orElse(config.origins());
-        writer = WriteClient.create(
-                new AdminConfig(config.format(), leaderUrl, config.token(), config.caCertificate()),
-                eventLoops,
-                Duration.ofMinutes(1));
+        writers = Stream.generate(() -> WriteClient.create(
+                        new AdminConfig(config.format(), leaderUrl, config.token(), config.caCertificate()),
+                        eventLoops,
+                        Duration.ofMinutes(1)))
+                .limit(CONNECTION_COUNT)
+                .toList();
         reader = FinchpostClient.builder(cluster.getClientConfig())
                 .inMemoryState()
                 .build();
@@ -73,6 +75,7 @@ final class OriginTarget implements WriteTarget {
         List<Transaction> transactions = Lists.partition(edits, transactionSize).stream()
                 .map(operations -> new Transaction(null, null, operations))
                 .toList();
+        WriteClient writer = writers.get(ThreadLocalRandom.current().nextInt(CONNECTION_COUNT));
         for (WriteResult result : writer.writeTransactions(transactions)) {
             checkState(result.outcome() == WriteResult.Outcome.ACKNOWLEDGED, "write failed: %s", result);
             acknowledgedVersion.accumulateAndGet(requireNonNull(result.version()), Math::max);
@@ -100,8 +103,8 @@ final class OriginTarget implements WriteTarget {
     @Override
     public void close() throws IOException {
         try (cluster;
-                eventLoops;
-                writer) {
+                eventLoops) {
+            writers.forEach(WriteClient::close);
             reader.close();
         }
     }

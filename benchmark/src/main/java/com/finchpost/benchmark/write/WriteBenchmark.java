@@ -30,15 +30,18 @@ import java.util.stream.LongStream;
  * Measures the acknowledgement latency at the reference edit rate, and the highest edit rate of the origin and of etcd.
  * The systems alternate, and each run gets a new cluster with the same records and the same edits.
  *
+ * @param etcdEditCount etcd gets at most this many of the edits, because it keeps its whole log in memory
  * @param latencySeconds 0 skips the latency measurement
  */
 public record WriteBenchmark(
         Path directory,
         Dataset dataset,
         int editCount,
+        int etcdEditCount,
         int runCount,
         int latencySeconds,
         OriginSettings settings,
+        List<String> originJvmOptions,
         ClosedLoopWrites originLoad,
         List<ClosedLoopWrites> etcdLoads) {
     private static final int REFERENCE_EDITS_PER_SECOND = 300;
@@ -58,7 +61,10 @@ public record WriteBenchmark(
         for (int run = 0; run < runCount; run++) {
             measureOrigin(edits, recorder);
             for (ClosedLoopWrites load : etcdLoads) {
-                recorder.accept(formatEtcdFigure(load), measureEtcd(edits, load));
+                measureEtcd(
+                        edits.subList(0, Math.min(editCount, etcdEditCount)),
+                        load,
+                        (name, value) -> recorder.accept(formatEtcdFigure(load, name), value));
             }
         }
         Figures figures = new Figures();
@@ -68,7 +74,7 @@ public record WriteBenchmark(
                 .putRounded(name + "_min", Collections.min(values))
                 .putRounded(name + "_max", Collections.max(values)));
         etcdLoads.stream()
-                .mapToDouble(load -> requireNonNull(medians.get(formatEtcdFigure(load))))
+                .mapToDouble(load -> requireNonNull(medians.get(formatEtcdFigure(load, "edits_per_s"))))
                 .max()
                 .ifPresent(best ->
                         figures.putRounded("throughput_vs_etcd", requireNonNull(medians.get("edits_per_s")) / best));
@@ -78,7 +84,7 @@ public record WriteBenchmark(
     private void measureOrigin(List<Operation> edits, BiConsumer<String, Double> recorder)
             throws IOException, InterruptedException, ExecutionException {
         Path clusterDirectory = directory.resolve("origin");
-        try (OriginTarget origin = new OriginTarget(clusterDirectory, dataset, settings)) {
+        try (OriginTarget origin = new OriginTarget(clusterDirectory, dataset, settings, originJvmOptions)) {
             if (latencySeconds > 0) {
                 LoadResult result = WriteLoad.run(
                         dataset,
@@ -95,13 +101,13 @@ public record WriteBenchmark(
                 recorder.accept("ack_p50_ms", Quantiles.median().compute(waits));
                 recorder.accept("ack_p99_ms", Quantiles.percentiles().index(99).compute(waits));
             }
-            recorder.accept("edits_per_s", originLoad.measureRate(origin, edits));
+            originLoad.measureWrites(origin, edits, recorder);
         } finally {
             DurableFiles.deleteRecursively(clusterDirectory);
         }
     }
 
-    private double measureEtcd(List<Operation> edits, ClosedLoopWrites load)
+    private void measureEtcd(List<Operation> edits, ClosedLoopWrites load, BiConsumer<String, Double> recorder)
             throws IOException, InterruptedException, ExecutionException {
         Path clusterDirectory = directory.resolve("etcd");
         try (EtcdTarget etcd = new EtcdTarget(clusterDirectory)) {
@@ -112,13 +118,13 @@ public record WriteBenchmark(
                             .mapToObj(dataset::getRecord)
                             .map(record -> Operation.ofPut(record.company(), record.key(), record.value()))
                             .toList());
-            return load.measureRate(etcd, edits);
+            load.measureWrites(etcd, edits, recorder);
         } finally {
             DurableFiles.deleteRecursively(clusterDirectory);
         }
     }
 
-    private static String formatEtcdFigure(ClosedLoopWrites load) {
-        return "etcd_" + load + "_edits_per_s";
+    private static String formatEtcdFigure(ClosedLoopWrites load, String name) {
+        return "etcd_" + load + "_" + name;
     }
 }

@@ -8,6 +8,7 @@ import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.origin.config.OriginSettings;
+import com.google.common.collect.Lists;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,8 +23,14 @@ public final class WriteBenchCommand extends PrintingCommand implements Callable
     @Option(names = "--records", paramLabel = "COUNT", description = "Records that each cluster starts with.")
     private long recordCount = 200_000;
 
-    @Option(names = "--edits", paramLabel = "COUNT", description = "Edits per run, of which a quarter are warm-up.")
+    @Option(
+            names = "--edits",
+            paramLabel = "COUNT",
+            description = "Edits per run, of which a quarter are warm-up. Each takes 1.2 KB of heap.")
     private int editCount = 800_000;
+
+    @Option(names = "--etcd-edits", paramLabel = "COUNT", description = "At most this many of the edits go to etcd.")
+    private int etcdEditCount = 2_000_000;
 
     @Option(names = "--runs", paramLabel = "COUNT", description = "Alternating runs of each system.")
     private int runCount = 3;
@@ -41,7 +48,14 @@ public final class WriteBenchCommand extends PrintingCommand implements Callable
             names = "--load",
             paramLabel = "LOAD",
             description = "The origin's load, as writers x transactions per request x edits per transaction.")
-    private String originLoad = "48x1000x1";
+    private String originLoad = "128x1000x1";
+
+    @Option(
+            names = "--origin-jvm-options",
+            split = ",",
+            paramLabel = "OPTION",
+            description = "JVM options of each origin node.")
+    private String[] originJvmOptions = {"-Xms8g", "-Xmx8g"};
 
     @Option(
             names = "--etcd-load",
@@ -59,16 +73,22 @@ public final class WriteBenchCommand extends PrintingCommand implements Callable
 
     @Override
     public Integer call() throws Exception {
-        checkArgument(editCount > 0 && runCount > 0, "--edits and --runs must be at least 1");
+        checkArgument(
+                editCount > 0 && etcdEditCount > 0 && runCount > 0,
+                "--edits, --etcd-edits and --runs must be at least 1");
         Path directory = Files.createTempDirectory("finchpost-bench-write");
         try {
             WriteBenchmark benchmark = new WriteBenchmark(
                     directory,
                     new Dataset(seed, recordCount),
                     editCount,
+                    etcdEditCount,
                     runCount,
                     latencySeconds,
                     new OriginSettings(versionIntervalMillis, null, null, null),
+                    // Like etcd, a node may use every core.
+                    Lists.asList(
+                            "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors(), originJvmOptions),
                     ClosedLoopWrites.parse(originLoad),
                     etcdLoads.stream().map(ClosedLoopWrites::parse).toList());
             getOutput().println(benchmark.run(getErrorOutput()::println).format(json));
