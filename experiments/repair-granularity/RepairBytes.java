@@ -55,6 +55,7 @@ public final class RepairBytes {
             Map<RecordKey, Bytes> changedRecords = new TreeMap<>();
             Set<Integer> changedBuckets;
             try (WriteTransaction transaction = source.beginTransaction()) {
+                TopTree initialTree = transaction.computeTopTree(TreeId.DATA);
                 for (int count = 0; count < editsPerRecord * DATASET.recordCount(); count++) {
                     Mutation mutation = DATASET.getEdit(editIndex++).operation().toMutation();
                     transaction.apply(TreeId.DATA, mutation);
@@ -64,7 +65,7 @@ public final class RepairBytes {
                         changedRecords.put(((Mutation.Delete) mutation).key(), Bytes.EMPTY);
                     }
                 }
-                changedBuckets = transaction.computeChangedBuckets(TreeId.DATA).keySet();
+                changedBuckets = transaction.computeTopTree(TreeId.DATA).findChangesSince(initialTree).keySet();
                 transaction.commit(Durability.BUFFERED);
             }
             StoreSnapshot snapshot = source.openSnapshot();

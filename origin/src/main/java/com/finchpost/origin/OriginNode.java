@@ -11,6 +11,7 @@ import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.directory.EnrolmentEndpoint;
 import com.finchpost.origin.directory.MirrorAuditor;
 import com.finchpost.origin.directory.ShardRebalancer;
+import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.SealedVersion;
@@ -19,6 +20,7 @@ import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
 import com.finchpost.replica.feed.OriginFeed;
@@ -38,7 +40,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
 public final class OriginNode implements AutoCloseable {
@@ -47,6 +51,9 @@ public final class OriginNode implements AutoCloseable {
     private static final Duration BACKUP_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
     private static final Duration REGION_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
+
+    /** A version of a burst waits for its commit for at most twice this interval. */
+    private static final Duration BURST_COMMIT_INTERVAL = Duration.ofSeconds(1);
 
     private final OriginConfig config;
     private final NodeRuntime runtime;
@@ -132,6 +139,13 @@ public final class OriginNode implements AutoCloseable {
                 "publisher",
                 Duration.ZERO,
                 () -> publisher.publishNext(state.log().isCaughtUp()));
+        AtomicLong dueVersion = new AtomicLong();
+        tasks.startTask(
+                "committer",
+                BURST_COMMIT_INTERVAL,
+                () -> state.machine()
+                        .commitThrough(dueVersion.getAndSet(
+                                publisher.getSignedVersions().getVersion())));
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
         tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);
         Duration auditInterval = Duration.ofMillis(config.settings().auditIntervalMillis());
@@ -182,9 +196,14 @@ public final class OriginNode implements AutoCloseable {
 
     private final class MachineListener implements OriginStateMachine.Listener {
         @Override
-        public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
+        public void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot) {
             clock.raiseFloor(version.root().header().timestampMillis());
             publisher.enqueueVersion(version, snapshot);
+        }
+
+        @Override
+        public void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {
+            publisher.enqueueCommit(root, signer, snapshot);
         }
 
         @Override

@@ -82,6 +82,11 @@ public final class Replica implements AutoCloseable {
      * the same or a higher number are replaced. The caller has authenticated {@code header}.
      */
     public void publish(VersionHeader header, TopTree topTree, StoreSnapshot snapshot) {
+        publish(header, topTree, snapshot, WINDOW_SIZE);
+    }
+
+    /** Also shrinks the window to {@code windowSize} versions. */
+    public void publish(VersionHeader header, TopTree topTree, StoreSnapshot snapshot, int windowSize) {
         checkArgument(
                 topTree.getRootHash().equals(header.dataRoot()),
                 "topTree has root %s; version %s has %s",
@@ -103,13 +108,13 @@ public final class Replica implements AutoCloseable {
             boolean hasRoot = window.getFirst().root() != null;
             for (PublishedVersion version : versions) {
                 // The active version outlives the window, so that missing roots alone do not stop lookups.
-                boolean retained = window.size() < WINDOW_SIZE || (!hasRoot && version.root() != null);
+                boolean retained = window.size() < windowSize || (!hasRoot && version.root() != null);
                 if (retained && version.getVersion() < header.version()) {
                     window.add(version);
                     hasRoot |= version.root() != null;
                 }
             }
-            addSnapshot(snapshot, snapshots.size() < WINDOW_SIZE ? -1 : WINDOW_SIZE - 1);
+            addSnapshot(snapshot, Math.min(snapshots.size(), windowSize - 1), snapshots.size());
             setVersions(window);
         }
         notifyWaiters();
@@ -120,7 +125,7 @@ public final class Replica implements AutoCloseable {
         if (snapshots.isEmpty()) {
             snapshot.close();
         } else {
-            addSnapshot(snapshot, 0);
+            addSnapshot(snapshot, 0, 1);
         }
     }
 
@@ -285,16 +290,15 @@ public final class Replica implements AutoCloseable {
         return null;
     }
 
-    /** Prepends {@code snapshot} and closes the one at {@code evictedIndex}, unless that is negative. */
+    /** Prepends {@code snapshot} and closes those at the indexes {@code [fromEvicted, toEvicted)}. */
     @GuardedBy("this")
-    private void addSnapshot(StoreSnapshot snapshot, int evictedIndex) {
+    private void addSnapshot(StoreSnapshot snapshot, int fromEvicted, int toEvicted) {
         List<StoreSnapshot> retained = new ArrayList<>(snapshots);
-        StoreSnapshot evicted = evictedIndex < 0 ? null : retained.remove(evictedIndex);
+        List<StoreSnapshot> evicted = snapshots.subList(fromEvicted, toEvicted);
+        retained.subList(fromEvicted, toEvicted).clear();
         retained.addFirst(snapshot);
         snapshots = List.copyOf(retained);
-        if (evicted != null) {
-            evicted.close();
-        }
+        evicted.forEach(StoreSnapshot::close);
     }
 
     @GuardedBy("this")

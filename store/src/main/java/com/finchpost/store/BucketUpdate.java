@@ -15,10 +15,10 @@ import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's uncommitted changes to one bucket. Different buckets may be updated on different threads. */
@@ -26,18 +26,24 @@ final class BucketUpdate {
     /** Smaller partitions are deleted key by key, because every range tombstone slows reads until it is compacted. */
     private static final int MIN_RANGE_DELETION_LEAVES = 1024;
 
+    /** A leaf, its key and a branch. */
+    private static final int HEAP_BYTES_PER_PUT = 320;
+
+    /** A page with its decoded nodes, relative to its stored size. */
+    private static final int PAGE_HEAP_FACTOR = 2;
+
     private final StoredTree base;
     private final int bucketIndex;
     private final Hash uneditedHash;
     private final List<Hash> rangeDeletedPartitions = new ArrayList<>();
 
     /** Changes to values that are not inlined. An empty optional is a deletion. */
-    private final NavigableMap<RecordKey, Optional<Bytes>> values = new TreeMap<>();
+    private final Map<RecordKey, Optional<Bytes>> values = new HashMap<>();
 
     /** Loaded on first use, so that the disk read happens on the thread that edits the bucket. */
     private @Nullable TrieEditor editor;
 
-    private @Nullable PageChanges pages;
+    private long heapBytes;
 
     BucketUpdate(StoredTree base, int bucketIndex, Hash uneditedHash) {
         this.base = base;
@@ -47,7 +53,8 @@ final class BucketUpdate {
 
     TrieEditor getEditor() {
         if (editor == null) {
-            editor = new TrieEditor(base.loadTrie(bucketIndex, uneditedHash));
+            editor = new TrieEditor(base.loadTrie(
+                    bucketIndex, uneditedHash, pageBytes -> heapBytes += (long) PAGE_HEAP_FACTOR * pageBytes));
         }
         return editor;
     }
@@ -55,6 +62,7 @@ final class BucketUpdate {
     void applyMutation(Mutation mutation) {
         switch (mutation) {
             case Mutation.Put put -> {
+                heapBytes += HEAP_BYTES_PER_PUT + put.value().length();
                 TrieLeaf leaf = TrieLeaf.of(put.key(), put.value());
                 deleteValue(getEditor().putLeaf(leaf));
                 if (leaf.inlineValue() == null) {
@@ -74,13 +82,21 @@ final class BucketUpdate {
         return values.getOrDefault(leaf.key(), Optional.empty()).orElseGet(() -> base.readValue(leaf));
     }
 
-    /** Prepares {@link #writePages}. No mutation may follow. */
-    void encodePages() {
-        pages = computeHash().equals(uneditedHash) ? null : getEditor().encodePages();
+    long estimateHeapBytes() {
+        return heapBytes;
+    }
+
+    /** Ends the update. The trie is released at once, because encoding decodes every node of its loaded pages. */
+    void writeChanges(EngineBatch batch) {
+        writeValues(batch);
+        if (!computeHash().equals(uneditedHash)) {
+            writePages(batch, getEditor().encodePages());
+        }
+        editor = null;
     }
 
     /** Range deletions go first: the changes that preceded them have already been dropped from this update. */
-    void writeValues(EngineBatch batch) {
+    private void writeValues(EngineBatch batch) {
         for (Hash partitionHash : rangeDeletedPartitions) {
             byte[] lastKey = KeySpace.encodeValueKey(base.id(), createLastKey(partitionHash));
             batch.deleteRange(
@@ -92,10 +108,7 @@ final class BucketUpdate {
                 batch.putOrDelete(Column.VALUES, KeySpace.encodeValueKey(base.id(), key), value.orElse(null)));
     }
 
-    void writePages(EngineBatch batch) {
-        if (pages == null) {
-            return;
-        }
+    private void writePages(EngineBatch batch, PageChanges pages) {
         byte[] rootPageKey = base.encodeBucketKey(KeySpace.PAGES, bucketIndex);
         for (Hash hash : pages.deletedChildPages()) {
             batch.putOrDelete(Column.PAGES, KeySpace.encodeChildPageKey(rootPageKey, hash), null);
@@ -116,8 +129,7 @@ final class BucketUpdate {
             return;
         }
         if (removed.leafCount() >= MIN_RANGE_DELETION_LEAVES) {
-            values.subMap(new RecordKey(partitionHash, Bytes.EMPTY), true, createLastKey(partitionHash), true)
-                    .clear();
+            values.keySet().removeIf(key -> key.partitionHash().equals(partitionHash));
             rangeDeletedPartitions.add(partitionHash);
             return;
         }

@@ -38,7 +38,7 @@ final class CorruptionRecovery {
             throw new StoreCorruptionException("a metadata file is corrupt");
         }
         // The tombstones are durable first: dropping a file would otherwise expose older versions of its keys.
-        engine.writeBatch(Durability.SYNC, batch -> {
+        engine.getWriter().writeBatch(Durability.SYNC, batch -> {
             corruptFiles.forEach(
                     file -> deleteOverlappingBuckets(batch, bucketBits, file.getFirstKey(), file.getLastKey()));
             corruptKeys.forEach(key -> deleteOverlappingBuckets(batch, bucketBits, key.array(), key.array()));

@@ -1,6 +1,7 @@
 package com.finchpost.store;
 
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.engine.BackgroundWrite;
 import com.finchpost.store.engine.Directories;
 import com.finchpost.store.engine.Engine;
 import com.finchpost.store.engine.EngineBatch;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A data tree, a directory tree and a metadata key space on disk, changed atomically by one transaction at a time and
@@ -23,14 +25,19 @@ public final class MerkleStore implements AutoCloseable {
     /** The open engine with its latest snapshot, of which the store holds one reference. */
     private record State(Engine engine, PurgeScheduler purgeScheduler, StoreSnapshot snapshot) {}
 
+    private record BackgroundCommit(BackgroundWrite write, TopTree dataHashes, TopTree directoryHashes) {}
+
     private final Path directory;
     private final StoreOptions options;
 
     /** A semaphore, because a transaction may end on another thread than it began on. */
     private final Semaphore writerPermit = new Semaphore(1, true);
 
-    /** Replaced only by the holder of {@link #writerPermit}. */
+    /** Replaced only by the holder of {@link #writerPermit}, or by a background commit that the holder waits for first. */
     private volatile State state;
+
+    /** Replaced only by the holder of {@link #writerPermit}. */
+    private volatile @Nullable BackgroundCommit backgroundCommit;
 
     // Guarded by writerPermit.
     private boolean commitFailed;
@@ -80,21 +87,33 @@ public final class MerkleStore implements AutoCloseable {
         writerPermit.acquireUninterruptibly();
         try {
             reopenIfFailed();
+            return new WriteTransaction(
+                    this,
+                    backgroundCommit == null
+                            ? openSnapshot()
+                            : new StoreSnapshot(
+                                    state.engine(),
+                                    backgroundCommit.write().openResult(),
+                                    backgroundCommit.dataHashes(),
+                                    backgroundCommit.directoryHashes()));
         } catch (RuntimeException e) {
             releaseWriter();
             throw e;
         }
-        return new WriteTransaction(this, openSnapshot());
     }
 
-    /** Makes all earlier commits survive power loss. */
+    /** Makes all commits that {@link #openSnapshot} shows survive power loss. */
     public void sync() {
-        state.engine().syncLog();
+        state.engine().getWriter().syncWrites();
     }
 
     /** Writes a durable copy that {@link #open} accepts, using hard links. The directory must not exist yet. */
     public void createCheckpoint(Path checkpointDirectory) {
-        state.engine().createCheckpoint(checkpointDirectory);
+        BackgroundCommit commit = backgroundCommit;
+        if (commit != null) {
+            commit.write().waitForCompletion();
+        }
+        state.engine().getWriter().createCheckpoint(checkpointDirectory);
     }
 
     /** Returns the size of all files, including the write-ahead log and unfinished compaction output. */
@@ -115,6 +134,7 @@ public final class MerkleStore implements AutoCloseable {
     public void discardCorruptData() {
         writerPermit.acquireUninterruptibly();
         try {
+            finishBackgroundCommit();
             synchronized (this) {
                 Engine engine = state.engine();
                 // A closed engine means that reopening has failed, possibly because of corruption.
@@ -138,18 +158,19 @@ public final class MerkleStore implements AutoCloseable {
 
     void commitBatch(
             Durability durability, TopTree dataHashes, TopTree directoryHashes, Consumer<EngineBatch> builder) {
-        Engine engine = state.engine();
-        try {
-            engine.writeBatch(durability, builder);
-        } catch (StoreException e) {
-            // Reopening does not remove corruption; that is left to discardCorruptData.
-            commitFailed = !(e instanceof StoreCorruptionException);
-            throw e;
-        }
-        replaceState(new State(
-                engine,
-                state.purgeScheduler(),
-                new StoreSnapshot(engine, engine.openSnapshot(), dataHashes, directoryHashes)));
+        finishBackgroundCommit();
+        runWrite(() -> state.engine().getWriter().writeBatch(durability, builder));
+        publishCommit(dataHashes, directoryHashes);
+    }
+
+    void commitInBackground(
+            TopTree dataHashes, TopTree directoryHashes, EngineBatch batch, Consumer<StoreSnapshot> listener) {
+        finishBackgroundCommit();
+        BackgroundWrite write = new BackgroundWrite(state.engine(), batch, () -> {
+            publishCommit(dataHashes, directoryHashes);
+            listener.accept(openSnapshot());
+        });
+        backgroundCommit = new BackgroundCommit(write, dataHashes, directoryHashes);
     }
 
     void startPurgeIfDue(long clearedBytes) {
@@ -158,6 +179,32 @@ public final class MerkleStore implements AutoCloseable {
 
     void releaseWriter() {
         writerPermit.release();
+    }
+
+    private void finishBackgroundCommit() {
+        BackgroundCommit commit = backgroundCommit;
+        backgroundCommit = null;
+        if (commit != null) {
+            runWrite(commit.write()::waitForCompletion);
+        }
+    }
+
+    private void runWrite(Runnable write) {
+        try {
+            write.run();
+        } catch (StoreException e) {
+            // Reopening does not remove corruption; that is left to discardCorruptData.
+            commitFailed = !(e instanceof StoreCorruptionException);
+            throw e;
+        }
+    }
+
+    private void publishCommit(TopTree dataHashes, TopTree directoryHashes) {
+        Engine engine = state.engine();
+        replaceState(new State(
+                engine,
+                state.purgeScheduler(),
+                new StoreSnapshot(engine, engine.openSnapshot(), dataHashes, directoryHashes)));
     }
 
     private synchronized void reopenIfFailed() {

@@ -3,20 +3,28 @@ package com.finchpost.store;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.store.engine.Column;
 import com.finchpost.store.engine.EngineBatch;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's uncommitted changes to the metadata. */
 final class MetadataUpdate {
+    private static final int KEYS_PER_READ = 512;
+    private static final int MIN_PARALLEL_CHANGES = 8192;
+    private static final int HEAP_BYTES_PER_CHANGE = 256;
+
     private final StoreSnapshot base;
     private final List<Bytes> deletedPrefixes = new ArrayList<>();
 
     /** Changes made after the prefix deletions. An empty optional is a deletion. */
-    private final NavigableMap<Bytes, Optional<Bytes>> changes = new TreeMap<>();
+    private final Map<Bytes, Optional<Bytes>> changes = new HashMap<>();
 
     MetadataUpdate(StoreSnapshot base) {
         this.base = base;
@@ -27,7 +35,7 @@ final class MetadataUpdate {
     }
 
     void deletePrefix(Bytes prefix) {
-        changes.tailMap(prefix).keySet().removeIf(key -> MetadataKeys.hasPrefix(key, prefix));
+        changes.keySet().removeIf(key -> MetadataKeys.hasPrefix(key, prefix));
         deletedPrefixes.add(prefix);
     }
 
@@ -38,10 +46,30 @@ final class MetadataUpdate {
                 : changes.getOrDefault(key, Optional.empty()).orElse(null);
     }
 
+    Map<Bytes, Bytes> getEntries(List<Bytes> keys) {
+        Map<Bytes, Bytes> entries = new ConcurrentHashMap<>();
+        ParallelTasks.processItems(Lists.partition(keys, KEYS_PER_READ), 2, chunk -> {
+            List<Bytes> unchangedKeys = new ArrayList<>();
+            for (Bytes key : chunk) {
+                if (isUnchanged(key)) {
+                    unchangedKeys.add(key);
+                } else {
+                    changes.getOrDefault(key, Optional.empty()).ifPresent(value -> entries.put(key, value));
+                }
+            }
+            base.getAllMetadata(unchangedKeys, entries::put);
+        });
+        return entries;
+    }
+
+    long estimateHeapBytes() {
+        return (long) changes.size() * HEAP_BYTES_PER_CHANGE;
+    }
+
     NavigableMap<Bytes, Bytes> scanEntries(Bytes prefix, Bytes fromKey, int limit) {
         NavigableMap<Bytes, Bytes> entries = base.scanMetadata(prefix, fromKey, limit, this::isUnchanged);
-        changes.tailMap(fromKey).forEach((key, change) -> {
-            if (change.isPresent() && MetadataKeys.hasPrefix(key, prefix)) {
+        changes.forEach((key, change) -> {
+            if (change.isPresent() && key.compareTo(fromKey) >= 0 && MetadataKeys.hasPrefix(key, prefix)) {
                 entries.put(key, change.get());
             }
         });
@@ -55,12 +83,17 @@ final class MetadataUpdate {
         for (Bytes prefix : deletedPrefixes) {
             batch.deleteRange(Column.METADATA, MetadataKeys.encodeKey(prefix), MetadataKeys.encodeUpperBound(prefix));
         }
-        changes.forEach(
-                (key, change) -> batch.putOrDelete(Column.METADATA, MetadataKeys.encodeKey(key), change.orElse(null)));
+        ParallelTasks.processItems(
+                changes.entrySet(),
+                MIN_PARALLEL_CHANGES,
+                change -> batch.putOrDelete(
+                        Column.METADATA,
+                        MetadataKeys.encodeKey(change.getKey()),
+                        change.getValue().orElse(null)));
     }
 
     private boolean isUnchanged(Bytes key) {
         return !changes.containsKey(key)
-                && deletedPrefixes.stream().noneMatch(prefix -> MetadataKeys.hasPrefix(key, prefix));
+                && !Iterables.any(deletedPrefixes, prefix -> MetadataKeys.hasPrefix(key, prefix));
     }
 }

@@ -72,7 +72,7 @@ final class PurgeScheduler {
 
     private void purgeStore(long startMillis) {
         try {
-            engine.compactAllColumns();
+            engine.getWriter().compactAllColumns();
             SystemEntries.writePurgeTime(engine, startMillis);
             finishPurge(startMillis);
         } catch (StoreException e) {

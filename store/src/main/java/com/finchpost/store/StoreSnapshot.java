@@ -14,10 +14,12 @@ import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieProver;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -96,6 +98,12 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
                     return entries.size() < limit;
                 });
         return entries;
+    }
+
+    void getAllMetadata(List<Bytes> keys, BiConsumer<Bytes, Bytes> visitor) {
+        engineSnapshot.getAllMetadata(
+                Lists.transform(keys, MetadataKeys::encodeKey),
+                (engineKey, value) -> visitor.accept(MetadataKeys.decodeKey(engineKey), Bytes.wrap(value)));
     }
 
     StoredTree getTree(TreeId tree) {

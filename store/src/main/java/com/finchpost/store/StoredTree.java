@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One tree in one engine snapshot. Every page and value read is compared with the hash that refers to it. */
@@ -41,6 +42,12 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
 
     @Nullable
     TrieNode loadTrie(int bucketIndex, Hash bucketHash) {
+        return loadTrie(bucketIndex, bucketHash, _ -> {});
+    }
+
+    /** Passes the size of each page to {@code pageListener} when the trie reads it. */
+    @Nullable
+    TrieNode loadTrie(int bucketIndex, Hash bucketHash, IntConsumer pageListener) {
         if (bucketHash.equals(TreeHashes.EMPTY_BUCKET)) {
             return null;
         }
@@ -48,12 +55,18 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
         PageSource source = new PageSource() {
             @Override
             public byte @Nullable [] readRootPage() {
-                return snapshot.get(Column.PAGES, rootPageKey);
+                return readPage(rootPageKey);
             }
 
             @Override
             public byte @Nullable [] readChildPage(Hash subtreeHash) {
-                return snapshot.get(Column.PAGES, KeySpace.encodeChildPageKey(rootPageKey, subtreeHash));
+                return readPage(KeySpace.encodeChildPageKey(rootPageKey, subtreeHash));
+            }
+
+            private byte @Nullable [] readPage(byte[] key) {
+                byte[] page = snapshot.get(Column.PAGES, key);
+                pageListener.accept(page == null ? 0 : page.length);
+                return page;
             }
 
             @Override

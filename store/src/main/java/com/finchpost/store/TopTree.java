@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -138,6 +139,15 @@ public final class TopTree implements TopTreeView {
         IntStream.Builder differing = IntStream.builder();
         new Comparison(fromBucket, toBucket, differing).compareNodes(root, other.root, 0, getBucketCount());
         return differing.build().toArray();
+    }
+
+    /** Returns this tree's hash of every bucket whose hash differs in {@code previous}. */
+    public SortedMap<Integer, Hash> findChangesSince(TopTree previous) {
+        SortedMap<Integer, Hash> changes = new TreeMap<>();
+        for (int bucketIndex : findDifferingBuckets(previous, 0, getBucketCount())) {
+            changes.put(bucketIndex, getBucketHash(bucketIndex));
+        }
+        return changes;
     }
 
     private static Node updateNode(Node node, int firstBucket, int bucketCount, NavigableMap<Integer, Hash> changes) {

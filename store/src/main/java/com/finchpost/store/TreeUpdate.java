@@ -11,13 +11,10 @@ import com.finchpost.store.trie.TrieNode;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Queue;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,25 +28,27 @@ final class TreeUpdate {
 
     private final StoredTree base;
     private final List<BucketRange> clearedRanges = new ArrayList<>();
-    private final NavigableMap<Integer, BucketUpdate> buckets = new TreeMap<>();
+    private final Map<Integer, BucketUpdate> buckets = new HashMap<>();
 
     /** The base's bucket hashes after {@link #clearedRanges}, but before {@link #buckets}. */
     private TopTree uneditedHashes;
 
-    private @Nullable TopTree cachedTopTree;
+    /** The current bucket hashes, except those of {@link #unhashedBuckets}. */
+    private TopTree topTree;
+
+    private final Map<Integer, BucketUpdate> unhashedBuckets = new HashMap<>();
 
     TreeUpdate(StoredTree base) {
         this.base = base;
         uneditedHashes = base.topTree();
+        topTree = uneditedHashes;
     }
 
     void applyMutation(Mutation mutation) {
-        cachedTopTree = null;
         selectBucket(mutation).applyMutation(mutation);
     }
 
     void applyMutations(List<Mutation> mutations) {
-        cachedTopTree = null;
         Map<BucketUpdate, List<Mutation>> mutationsByBucket =
                 mutations.stream().collect(Collectors.groupingBy(this::selectBucket));
         processBuckets(mutationsByBucket.entrySet(), entry -> entry.getValue().forEach(entry.getKey()::applyMutation));
@@ -58,8 +57,7 @@ final class TreeUpdate {
     void clearBuckets(int fromBucket, int toBucket) {
         Objects.checkFromToIndex(fromBucket, toBucket, uneditedHashes.getBucketCount());
         int bucketBits = uneditedHashes.getBucketBits();
-        cachedTopTree = null;
-        buckets.subMap(fromBucket, toBucket).clear();
+        buckets.keySet().removeIf(bucketIndex -> bucketIndex >= fromBucket && bucketIndex < toBucket);
         int[] storedBuckets =
                 uneditedHashes.findDifferingBuckets(TopTree.createEmpty(bucketBits), fromBucket, toBucket);
         if (storedBuckets.length > 0) {
@@ -70,6 +68,9 @@ final class TreeUpdate {
             uneditedHashes = builder.build();
             clearedRanges.add(new BucketRange(fromBucket, toBucket));
         }
+        topTree = uneditedHashes;
+        unhashedBuckets.clear();
+        unhashedBuckets.putAll(buckets);
     }
 
     Hash getBucketHash(int bucketIndex) {
@@ -91,12 +92,17 @@ final class TreeUpdate {
     }
 
     TopTree computeTopTree() {
-        if (cachedTopTree == null) {
-            // Tries cache their hashes, so the second pass only collects them.
-            processBuckets(buckets.values(), BucketUpdate::computeHash);
-            cachedTopTree = uneditedHashes.withBucketHashes(Maps.transformValues(buckets, BucketUpdate::computeHash));
-        }
-        return cachedTopTree;
+        // Tries cache their hashes, so the second pass only collects them.
+        processBuckets(unhashedBuckets.values(), BucketUpdate::computeHash);
+        topTree = topTree.withBucketHashes(Maps.transformValues(unhashedBuckets, BucketUpdate::computeHash));
+        unhashedBuckets.clear();
+        return topTree;
+    }
+
+    long estimateHeapBytes() {
+        return buckets.values().stream()
+                .mapToLong(BucketUpdate::estimateHeapBytes)
+                .sum();
     }
 
     long estimateClearedBytes() {
@@ -111,33 +117,20 @@ final class TreeUpdate {
             KeySpace.deleteBuckets(
                     batch, base.id(), uneditedHashes.getBucketBits(), range.fromBucket(), range.toBucket());
         }
-        processBuckets(buckets.values(), BucketUpdate::encodePages);
-        buckets.values().forEach(bucket -> bucket.writeValues(batch));
-        buckets.values().forEach(bucket -> bucket.writePages(batch));
+        processBuckets(buckets.values(), bucket -> bucket.writeChanges(batch));
     }
 
     private BucketUpdate selectBucket(Mutation mutation) {
-        return buckets.computeIfAbsent(
-                mutation.partitionHash().getBucketIndex(uneditedHashes.getBucketBits()),
-                bucketIndex -> new BucketUpdate(base, bucketIndex, uneditedHashes.getBucketHash(bucketIndex)));
+        return unhashedBuckets.computeIfAbsent(
+                mutation.partitionHash().getBucketIndex(uneditedHashes.getBucketBits()), this::openBucket);
     }
 
-    /** Throws a failure only after all actions have ended, because the caller then closes the snapshot that they read. */
+    private BucketUpdate openBucket(int bucketIndex) {
+        return buckets.computeIfAbsent(
+                bucketIndex, _ -> new BucketUpdate(base, bucketIndex, uneditedHashes.getBucketHash(bucketIndex)));
+    }
+
     private static <T> void processBuckets(Collection<T> items, Consumer<T> action) {
-        if (items.size() < MIN_PARALLEL_BUCKETS) {
-            items.forEach(action);
-            return;
-        }
-        Queue<RuntimeException> failures = new ConcurrentLinkedQueue<>();
-        List.copyOf(items).parallelStream().forEach(item -> {
-            try {
-                action.accept(item);
-            } catch (RuntimeException e) {
-                failures.add(e);
-            }
-        });
-        if (!failures.isEmpty()) {
-            throw failures.remove();
-        }
+        ParallelTasks.processItems(items, MIN_PARALLEL_BUCKETS, action);
     }
 }

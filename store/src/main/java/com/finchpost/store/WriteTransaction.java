@@ -6,12 +6,13 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.engine.EngineBatch;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,14 +67,9 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
         return getTreeUpdate(tree).computeTopTree();
     }
 
-    /** Returns the new hash of every bucket whose hash differs from that at the start of the transaction. */
-    public SortedMap<Integer, Hash> computeChangedBuckets(TreeId tree) {
-        TopTree topTree = computeTopTree(tree);
-        SortedMap<Integer, Hash> changes = new TreeMap<>();
-        for (int bucketIndex : topTree.findDifferingBuckets(base.getTopTree(tree), 0, topTree.getBucketCount())) {
-            changes.put(bucketIndex, topTree.getBucketHash(bucketIndex));
-        }
-        return changes;
+    /** Returns a rough size of the changes and of the trie pages that they have loaded. */
+    public long estimateHeapBytes() {
+        return dataUpdate.estimateHeapBytes() + metadataUpdate.estimateHeapBytes();
     }
 
     @Override
@@ -101,6 +97,11 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
         return getMetadataUpdate().getValue(key);
     }
 
+    /** Returns the entries that exist among {@code keys}. Faster than one {@link #getMetadata} per key. */
+    public Map<Bytes, Bytes> getAllMetadata(List<Bytes> keys) {
+        return getMetadataUpdate().getEntries(keys);
+    }
+
     @Override
     public NavigableMap<Bytes, Bytes> scanMetadata(Bytes prefix, Bytes fromKey, int limit) {
         return getMetadataUpdate().scanEntries(prefix, fromKey, limit);
@@ -112,12 +113,27 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
             TopTree dataHashes = computeTopTree(TreeId.DATA);
             TopTree directoryHashes = computeTopTree(TreeId.DIRECTORY);
             long clearedBytes = dataUpdate.estimateClearedBytes();
-            store.commitBatch(durability, dataHashes, directoryHashes, batch -> {
-                dataUpdate.writeChanges(batch);
-                directoryUpdate.writeChanges(batch);
-                metadataUpdate.writeChanges(batch);
-            });
+            store.commitBatch(durability, dataHashes, directoryHashes, this::writeChanges);
             store.startPurgeIfDue(clearedBytes);
+        } finally {
+            close();
+        }
+    }
+
+    /**
+     * Like {@link #commit}, but writes on another thread and without the write-ahead log. The next transaction starts
+     * from these changes at once; its commit waits for this one, and throws if this one failed. Even a process crash may
+     * discard the commit, whole and with all later ones, until a {@link MerkleStore#sync} or a {@link #commit}.
+     *
+     * @param listener receives the resulting snapshot on the writing thread, and closes it
+     */
+    public void commitInBackground(Consumer<StoreSnapshot> listener) {
+        try {
+            TopTree dataHashes = computeTopTree(TreeId.DATA);
+            TopTree directoryHashes = computeTopTree(TreeId.DIRECTORY);
+            EngineBatch batch = new EngineBatch();
+            writeChanges(batch);
+            store.commitInBackground(dataHashes, directoryHashes, batch, listener);
         } finally {
             close();
         }
@@ -130,6 +146,12 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
             base.close();
             store.releaseWriter();
         }
+    }
+
+    private void writeChanges(EngineBatch batch) {
+        dataUpdate.writeChanges(batch);
+        directoryUpdate.writeChanges(batch);
+        metadataUpdate.writeChanges(batch);
     }
 
     private TreeUpdate getTreeUpdate(TreeId tree) {

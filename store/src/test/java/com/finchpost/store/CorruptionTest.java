@@ -68,10 +68,13 @@ class CorruptionTest {
     void wrongValueWithAValidChecksumCostsOnlyItsBucket() {
         writeRecords(records);
         try (Engine engine = Engine.open(getStoreDirectory(), OPTIONS.writeBufferBytes())) {
-            engine.writeBatch(
-                    Durability.SYNC,
-                    batch -> batch.put(
-                            Column.VALUES, KeySpace.encodeValueKey(TreeId.DATA, records.lastKey()), new byte[9000]));
+            engine.getWriter()
+                    .writeBatch(
+                            Durability.SYNC,
+                            batch -> batch.put(
+                                    Column.VALUES,
+                                    KeySpace.encodeValueKey(TreeId.DATA, records.lastKey()),
+                                    new byte[9000]));
         }
         int corruptBucket = records.lastKey().partitionHash().getBucketIndex(BUCKET_BITS);
 
@@ -163,7 +166,7 @@ class CorruptionTest {
 
     private List<Path> compactAndListFiles(Column column) {
         try (Engine engine = Engine.open(getStoreDirectory(), OPTIONS.writeBufferBytes())) {
-            engine.compactAllColumns();
+            engine.getWriter().compactAllColumns();
             return listFiles(engine, column);
         }
     }

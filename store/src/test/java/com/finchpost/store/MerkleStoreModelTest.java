@@ -17,12 +17,14 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -68,7 +70,17 @@ class MerkleStoreModelTest {
             try (MerkleStore store = MerkleStore.open(storeDirectory, StoreOptions.forMirror(bucketBits))) {
                 List<Version> versions = new ArrayList<>();
                 for (int index = 0; index < 10; index++) {
-                    model = runTransaction(store, model, 1 + random.nextInt(maxBatchSize));
+                    while (random.nextInt(3) == 0) {
+                        model = runTransaction(
+                                store,
+                                model,
+                                maxBatchSize,
+                                transaction -> transaction.commitInBackground(StoreSnapshot::close));
+                    }
+                    model = runTransaction(
+                            store, model, maxBatchSize, transaction -> transaction.commit(Durability.BUFFERED));
+                    // Waits for the background commits even if the last transaction was abandoned.
+                    StoreFixtures.commitMutations(store, List.of());
                     versions.add(new Version(store.openSnapshot(), new ReferenceTree(bucketBits, model)));
                 }
                 for (Version version : versions) {
@@ -108,12 +120,44 @@ class MerkleStoreModelTest {
         StoreFixtures.assertCanonicalEntries(directory.resolve("store"), bucketBits, model);
     }
 
+    @Test
+    void batchedMetadataReadsMatchModel() {
+        random = new Random(1);
+        Map<Bytes, Bytes> model = new HashMap<>();
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(0))) {
+            for (int round = 0; round < 60; round++) {
+                try (WriteTransaction transaction = store.beginTransaction()) {
+                    // Some prefixes get no entry, some a few, and some many.
+                    for (int count = random.nextInt(3) == 0 ? 300 : 2; count > 0; count--) {
+                        Bytes key = Bytes.ofUtf8(round % 20 + "-" + random.nextInt(500));
+                        model.put(key, Bytes.ofUtf8("round " + round));
+                        transaction.putMetadata(key, model.get(key));
+                    }
+                    String deletedPrefix = random.nextInt(20) + "-" + random.nextInt(5);
+                    transaction.deleteMetadataPrefix(Bytes.ofUtf8(deletedPrefix));
+                    model.keySet().removeIf(key -> key.toUtf8().startsWith(deletedPrefix));
+
+                    List<Bytes> keys = IntStream.range(0, 10_000)
+                            .mapToObj(index -> Bytes.ofUtf8(index / 500 + "-" + index % 500))
+                            .toList();
+                    assertThat(transaction.getAllMetadata(keys)).isEqualTo(model);
+                    transaction.commitInBackground(StoreSnapshot::close);
+                }
+            }
+        }
+    }
+
     /** Returns the model after a transaction that is usually committed and sometimes abandoned. */
     private NavigableMap<RecordKey, Bytes> runTransaction(
-            MerkleStore store, NavigableMap<RecordKey, Bytes> before, int batchSize) {
+            MerkleStore store,
+            NavigableMap<RecordKey, Bytes> before,
+            int maxBatchSize,
+            Consumer<WriteTransaction> committer) {
+        int batchSize = 1 + random.nextInt(maxBatchSize);
         NavigableMap<RecordKey, Bytes> model = new TreeMap<>(before);
         try (WriteTransaction transaction = store.beginTransaction()) {
             int bucketBits = transaction.getBucketBits(TreeId.DATA);
+            TopTree initialTree = transaction.computeTopTree(TreeId.DATA);
             double deleteShare = random.nextInt(3) == 0 ? 0.8 : 0.1;
             for (int index = 0; index < batchSize; index++) {
                 RecordKey key = selectKey(model);
@@ -135,13 +179,13 @@ class MerkleStoreModelTest {
                 assertThat(transaction.findFirstKey(TreeId.DATA, probe.partitionHash()))
                         .isEqualTo(firstKey);
             }
-            assertThat(transaction.computeChangedBuckets(TreeId.DATA))
+            assertThat(transaction.computeTopTree(TreeId.DATA).findChangesSince(initialTree))
                     .isEqualTo(findChangedBuckets(
                             new ReferenceTree(bucketBits, before), new ReferenceTree(bucketBits, model)));
             if (random.nextInt(8) == 0) {
                 return before;
             }
-            transaction.commit(Durability.BUFFERED);
+            committer.accept(transaction);
             return model;
         }
     }

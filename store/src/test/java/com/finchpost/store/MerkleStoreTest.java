@@ -192,8 +192,9 @@ class MerkleStoreTest {
                 .hasMessageEndingWith("has bucket_bits 4, expected 5");
 
         try (Engine engine = Engine.open(directory.resolve("store"), 1 << 20)) {
-            engine.writeBatch(
-                    Durability.SYNC, batch -> batch.put(Column.METADATA, new byte[] {0, 0}, new byte[] {2, 4}));
+            engine.getWriter()
+                    .writeBatch(
+                            Durability.SYNC, batch -> batch.put(Column.METADATA, new byte[] {0, 0}, new byte[] {2, 4}));
         }
         assertThatThrownBy(() -> openStore("store")).hasMessageEndingWith("has format 2, expected 1");
     }

@@ -8,12 +8,16 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.engine.BackgroundWrite;
+import com.finchpost.store.engine.Engine;
+import com.finchpost.store.engine.EngineBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,31 @@ class PurgeTest {
                 assertThat(snapshot.getValue(TreeId.DATA, held.key())).isEqualTo(held.value());
             }
             waitUntilPurged(held.value());
+        }
+    }
+
+    @Test
+    void deletedValueInABlobFileIsPurgedDuringABurst() throws IOException {
+        Mutation.Put removed = createPut("a", 2000);
+        Mutation.Put kept = createPut("b", 2000);
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {
+            try (WriteTransaction transaction = store.beginTransaction()) {
+                transaction.applyAll(TreeId.DATA, List.of(removed, kept));
+                transaction.commitInBackground(StoreSnapshot::close);
+            }
+            StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(removed.key())));
+        }
+        assertThat(StoreFixtures.listFiles(directory))
+                .anyMatch(file -> file.toString().endsWith(".blob"));
+        assertThat(isOnDisk(removed.value())).isTrue();
+
+        try (Engine engine = Engine.open(directory, 1 << 20)) {
+            new BackgroundWrite(engine, new EngineBatch(), () -> {}).waitForCompletion();
+            engine.getWriter().compactAllColumns();
+            waitUntilPurged(removed.value());
+        }
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {
+            assertThat(StoreFixtures.readAllRecords(store)).isEqualTo(Map.of(kept.key(), kept.value()));
         }
     }
 

@@ -64,6 +64,7 @@ public final class BackupEndpoints {
     private Response createBackup(Request request) throws IOException {
         state.authenticate(request, Credential.Role.OPERATOR);
         String id = UUID.randomUUID().toString();
+        state.machine().commitThrough(Long.MAX_VALUE);
         state.requireStore().createCheckpoint(directory.resolve(id));
         Map<String, Long> fileSizes = new TreeMap<>();
         for (Path file : MoreFiles.listFiles(directory.resolve(id))) {

@@ -70,7 +70,7 @@ public record EncodedTransaction(
         List<Mutation> mutations = transaction.toMutations();
         List<Condition> conditions =
                 transaction.listPreconditions().stream().map(Condition::of).toList();
-        ByteWriter content = new ByteWriter();
+        ByteWriter content = MutationCodec.createWriter(mutations);
         writeContent(content, conditions, mutations);
         return new EncodedTransaction(Bytes.ofUtf8(id), content.digestBytes(), conditions, mutations, content.size());
     }

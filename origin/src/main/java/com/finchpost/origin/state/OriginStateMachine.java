@@ -13,6 +13,7 @@ import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreSnapshot;
 import com.google.common.collect.EvictingQueue;
@@ -51,8 +52,17 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     /** The effects outside the replicated state. */
     public interface Listener {
-        /** Called on the apply thread, also during a replay. The listener owns {@code snapshot}. */
-        void handleSeal(SealedVersion version, StoreSnapshot snapshot);
+        /**
+         * Called on the apply thread, also during a replay. The listener owns {@code snapshot}, which is null during a
+         * burst.
+         */
+        void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot);
+
+        /**
+         * Supplies the snapshot of a version that was sealed without one; versions that it skips never get one. Called on
+         * another thread, before any later snapshot is supplied. Must not block.
+         */
+        void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot);
 
         byte[] handlePeerRequest(byte[] request);
 
@@ -82,6 +92,17 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         return new LogEntry.Seal(timestampMillis, current.version(), current.manifestHash());
     }
 
+    /** Makes a snapshot of {@code version} or a later one follow, even if no more entries are applied. */
+    public synchronized void commitThrough(long version) {
+        try {
+            if (builder != null) {
+                builder.getCommitter().commitThrough(version);
+            }
+        } catch (RuntimeException e) {
+            handleFatalError(e);
+        }
+    }
+
     @Override
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
         try {
@@ -90,13 +111,17 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
                 case LogEntry.Control wrapper -> applyCommand(wrapper);
                 case LogEntry.Seal seal -> {
                     checkSameHistory(seal);
-                    sealVersion(position, seal.timestampMillis());
+                    sealVersion(position, seal.timestampMillis(), /* full= */ false);
                     yield EMPTY_REPLY;
                 }
             };
         } catch (VerificationException e) {
             throw new IllegalStateException(
                     "this release cannot apply the log entry at " + position + ": " + e.getMessage(), e);
+        } catch (RuntimeException | Error e) {
+            // The transaction may hold part of a version, which commitThrough must not commit.
+            closeBuilder();
+            throw e;
         }
     }
 
@@ -107,8 +132,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public synchronized LogPosition makeDurable() {
-        requireNonNull(store).records().sync();
-        return requireNonNull(head).position();
+        return getBuilder().getCommitter().makeDurable();
     }
 
     @Override
@@ -138,18 +162,23 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public synchronized void close() {
-        if (builder != null) {
-            builder.close();
-            builder = null;
-        }
+        closeBuilder();
         getStore().ifPresent(StateStore::close);
         store = null;
+    }
+
+    @GuardedBy("this")
+    private void closeBuilder() {
+        if (builder != null) {
+            builder.getCommitter().close();
+            builder = null;
+        }
     }
 
     private synchronized void openStore() throws IOException {
         StateStore opened = StateStore.open(directory);
         try {
-            builder = new VersionBuilder(opened, secret);
+            builder = new VersionBuilder(opened, new VersionCommitter(opened, listener), secret);
         } catch (RuntimeException e) {
             opened.close();
             throw e;
@@ -168,7 +197,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         outcomes.forEach(outcome -> outcome.write(reply));
         if (getBuilder().getPendingBytes() >= MAX_VERSION_BYTES) {
             // Reusing the previous timestamp can only make the version look older than it is.
-            sealVersion(position, getBuilder().getHead().timestampMillis());
+            sealVersion(position, getBuilder().getHead().timestampMillis(), /* full= */ true);
         }
         return reply.toByteArray();
     }
@@ -189,10 +218,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private void sealVersion(LogPosition position, long timestampMillis) {
+    private void sealVersion(LogPosition position, long timestampMillis, boolean full) {
         SealedVersion version = getBuilder().sealVersion(position, timestampMillis);
         recordHead(getBuilder().getHead());
-        listener.handleSeal(version, requireNonNull(store).records().openSnapshot());
+        getBuilder().getCommitter().addVersion(version, full);
     }
 
     /** A root is released two seals after it is signed, so a node whose state differs stops before it releases one. */

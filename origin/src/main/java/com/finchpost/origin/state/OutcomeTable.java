@@ -1,18 +1,21 @@
 package com.finchpost.origin.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
-import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
+import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * Outcomes by transaction id, in two generations. Starting a generation drops the one before last with a single range
@@ -23,22 +26,30 @@ public record OutcomeTable(long generation, long generationStartMillis) {
 
     private static final byte[] PREFIX = "outcome/".getBytes(UTF_8);
 
-    boolean containsId(StoreReader store, Bytes id) {
-        return findEntry(store, id) != null;
+    /** Returns the entry of each of {@code ids} that has one. */
+    Map<Bytes, Bytes> findEntries(WriteTransaction store, List<Bytes> ids) {
+        Map<Bytes, Bytes> entries = new HashMap<>();
+        LongStream.rangeClosed(Math.max(0, generation - 1), generation)
+                .forEach(searched -> store.getAllMetadata(Lists.transform(ids, id -> createKey(searched, id)))
+                        .forEach((key, entry) -> entries.put(extractId(key), entry)));
+        return entries;
     }
 
-    /** Returns the outcome for a {@code transaction} whose id has been used. */
-    Outcome readOutcome(StoreReader store, EncodedTransaction transaction) throws VerificationException {
-        ByteReader reader = new ByteReader(
-                requireNonNull(findEntry(store, transaction.id())).array());
+    void putEntries(WriteTransaction store, Map<Bytes, Bytes> entriesById) {
+        entriesById.forEach((id, entry) -> store.putMetadata(createKey(generation, id), entry));
+    }
+
+    static Bytes encodeEntry(EncodedTransaction transaction, Outcome outcome) {
+        return Bytes.wrap(outcome.write(new ByteWriter(2 * Hash.BYTES).writeHash(transaction.contentHash()))
+                .toByteArray());
+    }
+
+    /** Returns the outcome for a {@code transaction} whose id has {@code entry}. */
+    static Outcome decodeEntry(EncodedTransaction transaction, Bytes entry) throws VerificationException {
+        ByteReader reader = new ByteReader(entry.array());
         return reader.readHash().equals(transaction.contentHash())
                 ? Outcome.read(reader)
                 : new Outcome(Outcome.Kind.ID_REUSED, 0);
-    }
-
-    void putOutcome(WriteTransaction store, EncodedTransaction transaction, Outcome outcome) {
-        ByteWriter value = outcome.write(new ByteWriter(2 * Hash.BYTES).writeHash(transaction.contentHash()));
-        store.putMetadata(createKey(generation, transaction.id()), Bytes.wrap(value.toByteArray()));
     }
 
     /** Returns the table to use after a seal at {@code timestampMillis}. */
@@ -52,9 +63,8 @@ public record OutcomeTable(long generation, long generationStartMillis) {
         return new OutcomeTable(generation + 1, timestampMillis);
     }
 
-    private @Nullable Bytes findEntry(StoreReader store, Bytes id) {
-        Bytes entry = store.getMetadata(createKey(generation, id));
-        return entry == null && generation > 0 ? store.getMetadata(createKey(generation - 1, id)) : entry;
+    private static Bytes extractId(Bytes key) {
+        return Bytes.wrap(Arrays.copyOfRange(key.array(), PREFIX.length + Long.BYTES, key.length()));
     }
 
     private static Bytes createKey(long generation, Bytes id) {

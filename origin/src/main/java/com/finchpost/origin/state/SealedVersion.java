@@ -7,7 +7,7 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import java.util.List;
 
-/** A committed, signed version. Its root has not been released yet. */
+/** A signed version. Its root has not been released yet. */
 public record SealedVersion(
         VersionManifest manifest,
         SignedRoot root,

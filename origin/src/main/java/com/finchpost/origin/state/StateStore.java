@@ -64,6 +64,13 @@ public record StateStore(MerkleStore records, TreeLayout layout) implements Auto
         }
     }
 
+    /** Makes the latest completed commit survive power loss, and returns its log position. */
+    LogPosition syncHead() {
+        LogPosition position = readHead().position();
+        records.sync();
+        return position;
+    }
+
     public ControlState readControlState() {
         try (StoreSnapshot snapshot = records.openSnapshot()) {
             return ControlTables.readState(snapshot);
@@ -92,7 +99,7 @@ public record StateStore(MerkleStore records, TreeLayout layout) implements Auto
         }
     }
 
-    /** Creates {@code directory} with hard links to the state at the latest seal. */
+    /** Creates {@code directory} with hard links to the state at the latest commit. */
     public void createCheckpoint(Path directory) throws IOException {
         records.createCheckpoint(directory);
         writeLayout(directory, layout);

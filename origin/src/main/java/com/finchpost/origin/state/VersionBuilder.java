@@ -14,39 +14,39 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
-import com.finchpost.store.Durability;
-import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Applies entries to an uncommitted store transaction, and commits it as a version at each seal. The disk therefore
- * always holds a whole version, and a restart replays the entries since. Not thread-safe.
+ * Turns the entries between two seals into a version. The store commits only states that are a whole version, and a
+ * restart replays the entries since. Not thread-safe.
  */
-final class VersionBuilder implements AutoCloseable {
-    /** The log is what makes a version durable. Syncing the store only bounds the replay after a power loss. */
-    private static final long SYNC_INTERVAL_MILLIS = 10_000;
-
+final class VersionBuilder {
     private final StateStore store;
+    private final VersionCommitter committer;
     private final ClusterSecret secret;
     private final List<List<Mutation>> mutationsByShard;
-    private final Set<Bytes> pendingIds = new HashSet<>();
+
+    /** The {@link OutcomeTable} entries of the next version, by transaction id. */
+    private final Map<Bytes, Bytes> pendingOutcomes = new HashMap<>();
     /** Accepted mutations wait here until something reads the records, so that the store applies many in parallel. */
     private final List<Mutation> deferredMutations = new ArrayList<>();
 
-    private WriteTransaction transaction;
+    private TopTree sealedTopTree;
     private StateHead head;
     private ControlState sealedControl;
     private ControlState control;
     private OnlineSigner signer;
     private long pendingBytes;
 
-    VersionBuilder(StateStore store, ClusterSecret secret) {
+    VersionBuilder(StateStore store, VersionCommitter committer, ClusterSecret secret) {
+        this.committer = committer;
         this.store = store;
         this.secret = secret;
         mutationsByShard = Stream.<List<Mutation>>generate(ArrayList::new)
@@ -55,8 +55,12 @@ final class VersionBuilder implements AutoCloseable {
         sealedControl = store.readControlState();
         control = sealedControl;
         signer = OnlineSigner.of(control, secret);
-        transaction = store.records().beginTransaction();
-        head = StateHead.read(transaction);
+        head = StateHead.read(committer.getTransaction());
+        sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
+    }
+
+    VersionCommitter getCommitter() {
+        return committer;
     }
 
     StateHead getHead() {
@@ -72,15 +76,17 @@ final class VersionBuilder implements AutoCloseable {
     }
 
     List<Outcome> applyTransactions(List<EncodedTransaction> candidates) throws VerificationException {
-        Set<Bytes> sealedIds = findSealedIds(candidates);
+        Map<Bytes, Bytes> sealedOutcomes = head.outcomes()
+                .findEntries(committer.getTransaction(), Lists.transform(candidates, EncodedTransaction::id));
         List<Outcome> outcomes = new ArrayList<>();
         for (EncodedTransaction candidate : candidates) {
-            if (sealedIds.contains(candidate.id()) || !pendingIds.add(candidate.id())) {
-                outcomes.add(head.outcomes().readOutcome(transaction, candidate));
+            Bytes earlierOutcome = pendingOutcomes.getOrDefault(candidate.id(), sealedOutcomes.get(candidate.id()));
+            if (earlierOutcome != null) {
+                outcomes.add(OutcomeTable.decodeEntry(candidate, earlierOutcome));
             } else {
                 outcomes.add(executeTransaction(candidate));
                 // A refusal is stored too: otherwise a delayed duplicate could apply after the caller saw "refused".
-                head.outcomes().putOutcome(transaction, candidate, outcomes.getLast());
+                pendingOutcomes.put(candidate.id(), OutcomeTable.encodeEntry(candidate, outcomes.getLast()));
                 pendingBytes += candidate.getEncodedBytes();
             }
         }
@@ -92,12 +98,14 @@ final class VersionBuilder implements AutoCloseable {
         control = command.applyTo(control);
     }
 
-    /** Commits the next version. Timestamps ascend strictly, which bounds how many versions a period can have. */
+    /** Signs the next version. Timestamps ascend strictly, which bounds how many versions a period can have. */
     SealedVersion sealVersion(LogPosition position, long proposedMillis) {
         long timestampMillis = Math.max(proposedMillis, head.timestampMillis() + 1);
+        WriteTransaction transaction = committer.getTransaction();
         applyDeferredMutations();
-        List<Mutation> directoryMutations = writeControlChanges();
-        VersionSummary summary = new VersionSummary(transaction.computeChangedBuckets(TreeId.DATA), directoryMutations);
+        List<Mutation> directoryMutations = writeControlChanges(transaction);
+        TopTree topTree = transaction.computeTopTree(TreeId.DATA);
+        VersionSummary summary = new VersionSummary(topTree.findChangesSince(sealedTopTree), directoryMutations);
         List<ShardDelta> deltas = mutationsByShard.stream().map(ShardDelta::new).toList();
         VersionHeader header = new VersionHeader(
                 signer.networkId(),
@@ -105,7 +113,7 @@ final class VersionBuilder implements AutoCloseable {
                 head.version() + 1,
                 timestampMillis,
                 store.layout().bucketBits(),
-                transaction.computeTopTree(TreeId.DATA).getRootHash(),
+                topTree.getRootHash(),
                 transaction.computeTopTree(TreeId.DIRECTORY).getRootHash());
         VersionManifest manifest = VersionManifest.sign(
                 header,
@@ -116,7 +124,7 @@ final class VersionBuilder implements AutoCloseable {
                         .toList(),
                 signer.key());
 
-        boolean syncDue = timestampMillis / SYNC_INTERVAL_MILLIS != head.timestampMillis() / SYNC_INTERVAL_MILLIS;
+        head.outcomes().putEntries(transaction, pendingOutcomes);
         head = new StateHead(
                 StateHead.FORMAT,
                 position,
@@ -125,41 +133,27 @@ final class VersionBuilder implements AutoCloseable {
                 manifest.computeHash(),
                 head.outcomes().expireOutcomes(transaction, timestampMillis));
         head.write(transaction);
-        transaction.commit(syncDue ? Durability.SYNC : Durability.BUFFERED);
 
-        transaction = store.records().beginTransaction();
+        sealedTopTree = topTree;
         mutationsByShard.forEach(List::clear);
-        pendingIds.clear();
+        pendingOutcomes.clear();
         pendingBytes = 0;
         return new SealedVersion(manifest, SignedRoot.sign(header, signer.key()), summary, deltas, control, signer);
     }
 
-    @Override
-    public void close() {
-        transaction.close();
-    }
-
-    /** Returns the ids that an earlier version has an outcome for. Each lookup may read the disk. */
-    private Set<Bytes> findSealedIds(List<EncodedTransaction> candidates) {
-        try (StoreSnapshot sealed = store.records().openSnapshot()) {
-            return candidates.parallelStream()
-                    .map(EncodedTransaction::id)
-                    .filter(id -> head.outcomes().containsId(sealed, id))
-                    .collect(Collectors.toSet());
-        }
-    }
-
     private void applyDeferredMutations() {
-        transaction.applyAll(TreeId.DATA, deferredMutations);
+        committer.getTransaction().applyAll(TreeId.DATA, deferredMutations);
         deferredMutations.clear();
     }
 
     private Outcome executeTransaction(EncodedTransaction candidate) {
         if (!candidate.conditions().isEmpty()) {
+            // Once it has unsealed mutations, the transaction cannot commit before the next seal.
+            committer.commitThrough(head.version());
             applyDeferredMutations();
         }
         for (int index = 0; index < candidate.conditions().size(); index++) {
-            if (!candidate.conditions().get(index).isMetIn(transaction)) {
+            if (!candidate.conditions().get(index).isMetIn(committer.getTransaction())) {
                 return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
             }
         }
@@ -173,7 +167,7 @@ final class VersionBuilder implements AutoCloseable {
     }
 
     /** Returns the mutations of the directory tree. */
-    private List<Mutation> writeControlChanges() {
+    private List<Mutation> writeControlChanges(WriteTransaction transaction) {
         if (control.equals(sealedControl)) {
             return List.of();
         }

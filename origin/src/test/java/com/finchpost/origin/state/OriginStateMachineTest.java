@@ -3,6 +3,7 @@ package com.finchpost.origin.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ClusterSecret;
@@ -18,11 +19,15 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.store.StoreSnapshot;
@@ -32,11 +37,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -143,11 +150,68 @@ class OriginStateMachineTest {
 
     @Test
     void burstIsSealedEarlyAtTheSizeLimit() throws IOException {
-        String value = "x".repeat(Limits.MAX_VALUE_BYTES);
-        List<LogEntry> log = IntStream.range(0, OriginStateMachine.MAX_VERSION_BYTES / value.length())
-                .mapToObj(index -> createEntry("id-" + index, Operation.ofPut("shop.example", "score", value)))
-                .toList();
-        assertThat(applyLog("node", log)).hasSize(1);
+        assertThat(applyLog("node", List.of(createFullVersion("id")))).hasSize(1);
+    }
+
+    /** Release 0.1.0, which commits every version by itself, yields this manifest. */
+    @Test
+    void burstYieldsThePinnedManifestFromAnyRestartPoint() throws IOException {
+        List<LogEntry> log = createBurstLog();
+        for (int restartIndex = 0; restartIndex < log.size(); restartIndex++) {
+            applyLog("restart-" + restartIndex, log.subList(0, restartIndex));
+
+            assertThat(applyLog("restart-" + restartIndex, log)
+                            .getLast()
+                            .manifest()
+                            .computeHash())
+                    .hasToString("6a2b278baee6eb49744fc17fcb813911b8cbfa9f424f9205cd2f96fb5754e7e7");
+        }
+    }
+
+    @Test
+    void commitBetweenAnyTwoEntriesOfABurstHoldsExactlyOneSignedVersion() throws IOException {
+        List<LogEntry> log = createBurstLog();
+        applyLog("node", List.of());
+        RecordingListener listener = new RecordingListener(new ArrayList<>());
+        try (OriginStateMachine machine = new OriginStateMachine(directory.resolve("node"), secret, listener)) {
+            StateStore store = machine.getStore().orElseThrow();
+            for (int index = 0; index < log.size(); index++) {
+                machine.apply(new LogPosition(1, index + 1L), log.get(index).encode());
+                VersionHeader expected = listener.versions().getLast().root().header();
+                assertThat(store.readHead().position().isBefore(machine.makeDurable()))
+                        .isFalse();
+
+                machine.commitThrough(expected.version());
+                await().atMost(Duration.ofMinutes(1))
+                        .until(() -> store.readHead().version() == expected.version());
+                try (StoreSnapshot snapshot = store.records().openSnapshot()) {
+                    assertThat(snapshot.getTopTree(TreeId.DATA).getRootHash()).isEqualTo(expected.dataRoot());
+                }
+                machine.createCheckpoint(directory.resolve("copy-" + index));
+            }
+        }
+        for (int index = 0; index < log.size() - 1; index++) {
+            assertThat(applyLog("copy-" + index, log).getLast().manifest())
+                    .isEqualTo(listener.versions().getLast().manifest());
+        }
+    }
+
+    /** Has repeated ids, preconditions and a key rotation inside bursts, and ends after them. */
+    private List<LogEntry> createBurstLog() {
+        List<LogEntry> log = new ArrayList<>(List.of(createSeal(0), createFullVersion("first")));
+        log.addAll(createLog());
+        log.add(createFullVersion("second"));
+        for (int score : List.of(1, 3, 2, 3, 1)) {
+            Transaction increment = new Transaction(
+                    null,
+                    List.of(new Precondition("shop.example", "score", null, Integer.toString(score))),
+                    List.of(Operation.ofPut("shop.example", "score", Integer.toString(score + 1))));
+            log.add(new LogEntry.Transactions(
+                    WRITER.tokenHash(), List.of(EncodedTransaction.of("from-" + score, increment))));
+            log.add(createSeal(4_000));
+        }
+        log.add(createSeal(60_000));
+        return log;
     }
 
     private List<LogEntry> createLog() {
@@ -228,14 +292,30 @@ class OriginStateMachineTest {
                 WRITER.tokenHash(), List.of(EncodedTransaction.of(id, Transaction.of(operations))));
     }
 
+    private static LogEntry createFullVersion(String idPrefix) {
+        Transaction put = Transaction.of(Operation.ofPut("large.example", "score", "x".repeat(Limits.MAX_VALUE_BYTES)));
+        return new LogEntry.Transactions(
+                WRITER.tokenHash(),
+                IntStream.range(0, OriginStateMachine.MAX_VERSION_BYTES / Limits.MAX_VALUE_BYTES)
+                        .mapToObj(index -> EncodedTransaction.of(idPrefix + index, put))
+                        .toList());
+    }
+
     private static LogEntry createSeal(long elapsedMillis) {
         return new LogEntry.Seal(START_MILLIS + elapsedMillis, 0, VersionManifest.NO_PREVIOUS);
     }
 
     private record RecordingListener(List<SealedVersion> versions) implements OriginStateMachine.Listener {
         @Override
-        public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
+        public void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot) {
             versions.add(version);
+            if (snapshot != null) {
+                handleCommit(version.root(), version.signer(), snapshot);
+            }
+        }
+
+        @Override
+        public void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {
             snapshot.close();
         }
 

@@ -12,6 +12,7 @@ import com.finchpost.server.Router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The feed of one origin node. Its egress depends on the edit rate and not on the number of mirrors. Thread-safe. */
@@ -52,9 +53,10 @@ public final class OriginFeed {
         long version = manifest.getVersion();
         List<Payload> payloads = new ArrayList<>();
         payloads.add(Payload.ofSummary(manifest, summary));
-        for (int shard = 0; shard < deltas.size(); shard++) {
-            payloads.add(Payload.ofDelta(Topics.ofShard(shard), version, deltas.get(shard)));
-        }
+        payloads.addAll(IntStream.range(0, deltas.size())
+                .parallel()
+                .mapToObj(shard -> Payload.ofDelta(Topics.ofShard(shard), version, deltas.get(shard)))
+                .toList());
         if (newestManifest == null
                 || newestManifest.getVersion() + 1 != version
                 || newestManifest.shardDeltas().size() != deltas.size()) {

@@ -89,7 +89,7 @@ public final class BulkImport {
                 SystemEntries.checkFormat(engine, options.bucketBits());
                 result = new BuildPhase(engine, options.bucketBits(), spillDirectory, inputTotals, progressListener)
                         .buildBuckets(spillFiles, workers);
-                engine.syncLog();
+                engine.getWriter().syncWrites();
             }
             DurableFiles.deleteRecursively(spillDirectory);
             Directories.renameDirectory(stagingDirectory, storeDirectory);

@@ -3,7 +3,6 @@ package com.finchpost.store.engine;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.store.Durability;
 import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
 import java.io.File;
@@ -20,21 +19,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.Status;
-import org.rocksdb.WriteBatch;
 
 /**
  * One RocksDB database. Thread-safe. Every native call holds a read lock that {@link #close} excludes, so a use after
@@ -55,6 +48,7 @@ public final class Engine implements AutoCloseable {
     final Path directory;
     final EngineOptions options;
     private final RocksDB rocksDb;
+    private final EngineWriter writer = new EngineWriter(this);
     private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
     private final Set<EngineSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
     private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
@@ -94,8 +88,12 @@ public final class Engine implements AutoCloseable {
     }
 
     public EngineSnapshot openSnapshot() {
+        return openView(database -> new EngineSnapshot(this, database.getSnapshot(), null));
+    }
+
+    EngineSnapshot openView(NativeCall<EngineSnapshot> factory) {
         return call(database -> {
-            EngineSnapshot snapshot = new EngineSnapshot(this, database.getSnapshot());
+            EngineSnapshot snapshot = factory.call(database);
             openSnapshots.add(snapshot);
             return snapshot;
         });
@@ -112,45 +110,8 @@ public final class Engine implements AutoCloseable {
         }
     }
 
-    /** Atomically applies the operations that {@code builder} adds, in their order. */
-    public void writeBatch(Durability durability, Consumer<EngineBatch> builder) {
-        EngineBatch operations = new EngineBatch(this);
-        builder.accept(operations);
-        run(database -> {
-            try (WriteBatch batch = new WriteBatch(operations.estimateBytes())) {
-                operations.copyTo(batch);
-                database.write(
-                        durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE,
-                        batch);
-            }
-        });
-    }
-
-    public void syncLog() {
-        run(RocksDB::syncWal);
-    }
-
-    public void createCheckpoint(Path checkpointDirectory) {
-        run(database -> {
-            try (Checkpoint checkpoint = Checkpoint.create(database)) {
-                checkpoint.createCheckpoint(checkpointDirectory.toString());
-            }
-        });
-    }
-
-    /** Rewrites every file, dropping all entries that neither the current state nor an open snapshot contains. */
-    public void compactAllColumns() {
-        run(database -> {
-            try (FlushOptions flush = new FlushOptions().setWaitForFlush(true);
-                    CompactRangeOptions compaction = new CompactRangeOptions()
-                            .setExclusiveManualCompaction(false)
-                            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
-                database.flush(flush, List.copyOf(handles.values()));
-                for (ColumnFamilyHandle handle : handles.values()) {
-                    database.compactRange(handle, null, null, compaction);
-                }
-            }
-        });
+    public EngineWriter getWriter() {
+        return writer;
     }
 
     /** Approximate bytes in table files and memtables from {@code fromKey} up to, but excluding, {@code toKey}. */

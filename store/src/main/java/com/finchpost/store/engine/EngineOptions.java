@@ -9,11 +9,13 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
+import org.rocksdb.MutableColumnFamilyOptions;
 
 /** The RocksDB configuration of one store. The measurements behind it are in journal/storage-engine.md. */
 final class EngineOptions implements AutoCloseable {
     private static final int MAX_OPEN_FILES = 4096;
     private static final long ARENA_BLOCK_BYTES = 64L << 10;
+    private static final int MIN_BLOB_BYTES = 512;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
     private static final int VALUE_BLOCK_BYTES = 8 << 10;
 
@@ -31,7 +33,7 @@ final class EngineOptions implements AutoCloseable {
                 // Flushing all columns together releases the write-ahead log at every flush.
                 .setAtomicFlush(true)
                 .setMaxTotalWalSize(writeBufferBytes)
-                .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
+                .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))
                 .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setMaxFileOpeningThreads(1)
                 .setTableCacheNumshardbits(2)
@@ -56,6 +58,21 @@ final class EngineOptions implements AutoCloseable {
         return Objects.requireNonNull(columns.get(column));
     }
 
+    /**
+     * Returns the options that differ during a burst; without one they are those of a newly opened column. A burst
+     * compacts in larger steps. With {@code blobFiles}, values are flushed to files that compaction does not rewrite.
+     * Without, compaction moves the values that it meets back into table files.
+     */
+    static MutableColumnFamilyOptions createModeOptions(boolean burst, boolean blobFiles) {
+        return MutableColumnFamilyOptions.builder()
+                .setMaxWriteBufferNumber(burst ? 5 : 2)
+                .setLevel0FileNumCompactionTrigger(burst ? 12 : 4)
+                .setLevel0SlowdownWritesTrigger(burst ? 30 : 20)
+                .setEnableBlobFiles(blobFiles)
+                .setEnableBlobGarbageCollection(!blobFiles)
+                .build();
+    }
+
     private ColumnFamilyOptions createColumnOptions(Column column, long writeBufferBytes) {
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setWriteBufferSize(writeBufferBytes)
@@ -76,7 +93,11 @@ final class EngineOptions implements AutoCloseable {
 
                         // One codec on all levels lets sorted writes move down without being recompressed.
                         .setCompressionType(CompressionType.ZSTD_COMPRESSION)
-                        .setCompressionOptions(SharedResources.FAST_ZSTD);
+                        .setCompressionOptions(SharedResources.FAST_ZSTD)
+                        .setMinBlobSize(MIN_BLOB_BYTES)
+                        .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
+                        .setEnableBlobGarbageCollection(true)
+                        .setBlobGarbageCollectionAgeCutoff(1);
         };
     }
 

@@ -2,7 +2,11 @@ package com.finchpost.store.engine;
 
 import com.finchpost.store.StoreException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -13,12 +17,18 @@ import org.rocksdb.Snapshot;
 
 /** A consistent view of all columns. Thread-safe, but {@link #close} must not overlap a read. */
 public final class EngineSnapshot implements AutoCloseable {
+    /** A seek reads a block of every level, where a point read of an absent key reads only filters. */
+    private static final int MIN_KEYS_PER_SEEK = 32;
+
     private final Engine engine;
-    private final Snapshot snapshot;
+    private final @Nullable Snapshot snapshot;
+    private final @Nullable BackgroundWrite backgroundWrite;
     private final ReadOptions readOptions;
     private volatile boolean closed;
 
-    EngineSnapshot(Engine engine, Snapshot snapshot) {
+    /** Reads at {@code snapshot}, or else the latest state with the changes of {@code backgroundWrite}. */
+    EngineSnapshot(Engine engine, @Nullable Snapshot snapshot, @Nullable BackgroundWrite backgroundWrite) {
+        this.backgroundWrite = backgroundWrite;
         this.engine = engine;
         this.snapshot = snapshot;
         this.readOptions = new ReadOptions().setSnapshot(snapshot).setPrefixSameAsStart(true);
@@ -26,12 +36,68 @@ public final class EngineSnapshot implements AutoCloseable {
 
     public byte @Nullable [] get(Column column, byte[] key) {
         checkOpen();
+        EngineBatch.Change change = findUnwrittenChange(column, key);
+        if (change != null) {
+            return change.value() == null ? null : change.value().array();
+        }
         return engine.call(database -> database.get(engine.getHandle(column), readOptions, key));
+    }
+
+    /**
+     * Passes each of {@code keys} that has an entry to {@code visitor}. One seek rules out all keys in a gap between two
+     * entries. RocksDB's {@code multiGetAsList} is no alternative, because it reports a failed read as an absent key.
+     */
+    public void getAllMetadata(List<byte[]> keys, BiConsumer<byte[], byte[]> visitor) {
+        Column column = Column.METADATA;
+        checkOpen();
+        List<byte[]> storedKeys = new ArrayList<>();
+        for (byte[] key : keys) {
+            EngineBatch.Change change = findUnwrittenChange(column, key);
+            if (change == null) {
+                storedKeys.add(key);
+            } else if (change.value() != null) {
+                visitor.accept(key, change.value().array());
+            }
+        }
+        storedKeys.sort(Arrays::compareUnsigned);
+        for (byte[] key : storedKeys.subList(countLeadingAbsentKeys(column, storedKeys), storedKeys.size())) {
+            byte[] value = get(column, key);
+            if (value != null) {
+                visitor.accept(key, value);
+            }
+        }
+    }
+
+    /** Returns a lower bound: it stops when the seeks rule out too few keys to be worth their cost. */
+    private int countLeadingAbsentKeys(Column column, List<byte[]> sortedKeys) {
+        if (sortedKeys.size() < MIN_KEYS_PER_SEEK) {
+            return 0;
+        }
+        return engine.call(database -> {
+            try (RocksIterator iterator = database.newIterator(engine.getHandle(column), readOptions)) {
+                int absentCount = 0;
+                for (int seekCount = 0;
+                        absentCount < sortedKeys.size() && absentCount >= (seekCount - 1) * MIN_KEYS_PER_SEEK;
+                        seekCount++) {
+                    iterator.seek(sortedKeys.get(absentCount));
+                    if (!iterator.isValid()) {
+                        iterator.status();
+                        return sortedKeys.size();
+                    }
+                    byte[] storedKey = iterator.key();
+                    while (absentCount < sortedKeys.size()
+                            && Arrays.compareUnsigned(sortedKeys.get(absentCount), storedKey) < 0) {
+                        absentCount++;
+                    }
+                }
+                return absentCount;
+            }
+        });
     }
 
     /** Returns up to {@code count} consecutive values of one partition, starting at {@code firstKey}. */
     public Queue<byte[]> readAdjacentValues(byte[] firstKey, int count) {
-        checkOpen();
+        prepareIteration();
         return engine.call(database -> {
             Queue<byte[]> values = new ArrayDeque<>(count);
             try (RocksIterator iterator = database.newIterator(engine.getHandle(Column.VALUES), readOptions)) {
@@ -49,7 +115,7 @@ public final class EngineSnapshot implements AutoCloseable {
 
     /** Visits the entries from {@code fromKey} up to, but excluding, {@code toKey} while the visitor returns true. */
     public void scanRange(Column column, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-        checkOpen();
+        prepareIteration();
         engine.run(database -> {
             try (Slice upperBound = new Slice(toKey);
                     ReadOptions scanOptions = new ReadOptions()
@@ -64,6 +130,17 @@ public final class EngineSnapshot implements AutoCloseable {
                 iterator.status();
             }
         });
+    }
+
+    private EngineBatch.@Nullable Change findUnwrittenChange(Column column, byte[] key) {
+        return backgroundWrite == null ? null : backgroundWrite.findUnwrittenChange(column, key);
+    }
+
+    private void prepareIteration() {
+        checkOpen();
+        if (backgroundWrite != null) {
+            backgroundWrite.waitForCompletion();
+        }
     }
 
     private void checkOpen() {

@@ -45,6 +45,6 @@ public final class SystemEntries {
     }
 
     private static void writeEntry(Engine engine, byte[] key, byte[] value) {
-        engine.writeBatch(Durability.BUFFERED, batch -> batch.put(Column.METADATA, key, value));
+        engine.getWriter().writeBatch(Durability.BUFFERED, batch -> batch.put(Column.METADATA, key, value));
     }
 }

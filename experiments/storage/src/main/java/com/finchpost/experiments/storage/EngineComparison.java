@@ -131,12 +131,13 @@ public final class EngineComparison {
             measureWrites(
                     "rocksdb",
                     commits,
-                    entries -> engine.writeBatch(
-                            Durability.SYNC,
-                            batch -> entries.forEach(entry -> batch.put(
-                                    entry.column(),
-                                    entry.key().array(),
-                                    entry.value().array()))));
+                    entries -> engine.getWriter()
+                            .writeBatch(
+                                    Durability.SYNC,
+                                    batch -> entries.forEach(entry -> batch.put(
+                                            entry.column(),
+                                            entry.key().array(),
+                                            entry.value().array()))));
         }
         try (LmdbStore lmdb = new LmdbStore(lmdbDirectory)) {
             measureWrites("lmdb", commits, lmdb::commitEntries);

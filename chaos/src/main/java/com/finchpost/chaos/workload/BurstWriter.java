@@ -1,0 +1,56 @@
+package com.finchpost.chaos.workload;
+
+import com.finchpost.client.write.WriteClient;
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.transport.EventLoops;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/**
+ * Moves the origin in and out of the commit protocol that it uses for write bursts. Its transactions fill versions up to
+ * their size limit, but all are refused, so the history needs no record of them.
+ */
+public final class BurstWriter implements AutoCloseable {
+    /** Longer than the origin stays in a burst. */
+    private static final int MAX_PAUSE_MILLIS = 9_000;
+
+    private static final Transaction REFUSED_TRANSACTION = new Transaction(
+            null,
+            List.of(new Precondition("burst.example", "score", true, null)),
+            Collections.nCopies(50, Operation.ofPut("burst.example", "score", "x".repeat(Limits.MAX_VALUE_BYTES))));
+
+    private static final int REQUEST_COUNT = 3;
+
+    private final EventLoops eventLoops = EventLoops.create(1);
+    private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final WriteClient client;
+
+    public BurstWriter(AdminConfig admin, RandomGenerator random) {
+        client = WriteClient.create(admin, eventLoops, Duration.ZERO);
+        Callable<List<WriteResult>> request = () -> client.writeTransactions(List.of(REFUSED_TRANSACTION));
+        var _ = executor.submit(() -> {
+            while (true) {
+                executor.invokeAll(Collections.nCopies(REQUEST_COUNT, request));
+                Thread.sleep(random.nextInt(MAX_PAUSE_MILLIS));
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        executor.close();
+        client.close();
+        eventLoops.close();
+    }
+}

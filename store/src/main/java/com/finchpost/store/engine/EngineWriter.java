@@ -1,0 +1,130 @@
+package com.finchpost.store.engine;
+
+import com.finchpost.store.Durability;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+
+/**
+ * Serialises the writes of one engine, so that a crash at any point leaves a prefix of them. Thread-safe.
+ *
+ * <p>A <em>burst</em> is a series of writes that bypass the write-ahead log. They reach the disk through flushes, which
+ * are atomic across columns and installed in order. A logged write ends the burst by waiting for those flushes, because
+ * recovery would otherwise replay it onto a state that lacks its predecessors.
+ */
+public final class EngineWriter {
+    private final Engine engine;
+
+    /** Written under the lock. False implies that every unlogged write is durable. */
+    private volatile boolean inBurst;
+
+    @GuardedBy("this")
+    private boolean purging;
+
+    EngineWriter(Engine engine) {
+        this.engine = engine;
+    }
+
+    /** Atomically applies the operations that {@code builder} adds. */
+    public synchronized void writeBatch(Durability durability, Consumer<EngineBatch> builder) {
+        EngineBatch batch = new EngineBatch();
+        builder.accept(batch);
+        if (inBurst) {
+            flushMemtables(/* wait= */ true);
+            setMode(/* burst= */ false, purging);
+        }
+        batch.writeTo(
+                engine, durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE);
+    }
+
+    /** Atomically applies {@code batch} and starts its flush. */
+    synchronized void writeUnlogged(EngineBatch batch) {
+        if (!inBurst) {
+            setMode(/* burst= */ true, purging);
+        }
+        batch.writeTo(engine, SharedResources.UNLOGGED_WRITE);
+        flushMemtables(/* wait= */ false);
+    }
+
+    /** Makes all completed writes survive power loss. */
+    public void syncWrites() {
+        if (inBurst) {
+            flushMemtables(/* wait= */ true);
+        } else {
+            engine.run(RocksDB::syncWal);
+        }
+    }
+
+    /** Holds the lock, because a checkpoint consists of a list of table files and a later copy of the log. */
+    public synchronized void createCheckpoint(Path checkpointDirectory) {
+        engine.run(database -> {
+            try (Checkpoint checkpoint = Checkpoint.create(database)) {
+                checkpoint.createCheckpoint(checkpointDirectory.toString());
+            }
+        });
+    }
+
+    /** Rewrites every file, dropping all entries that neither the current state nor an open snapshot contains. */
+    public void compactAllColumns() {
+        setPurging(true);
+        try {
+            flushMemtables(/* wait= */ true);
+            for (Column column : Column.values()) {
+                compactColumn(column);
+            }
+        } finally {
+            setPurging(false);
+        }
+    }
+
+    private void compactColumn(Column column) {
+        ColumnFamilyHandle handle = engine.getHandle(column);
+        engine.run(database -> {
+            try (CompactRangeOptions options = new CompactRangeOptions()
+                    .setExclusiveManualCompaction(false)
+                    .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+                database.compactRange(handle, null, null, options);
+                // The first pass skips the output of a compaction that was already running with the burst options.
+                if (database.getLongProperty(handle, "rocksdb.num-blob-files") > 0) {
+                    database.compactRange(handle, null, null, options);
+                }
+            }
+        });
+    }
+
+    private synchronized void setPurging(boolean purge) {
+        if (inBurst) {
+            setMode(/* burst= */ true, purge);
+        }
+        purging = purge;
+    }
+
+    @GuardedBy("this")
+    private void setMode(boolean burst, boolean purge) {
+        inBurst = burst;
+        engine.run(database -> {
+            for (Column column : Column.values()) {
+                database.setOptions(
+                        engine.getHandle(column),
+                        EngineOptions.createModeOptions(burst, burst && !purge && column == Column.VALUES));
+            }
+        });
+    }
+
+    private void flushMemtables(boolean wait) {
+        engine.run(database -> {
+            try (FlushOptions options = new FlushOptions().setWaitForFlush(wait).setAllowWriteStall(true)) {
+                database.flush(
+                        options,
+                        Arrays.stream(Column.values()).map(engine::getHandle).toList());
+            }
+        });
+    }
+}
