@@ -30,10 +30,14 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tools.jackson.databind.JsonNode;
 
 /** A running cluster in a temporary directory, for one measurement. It is also removed if the JVM is interrupted. */
 final class Fleet implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Fleet.class);
+
     final LocalCluster cluster;
     final NetworkProfile network;
     final List<String> regions;
@@ -123,9 +127,10 @@ final class Fleet implements Closeable {
     /** Fails with the evidence if a clock step or a stall disturbed the generator. */
     static LoadReport createValidReport(List<LoadResult> results) throws IOException {
         LoadReport report = new LoadReport(results);
+        report.listFailureCauses().forEach(LOGGER::info);
         if (!report.listDisturbances().isEmpty()) {
             throw new IOException("the measurement is invalid: " + String.join("; ", report.listDisturbances())
-                    + ". Its figures were " + report.summarize().format(true) + " with " + report.listFailureCauses());
+                    + ". Its figures were " + report.summarize().format(true));
         }
         return report;
     }
