@@ -78,9 +78,9 @@ final class Fleet implements Closeable {
         return fleet;
     }
 
-    /** Leaves most processors to the nodes. */
+    /** Leaves most processors to the nodes, but has enough for the handshakes of a lost region's clients. */
     static EventLoops createEventLoops() {
-        return EventLoops.create(Math.max(1, Runtime.getRuntime().availableProcessors() / 8));
+        return EventLoops.create(Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
     }
 
     String getClientRegion(int clientIndex) {

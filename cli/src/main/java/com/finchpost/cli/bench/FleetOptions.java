@@ -38,8 +38,8 @@ final class FleetOptions {
             description = "Fraction of the shards that each mirror holds." + SCALED_DEFAULT)
     private @Nullable Double mirrorCoverage;
 
-    @Option(names = "--records", description = "Generated records.")
-    private long recordCount = 30_000;
+    @Option(names = "--records", description = "Generated records." + SCALED_DEFAULT)
+    private @Nullable Long recordCount;
 
     @Option(names = "--seed", description = "Seeds the data and the choice of faulty mirrors. Default: random.")
     private @Nullable Long seed;
@@ -85,7 +85,9 @@ final class FleetOptions {
                 requireNonNullElse(mirrorCount, scale.mirrorCount()),
                 regionCount,
                 requireNonNullElse(mirrorCoverage, scale.mirrorCoverage()),
-                new Dataset(seed == null ? ThreadLocalRandom.current().nextLong(1_000_000) : seed, recordCount),
+                new Dataset(
+                        seed == null ? ThreadLocalRandom.current().nextLong(1_000_000) : seed,
+                        requireNonNullElse(recordCount, scale.recordCount())),
                 ReadTraffic.ofReference(
                         lookupsPerSecond, requireNonNullElse(clientCount, (int) Math.ceil(2 * lookupsPerSecond))),
                 requireNonNullElse(editRate, scale.editsPerSecond()),
