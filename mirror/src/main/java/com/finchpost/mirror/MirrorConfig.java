@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param mirrors the peers to contact before the mirror has a directory
  * @param diskQuotaBytes limit of everything under {@code dataDirectory}; null for none
  * @param cacheBytes memory for cached answers
+ * @param diskCacheBytes disk for cached answers under heavy load; null for a share of the store's size
  */
 public record MirrorConfig(
         int format,
@@ -41,6 +42,7 @@ public record MirrorConfig(
         ServerConfig server,
         @Nullable Long diskQuotaBytes,
         Long cacheBytes,
+        @Nullable Long diskCacheBytes,
         @Nullable String caCertificate,
         Boolean allowPrivateAddresses,
         SyncConfig sync) {
@@ -63,6 +65,7 @@ public record MirrorConfig(
             ServerConfig server,
             @Nullable Long diskQuotaBytes,
             @Nullable Long cacheBytes,
+            @Nullable Long diskCacheBytes,
             @Nullable String caCertificate,
             @Nullable Boolean allowPrivateAddresses,
             @Nullable SyncConfig sync) {
@@ -80,6 +83,7 @@ public record MirrorConfig(
         this.server = server;
         this.diskQuotaBytes = diskQuotaBytes;
         this.cacheBytes = requireNonNullElse(cacheBytes, 64L * 1024 * 1024);
+        this.diskCacheBytes = diskCacheBytes;
         this.caCertificate = caCertificate;
         this.allowPrivateAddresses = requireNonNullElse(allowPrivateAddresses, false);
         this.sync = requireNonNullElse(sync, SyncConfig.DEFAULT);
@@ -89,6 +93,10 @@ public record MirrorConfig(
                 "disk_quota_bytes is %s; expected at least 1",
                 diskQuotaBytes);
         checkArgument(this.cacheBytes >= 0, "cache_bytes is %s; expected at least 0", cacheBytes);
+        checkArgument(
+                diskCacheBytes == null || diskCacheBytes >= 0,
+                "disk_cache_bytes is %s; expected at least 0",
+                diskCacheBytes);
     }
 
     /** Reads a configuration file and makes its data directory absolute. */
@@ -115,6 +123,7 @@ public record MirrorConfig(
                 .server(server)
                 .diskQuotaBytes(diskQuotaBytes)
                 .cacheBytes(cacheBytes)
+                .diskCacheBytes(diskCacheBytes)
                 .caCertificate(caCertificate)
                 .allowPrivateAddresses(allowPrivateAddresses)
                 .sync(sync);
@@ -160,6 +169,7 @@ public record MirrorConfig(
         private ServerConfig server = ServerConfig.ofLoopback(0);
         private @Nullable Long diskQuotaBytes;
         private @Nullable Long cacheBytes;
+        private @Nullable Long diskCacheBytes;
         private @Nullable String caCertificate;
         private boolean allowPrivateAddresses;
         private SyncConfig sync = SyncConfig.DEFAULT;
@@ -201,6 +211,11 @@ public record MirrorConfig(
             return this;
         }
 
+        public Builder diskCacheBytes(@Nullable Long diskCacheBytes) {
+            this.diskCacheBytes = diskCacheBytes;
+            return this;
+        }
+
         public Builder cacheBytes(long cacheBytes) {
             this.cacheBytes = cacheBytes;
             return this;
@@ -234,6 +249,7 @@ public record MirrorConfig(
                     server,
                     diskQuotaBytes,
                     cacheBytes,
+                    diskCacheBytes,
                     caCertificate,
                     allowPrivateAddresses,
                     sync);

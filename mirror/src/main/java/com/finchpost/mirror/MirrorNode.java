@@ -70,7 +70,8 @@ public final class MirrorNode implements AutoCloseable {
         resources.register(replica::close);
         FileCache fileCache = resources.register(FileCache.start(
                 config.resolvePath("section-cache"),
-                () -> FileCacheBudget.computeBytes(repair.getDiskUsageBytes(), config.diskQuotaBytes()),
+                () -> FileCacheBudget.computeBytes(
+                        repair.getDiskUsageBytes(), config.diskCacheBytes(), config.diskQuotaBytes()),
                 runtime));
         ReplicaEndpoints.registerMirror(
                 server,

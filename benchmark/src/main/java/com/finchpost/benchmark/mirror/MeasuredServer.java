@@ -22,6 +22,13 @@ record MeasuredServer(String name, ProcessHandle process, String urlPrefix) {
         return process.info().totalCpuDuration().orElseThrow(() -> new IllegalStateException(name + " has exited"));
     }
 
+    /** Returns the CPU time in the kernel: {@code stime} of {@code /proc/PID/stat}, which counts 10 ms ticks. */
+    Duration readKernelTime() throws IOException {
+        String[] fields =
+                Files.readString(Path.of("/proc/" + process.pid() + "/stat")).split(" ", -1);
+        return Duration.ofMillis(10 * Long.parseLong(fields[14]));
+    }
+
     /** Returns the CPU time of the live threads of a JVM's optimizing compiler. */
     Duration readCompilerCpuTime() throws IOException {
         try (Stream<Path> threads = Files.list(Path.of("/proc/" + process.pid() + "/task"))) {

@@ -18,6 +18,7 @@ import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.math.Quantiles;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -42,11 +43,13 @@ public final class MirrorBenchmark {
      *
      * @param coverage the fraction of the shards that the mirror holds; further mirrors hold the rest
      * @param cacheBytes null for the mirror's default
+     * @param diskCacheBytes null for the mirror's default
      */
     public record Settings(
             Dataset dataset,
             double coverage,
             @Nullable Long cacheBytes,
+            @Nullable Long diskCacheBytes,
             List<String> jvmOptions,
             List<Workload> workloads,
             boolean withPeers,
@@ -66,7 +69,7 @@ public final class MirrorBenchmark {
     private static final int SIZE_SAMPLE_COUNT = 5000;
     private static final Duration UNLIMITED = Duration.ofDays(1);
 
-    private record Run(double lookupsPerSecond, double cpuUtilization, Totals totals) {}
+    private record Run(double lookupsPerSecond, double cpuUtilization, double kernelMicrosPerLookup, Totals totals) {}
 
     private final Settings settings;
     private final Consumer<String> progress;
@@ -80,6 +83,9 @@ public final class MirrorBenchmark {
 
     /** Sampled at the end of each run; it would grow if the saturated mirror stopped applying edits. */
     private double maxRootAgeSeconds;
+
+    /** Resident memory without the page cache, also sampled at the end of each run. */
+    private double maxAnonymousMebibytes;
 
     private MirrorBenchmark(
             Settings settings,
@@ -114,8 +120,10 @@ public final class MirrorBenchmark {
                 .mirrorJvmOptions(
                         Stream.concat(Stream.of(PeerServers.COMPILER_THREADS_OPTION), settings.jvmOptions().stream())
                                 .toList())
-                .mirrorCustomizer(
-                        config -> Optional.ofNullable(settings.cacheBytes()).ifPresent(config::cacheBytes));
+                .mirrorCustomizer(config -> {
+                    config.diskCacheBytes(settings.diskCacheBytes());
+                    Optional.ofNullable(settings.cacheBytes()).ifPresent(config::cacheBytes);
+                });
         int clientThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, MAX_CLIENT_THREADS);
         Path directory = Files.createTempDirectory("finchpost-bench-mirror");
         progress.accept("Importing and syncing " + settings.dataset().recordCount() + " records in " + directory);
@@ -159,7 +167,11 @@ public final class MirrorBenchmark {
             return figures.putRounded("edits_per_s", editCount * 1e9 / (System.nanoTime() - startNanos))
                     .putRounded("max_root_age_s", maxRootAgeSeconds)
                     .putRounded("peak_rss_mib", mirror.readMebibytes("VmHWM"))
-                    .putRounded("anonymous_rss_mib", mirror.readMebibytes("RssAnon"))
+                    .putRounded("anonymous_rss_mib", maxAnonymousMebibytes)
+                    .putRounded(
+                            "disk_mib",
+                            fetchMetrics(mirrorNode).getOrDefault("finchpost_mirror_disk_bytes", Double.NaN)
+                                    / (1 << 20))
                     .putCount("verified_answers", verifier.getVerifiedCount());
         } finally {
             edits.cancel(true);
@@ -254,13 +266,20 @@ public final class MirrorBenchmark {
         runWorkload(workload, server, Duration.ofSeconds(1));
         core.pinProcess(server.process());
         Duration cpuBefore = server.readCpuTime();
+        Duration kernelBefore = server.readKernelTime();
         Totals totals = runWorkload(workload, server, settings.runDuration());
+        double kernelMicros = server.readKernelTime().minus(kernelBefore).toNanos() / 1e3;
         double cpuSeconds = server.readCpuTime().minus(cpuBefore).toNanos() / 1e9;
         maxRootAgeSeconds = Math.max(
                 maxRootAgeSeconds,
                 fetchMetrics(mirrorNode).getOrDefault("finchpost_mirror_root_age_seconds", Double.NaN));
+        maxAnonymousMebibytes = Math.max(maxAnonymousMebibytes, mirror.readMebibytes("RssAnon"));
         core.unpinProcess(server.process());
-        Run run = new Run(totals.answerCount() / totals.seconds(), cpuSeconds / totals.seconds(), totals);
+        Run run = new Run(
+                totals.answerCount() / totals.seconds(),
+                cpuSeconds / totals.seconds(),
+                kernelMicros / totals.answerCount(),
+                totals);
         progress.accept("%s %s: %.0f lookups/s, core %.0f%% busy"
                 .formatted(workload, server.name(), run.lookupsPerSecond(), 100 * run.cpuUtilization()));
         return run;
@@ -284,6 +303,9 @@ public final class MirrorBenchmark {
         figures.putRounded(prefix + "lookups_per_s", median)
                 .putRounded(prefix + "lookups_per_s_min", Collections.min(rates))
                 .putRounded(prefix + "lookups_per_s_max", Collections.max(rates))
+                .putRounded(
+                        prefix + "kernel_us",
+                        Quantiles.median().compute(Lists.transform(runs, Run::kernelMicrosPerLookup)))
                 .putRounded(
                         prefix + "cpu_utilization_min",
                         runs.stream().mapToDouble(Run::cpuUtilization).min().orElseThrow());

@@ -98,6 +98,7 @@ final class PeerServers implements AutoCloseable {
                         "-XX:+UseCompactObjectHeaders",
                         "-Xmn32m",
                         "-XX:+UseTransparentHugePages",
+                        "-Dio.netty.allocator.type=pooled",
                         COMPILER_THREADS_OPTION,
                         "-Dio.netty.leakDetection.level=disabled",
                         "-cp",

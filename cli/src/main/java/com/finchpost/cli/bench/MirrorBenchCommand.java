@@ -27,6 +27,9 @@ public final class MirrorBenchCommand extends PrintingCommand implements Callabl
     @Option(names = "--cache-mib", description = "The mirror's cache_bytes in MiB, if not its default.")
     private @Nullable Long cacheMebibytes;
 
+    @Option(names = "--disk-cache-mib", description = "The mirror's disk_cache_bytes in MiB, if not its default.")
+    private @Nullable Long diskCacheMebibytes;
+
     @Option(names = "--jvm-option", description = "Option for the mirror's JVM, such as -Xmx1g for a large cache.")
     private List<String> jvmOptions = List.of();
 
@@ -57,6 +60,7 @@ public final class MirrorBenchCommand extends PrintingCommand implements Callabl
                 new Dataset(seed, recordCount),
                 coverage,
                 cacheMebibytes == null ? null : cacheMebibytes << 20,
+                diskCacheMebibytes == null ? null : diskCacheMebibytes << 20,
                 jvmOptions,
                 workloads,
                 !skipPeers,

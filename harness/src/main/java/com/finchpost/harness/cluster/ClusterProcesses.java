@@ -127,7 +127,13 @@ final class ClusterProcesses {
         if (mirrorCount == 1) {
             // The options of `mirror run` in scripts/launch. One processor selects the serial collector.
             return List.of(
-                    "-Xms96m", "-Xmn32m", "-Xmx256m", "-XX:TrimNativeHeapInterval=5000", "-XX:ActiveProcessorCount=1");
+                    "-Xms96m",
+                    "-Xmn32m",
+                    "-Xmx256m",
+                    "-XX:TrimNativeHeapInterval=5000",
+                    "-XX:+UseTransparentHugePages",
+                    "-Dio.netty.allocator.type=pooled",
+                    "-XX:ActiveProcessorCount=1");
         }
         return List.of(
                 "-Xms96m",
