@@ -18,16 +18,18 @@ import type { RangeResult } from './protocol/proof-verifier.js';
 import { createPrefixRange, hashPartitionKey, Query, type TreeName } from './protocol/query.js';
 import { parseTrustRoot } from './protocol/trust-root.js';
 import { loadZstdDecoder } from './protocol/zstd.js';
+import { ConnectionTracker } from './selection/connection-tracker.js';
 import { Directory, type NodeEntry } from './selection/directory.js';
 import { LookupSchedule } from './selection/hedge-schedule.js';
+import { MirrorProber } from './selection/mirror-prober.js';
 import { NodeSelector } from './selection/node-selector.js';
 import { RetryLimiter } from './selection/retry-limiter.js';
 import {
   LOOKUP_SEARCH,
-  Search,
   type SearchContext,
   type SearchPolicy,
-} from './selection/search.js';
+} from './selection/search-context.js';
+import { Search } from './selection/search.js';
 import { HintStore } from './state/hint-store.js';
 import { MemoryStateStore, type StateStore } from './state/state-store.js';
 import { TrustStore } from './state/trust-store.js';
@@ -84,6 +86,7 @@ export class FinchpostClient {
   readonly #time: TrustedTime;
   readonly #context: SearchContext;
   readonly #limiter: RetryLimiter;
+  readonly #prober: MirrorProber;
   #nextBackgroundMs = -Infinity;
 
   private constructor(
@@ -98,9 +101,11 @@ export class FinchpostClient {
       const { results } = await this.#searchAnswer(new Query([range]), 'directory', LOOKUP_SEARCH);
       return results[0] as RangeResult;
     });
+    const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
     this.#context = {
       directory: this.#directory,
       selector: this.#selector,
+      connections: new ConnectionTracker(clock, sessionHints),
       clock,
       fetch: (url, init) => (options.fetch ?? fetch)(url, init),
       closeSignal: this.#closeController.signal,
@@ -108,7 +113,7 @@ export class FinchpostClient {
       onAttemptFailure: options.onAttemptFailure,
     };
     this.#limiter = new RetryLimiter(clock);
-    const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
+    this.#prober = new MirrorProber(this.#context, (mirror) => this.#queryMirror(mirror));
     this.#time = new TrustedTime(
       clock,
       sessionHints,
@@ -141,6 +146,7 @@ export class FinchpostClient {
     await Promise.all([
       client.#directory.loadState(),
       client.#selector.loadState(),
+      client.#context.connections.loadState(),
       client.#time.loadState(),
     ]);
     return client;
@@ -169,6 +175,7 @@ export class FinchpostClient {
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
     const answer = await this.#searchAnswer(query, 'data', LOOKUP_SEARCH, signal);
     void this.#runBackgroundWork();
+    this.#prober.compareRoots(answer, this.trustStore.verifier).catch(() => undefined);
     return answer;
   }
 
@@ -209,7 +216,7 @@ export class FinchpostClient {
       time: this.#time,
       selector: this.#selector,
     };
-    this.#selector.resetRandomOrder();
+    if (this.#context.activeSearches.size === 0) this.#selector.resetRandomOrder();
     this.#time.prefetchSample(this.trustStore.verifier);
     return new Search(
       this.#context,
@@ -226,23 +233,16 @@ export class FinchpostClient {
     if (clock().monotonicMs < this.#nextBackgroundMs) return;
     this.#nextBackgroundMs = Infinity;
     await Promise.allSettled([
-      this.#probeOwnRegion(),
+      this.#prober.probeOwnRegion(),
       this.#directory.refreshIfDue(this.#selector.ownRegion),
     ]);
     this.#nextBackgroundMs = clock().monotonicMs + BACKGROUND_INTERVAL_MS;
   }
 
-  /** After a failover to another region, looks for a nearby mirror that works again. */
-  async #probeOwnRegion(): Promise<void> {
-    const { ownRegion } = this.#selector;
-    const mirrors = this.#directory.listNodes('mirror');
-    if (this.#selector.listPreferred(mirrors)[0]?.region === ownRegion) return;
-    const onlyMirror = this.#selector
-      .orderByWeight(mirrors)
-      .find((node) => node.region === ownRegion && !this.#selector.getRemainingPenaltyMs(node));
-    if (!onlyMirror) return;
+  /** Sends a small verifiable query that reveals nothing about the user's lookups. */
+  #queryMirror(onlyMirror: NodeEntry): Promise<AcceptedAnswer> {
     const query = new Query([createPrefixRange(hashPartitionKey('origin'), '', 1)]);
-    await this.#searchAnswer(query, 'directory', {
+    return this.#searchAnswer(query, 'directory', {
       ...LOOKUP_SEARCH,
       passCount: 1,
       minDurationMs: 0,

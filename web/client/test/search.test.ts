@@ -4,10 +4,12 @@ import { afterEach, beforeEach, it, mock } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
 import { TransportError } from '../src/errors.js';
 import { LookupError, MemoryStateStore, type NodeEntry, VerificationError } from '../src/index.js';
+import { ConnectionTracker } from '../src/selection/connection-tracker.js';
 import { LookupSchedule, TimeSchedule } from '../src/selection/hedge-schedule.js';
 import { NodeSelector } from '../src/selection/node-selector.js';
 import { RetryLimiter } from '../src/selection/retry-limiter.js';
-import { LOOKUP_SEARCH, Search, TIME_SEARCH } from '../src/selection/search.js';
+import { LOOKUP_SEARCH, TIME_SEARCH } from '../src/selection/search-context.js';
+import { Search } from '../src/selection/search.js';
 import { HintStore } from '../src/state/hint-store.js';
 import { createAddress } from './support/fake-fleet.js';
 
@@ -23,12 +25,17 @@ const REFUSED: Outcome = {
   delayMs: 30,
   error: new TransportError('unreachable', 'connection refused'),
 };
+const BUSY: Outcome = {
+  delayMs: 30,
+  error: new TransportError('unavailable', 'HTTP status 503', 1000),
+};
 const TIMEOUT: Outcome = { delayMs: 5000, error: new TransportError('timeout', 'no response') };
 
 const readMockClock = () => ({ wallMs: Date.now(), monotonicMs: Date.now() });
 
 class SimulatedClient {
   readonly hints = new HintStore(new MemoryStateStore());
+  connections = new ConnectionTracker(readMockClock, this.hints);
   readonly limiter = new RetryLimiter(readMockClock);
   readonly selector: NodeSelector;
   readonly nodes: NodeEntry[] = [{ ...createAddress('origin'), role: 'origin', status: 'online' }];
@@ -59,18 +66,19 @@ class SimulatedClient {
     const context = {
       directory: { listNodes: (role: string) => this.nodes.filter((node) => node.role === role) },
       selector: this.selector,
+      connections: this.connections,
       clock: readMockClock,
       fetch: () => assert.fail('a simulated attempt sends no request'),
       closeSignal: new AbortController().signal,
       activeSearches: new Set<AbortController>(),
     };
     const schedule = policy === TIME_SEARCH ? new TimeSchedule() : new LookupSchedule(this.limiter);
-    const result = new Search(context, policy, schedule, async ({ node }) => {
+    const result = new Search(context, policy, schedule, async ({ node, suspendHedging }) => {
       this.attempts.push({ node, startMs: Date.now() - startedAt });
       const { delayMs, error } = getOutcome(node);
       await new Promise((resolve) => setTimeout(resolve, delayMs));
       if (error) throw error;
-      return node;
+      return suspendHedging(() => Promise.resolve(node));
     }).run();
     result.catch(() => undefined);
     while (context.activeSearches.size > 0) {
@@ -108,9 +116,41 @@ it('a preferred mirror that stops responding is beaten by a hedge and backed off
   const client = new SimulatedClient(40, 4, 'region-1');
   const preferred = await client.runSearch(() => SUCCESS);
   const winner = await client.runSearch((node) => (node === preferred ? TIMEOUT : SUCCESS));
-  assert.equal(client.attempts.length, 3);
+  assert.equal(client.attempts.length, 2);
   assert.ok(client.attempts.every(({ startMs }) => startMs <= 105));
   assert.deepEqual(client.selector.listPreferred(client.nodes), [winner]);
+});
+
+for (const hasRestarted of [false, true]) {
+  it(`a ${hasRestarted ? 'restarted' : 'connected'} client of a lost region asks three other regions within 350 ms, and then one mirror`, async () => {
+    const client = new SimulatedClient(1400, 8, 'region-1');
+    await client.runSearch(() => ({ delayMs: 120 }));
+    if (hasRestarted) client.connections = new ConnectionTracker(readMockClock, client.hints);
+    const winner = await client.runSearch(({ region }) =>
+      region === 'region-1' ? TIMEOUT : { delayMs: 480 },
+    );
+    const distant = client.attempts.filter(({ node }) => node.region !== 'region-1');
+    assert.equal(distant.length, 3);
+    assert.equal(new Set(distant.map(({ node }) => node.region)).size, 3);
+    assert.ok(distant.every(({ startMs }) => startMs <= 350));
+    await client.runSearch(({ region }) => (region === 'region-1' ? TIMEOUT : { delayMs: 180 }));
+    assert.deepEqual(client.attempts, [{ node: winner, startMs: 0 }]);
+  });
+}
+
+it('a client of a busy origin connects to two of its five nodes', async () => {
+  const client = new SimulatedClient(2, 1);
+  for (const index of [1, 2, 3, 4])
+    client.nodes.push({ ...createAddress(`origin-${index}`), role: 'origin', status: 'online' });
+  const recoveredAt = Date.now() + 4000;
+  await client.runSearch(({ role }) => {
+    if (role === 'mirror') return REFUSED;
+    return Date.now() < recoveredAt ? BUSY : SUCCESS;
+  });
+  assert.equal(
+    new Set(client.attempts.map(({ node }) => node).filter(({ role }) => role === 'origin')).size,
+    2,
+  );
 });
 
 it('a mirror that forges is tried last for a day, and never dropped', async () => {
@@ -136,14 +176,18 @@ it('the one honest mirror among 1,400 is found, even if delisted', async () => {
   );
 });
 
-it('the origin is asked after 2 to 3 s, and never becomes preferred', async () => {
+it('the origin is asked after seven silent distant mirrors, and never becomes preferred', async () => {
   const client = new SimulatedClient(400, 4, 'region-0');
   assert.equal(
     (await client.runSearch(({ role }) => (role === 'origin' ? SUCCESS : TIMEOUT))).role,
     'origin',
   );
   const startMs = client.attempts.find(({ node }) => node.role === 'origin')?.startMs ?? NaN;
-  assert.ok(startMs >= 2000 && startMs <= 3000, `startMs is ${startMs}`);
+  const distant = client.attempts.filter(
+    (attempt) => attempt.node.region !== 'region-0' && attempt.startMs <= startMs - 500,
+  );
+  assert.equal(distant.length, 7);
+  assert.ok(startMs <= 1500, `startMs is ${startMs}`);
   assert.equal((await client.runSearch(() => SUCCESS)).role, 'mirror');
 });
 
@@ -206,10 +250,19 @@ it('concurrent slow searches share one retry budget, and only one of them grows'
   const limiter = new RetryLimiter(readMockClock);
   const schedules = [0, 1, 2].map(() => new LookupSchedule(limiter));
   const takeSizes = (elapsedMs: number, index: number) =>
-    schedules.map((schedule) => schedule.takeHedgeSize({ index, elapsedMs, firstHedgeSize: 2 }));
+    schedules.map(
+      (schedule) =>
+        schedule.takeHedge({
+          index,
+          elapsedMs,
+          firstHedgeSize: 3,
+          racedRegionCount: 0,
+          isSilent: index > 0,
+        }).size,
+    );
   assert.deepEqual(
     [100, 300, 800, 10_000].flatMap(takeSizes),
-    [2, 2, 2, 6, 4, 0, 1, 0, 0, 2, 0, 0],
+    [3, 3, 3, 4, 0, 0, 3, 0, 0, 2, 0, 0],
   );
   schedules.shift()?.close();
   assert.deepEqual(takeSizes(10_500, 4), [2, 0]);
@@ -230,9 +283,8 @@ it('a time search asks 32 mirrors and the origin once each', async () => {
 it('after two busy responses, a search waits and asks its preferred mirror again', async () => {
   const client = new SimulatedClient(40, 4, 'region-1');
   const preferred = await client.runSearch(() => SUCCESS);
-  const busy = { delayMs: 30, error: new TransportError('unavailable', 'HTTP status 503', 1000) };
   const recoveredAt = Date.now() + 600;
-  const winner = await client.runSearch(() => (Date.now() < recoveredAt ? busy : SUCCESS));
+  const winner = await client.runSearch(() => (Date.now() < recoveredAt ? BUSY : SUCCESS));
   assert.equal(client.attempts.length, 3);
   assert.equal(winner, preferred);
 });

@@ -3,6 +3,7 @@ import { describe, it } from 'node:test';
 import { type ClockReading, LookupError, MemoryStateStore } from '../src/index.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
 import { createTimeProof, createTrustRoot, createVersion } from './support/test-network.js';
+import { waitUntil } from './support/wait.js';
 
 const SHOP = ['shop.example'];
 const TEN_MINUTES_MS = 600_000;
@@ -140,5 +141,38 @@ describe('a time proof', () => {
     fleet.intercept = () => undefined;
     clock.wallOffsetMs = clock.monotonicOffsetMs = fleet.timeOffsetMs = 30_000;
     assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
+  });
+});
+
+describe('when the root of the preferred mirror is 25 s old', () => {
+  async function openAgedClient(fleet: FakeFleet) {
+    const clock = new AdjustableClock();
+    const client = await fleet.openClient({ clock: clock.readClock });
+    await client.lookupCompanies(SHOP);
+    fleet.timeOffsetMs = clock.wallOffsetMs = clock.monotonicOffsetMs = 25_000;
+    return client;
+  }
+
+  it('the client moves to a mirror with a newer one', async () => {
+    const fleet = new FakeFleet(2);
+    fleet.intercept = ({ nodeId }) =>
+      nodeId === 'mirror-1' ? new Response(null, { status: 503 }) : undefined;
+    const client = await openAgedClient(fleet);
+    fleet.freezeMirrors(fleet.current);
+    const { intercept: serveFrozen } = fleet;
+    fleet.intercept = (request) =>
+      request.nodeId === 'mirror-0' ? serveFrozen(request) : undefined;
+    fleet.current = createVersion({ version: 125, timestamp: Date.now() + fleet.timeOffsetMs });
+    await client.lookupCompanies(SHOP);
+    await waitUntil(() => client.getStatus().floorVersion === 125n);
+    assert.equal((await client.lookupCompanies(SHOP)).node.id, 'mirror-1');
+  });
+
+  it('and the origin has stopped signing, 50 lookups cause one comparison', async () => {
+    const fleet = new FakeFleet(10);
+    const client = await openAgedClient(fleet);
+    for (let count = 0; count < 50; count++) await client.lookupCompanies(SHOP);
+    assert.equal(fleet.listRequests('/v1/root').length, 1);
+    assert.deepEqual(fleet.failures, []);
   });
 });

@@ -1,5 +1,6 @@
 import { getErrorMessage, TransportError } from '../errors.js';
 import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
+import { parseSignedRoot, type SignedRoot } from '../protocol/signed-root.js';
 import {
   decodeTrustChain,
   MAX_CHAIN_ENTRY_COUNT,
@@ -10,6 +11,7 @@ import { UnknownEpochError, VerificationError } from '../protocol/verification-e
 import type { Verifier } from '../protocol/verifier.js';
 
 const MAX_GET_PARAMETER_LENGTH = 6000;
+const ROOT_TIMEOUT_MS = 2000;
 
 export type FetchFunction = (url: string, init: RequestInit) => Promise<Response>;
 
@@ -103,6 +105,18 @@ export class NodeConnection {
       return [await verify(extended.verifier), extended];
     }
   }
+}
+
+/** Returns the authentic root that the node at `baseUrl` serves, whatever its age. */
+export async function fetchSignedRoot(
+  { fetch, closeSignal }: { fetch: FetchFunction; closeSignal: AbortSignal },
+  baseUrl: string,
+  trust: CandidateTrust,
+): Promise<SignedRoot> {
+  const connection = new NodeConnection(fetch, baseUrl, ROOT_TIMEOUT_MS, closeSignal);
+  const root = parseSignedRoot(await connection.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH));
+  await connection.verifyWithTrustChain(trust, (verifier) => verifier.verifySignature(root));
+  return root;
 }
 
 async function readBody(response: Response, sizeCap: number): Promise<Uint8Array> {

@@ -2,7 +2,7 @@ import { lookup } from 'node:dns';
 import type { LookupFunction } from 'node:net';
 import { Agent, fetch, type RequestInit } from 'undici';
 import type { ClientConfig } from '../config.js';
-import { KEEP_ALIVE_MS } from '../selection/node-selector.js';
+import { KEEP_ALIVE_MS } from '../selection/connection-tracker.js';
 import { isPrivateAddress } from './address-policy.js';
 import type { FetchFunction } from './node-connection.js';
 

@@ -7,7 +7,7 @@ import { VerificationError } from '../protocol/verification-error.js';
 import { type AuthenticAnswer, MAX_ROOT_AGE_MS } from '../protocol/verifier.js';
 import type { NodeEntry } from '../selection/directory.js';
 import type { NodeSelector } from '../selection/node-selector.js';
-import type { Attempt } from '../selection/search.js';
+import type { Attempt } from '../selection/search-context.js';
 import type { TrustStore } from '../state/trust-store.js';
 import type { TimeSource } from '../time/time-search.js';
 import type { TrustedTime } from '../time/trusted-time.js';

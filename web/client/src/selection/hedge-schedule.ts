@@ -1,11 +1,17 @@
 import type { RetryLimiter } from './retry-limiter.js';
 
-const SECOND_HEDGE_SIZE = 6;
+/** With 28% of the mirrors silent or faulty, one of 3 answers in 98% of the cases. */
+export const REMOTE_HEDGE_SIZE = 3;
+/** Includes one nearby mirror, in case only the client's connections have died. */
+const BLACKOUT_HEDGE_SIZE = REMOTE_HEDGE_SIZE + 1;
+const TOTAL_BLACKOUT_ATTEMPT_COUNT = 2 * BLACKOUT_HEDGE_SIZE;
+const EARLY_HEDGE_COUNT = 2;
+/** For this time, a search without any response waits for the winner of the one with the permit. */
+const MAX_LOOKUP_FOLLOWING_MS = 2000;
 /** From this time, hedges double until they cover every mirror. */
-const SWEEP_START_MS = 10_000;
+export const SWEEP_START_MS = 10_000;
 const MAX_SWEEP_SIZE = 64;
-/** A failure before this time is a refusal or a rejected answer, never a timeout. */
-const FAST_FAILURE_MS = 2000;
+/** Only for rejected answers: an overloaded mirror closes connections, but does not send those. */
 const MAX_UNBUDGETED_REPLACEMENTS = 32;
 const CONGESTED_BUSY_COUNT = 2;
 const NEW_MIRROR_HEDGE_PERIOD = 5;
@@ -16,13 +22,27 @@ export interface Hedge {
   readonly index: number;
   readonly elapsedMs: number;
   readonly firstHedgeSize: number;
+  /** The number of regions in a race between them, or 0. */
+  readonly racedRegionCount: number;
+  /** Whether several mirrors have been asked, and no concurrent search has had a winner either. */
+  readonly isSilent: boolean;
 }
+
+export interface HedgeDecision {
+  readonly size: number;
+  /** `region`: the hedge goes to other regions. `total`: the origin's turn comes early. */
+  readonly blackout?: 'region' | 'total';
+  /** The search checks again soon whether another one has found a mirror. */
+  readonly isFollowing?: boolean;
+}
+
+export type FailureKind = 'busy' | 'rejected' | 'unavailable';
 
 /** When one search may start further attempts (docs/client.md). */
 export interface HedgeSchedule {
-  takeHedgeSize(hedge: Hedge): number;
+  takeHedge(hedge: Hedge): HedgeDecision;
   /** Whether another mirror is asked at once after a failure. */
-  takeReplacement(elapsedMs: number, isBusy: boolean): boolean;
+  takeReplacement(failure: FailureKind): boolean;
   allowsOrigin(): boolean;
   /** Whether a hedge asks the first preferred mirror again, which saves a handshake in an overload. */
   repeatsPreferred?(hedgeCount: number): boolean;
@@ -33,24 +53,51 @@ export interface HedgeSchedule {
 export class LookupSchedule implements HedgeSchedule {
   #busyCount = 0;
   #unbudgetedCount = 0;
+  #blackoutAttemptCount = 0;
   #sweepSize = 1;
 
   constructor(private readonly limiter: RetryLimiter) {}
 
-  takeHedgeSize({ index, elapsedMs, firstHedgeSize }: Hedge): number {
-    const earlySize = [firstHedgeSize, SECOND_HEDGE_SIZE][index];
-    if (earlySize)
-      return this.#busyCount < CONGESTED_BUSY_COUNT ? this.limiter.takeTokens(earlySize) : 0;
-    if (!this.limiter.tryAcquirePermit(this)) return this.limiter.takeTokens(1);
-    if (elapsedMs >= SWEEP_START_MS)
-      this.#sweepSize = Math.min(2 * this.#sweepSize, MAX_SWEEP_SIZE);
-    return this.#sweepSize;
+  takeHedge({
+    index,
+    elapsedMs,
+    firstHedgeSize,
+    racedRegionCount,
+    isSilent,
+  }: Hedge): HedgeDecision {
+    const isBusy = this.#busyCount >= CONGESTED_BUSY_COUNT;
+    const suspectsBlackout = isSilent && !isBusy;
+    if (
+      suspectsBlackout &&
+      elapsedMs < MAX_LOOKUP_FOLLOWING_MS &&
+      !this.limiter.tryAcquirePermit(this)
+    ) {
+      return { size: 0, isFollowing: true };
+    }
+    // A race between regions has already asked distant mirrors.
+    if (
+      suspectsBlackout &&
+      this.#blackoutAttemptCount + racedRegionCount < TOTAL_BLACKOUT_ATTEMPT_COUNT
+    ) {
+      const size =
+        this.limiter.takeTokens(BLACKOUT_HEDGE_SIZE) || this.#takeLateHedgeSize(elapsedMs);
+      this.#blackoutAttemptCount += size;
+      return { size, blackout: 'region' };
+    }
+    if (index >= EARLY_HEDGE_COUNT) {
+      return {
+        size: this.#takeLateHedgeSize(elapsedMs),
+        ...(suspectsBlackout && { blackout: 'total' }),
+      };
+    }
+    return { size: isBusy ? 0 : this.limiter.takeTokens(index === 0 ? firstHedgeSize : 1) };
   }
 
-  takeReplacement(elapsedMs: number, isBusy: boolean): boolean {
-    if (isBusy) return ++this.#busyCount < CONGESTED_BUSY_COUNT && this.limiter.takeTokens(1) > 0;
+  takeReplacement(failure: FailureKind): boolean {
+    if (failure === 'busy')
+      return ++this.#busyCount < CONGESTED_BUSY_COUNT && this.limiter.takeTokens(1) > 0;
     const isUnbudgeted =
-      elapsedMs < FAST_FAILURE_MS &&
+      failure === 'rejected' &&
       this.limiter.tryAcquirePermit(this) &&
       this.#unbudgetedCount++ < MAX_UNBUDGETED_REPLACEMENTS;
     return isUnbudgeted || this.limiter.takeTokens(1) > 0;
@@ -71,6 +118,13 @@ export class LookupSchedule implements HedgeSchedule {
   close(): void {
     this.limiter.finishSearch(this);
   }
+
+  #takeLateHedgeSize(elapsedMs: number): number {
+    if (!this.limiter.tryAcquirePermit(this)) return this.limiter.takeTokens(1);
+    if (elapsedMs >= SWEEP_START_MS)
+      this.#sweepSize = Math.min(2 * this.#sweepSize, MAX_SWEEP_SIZE);
+    return this.#sweepSize;
+  }
 }
 
 /**
@@ -81,15 +135,15 @@ export class TimeSchedule implements HedgeSchedule {
   searchesAlone = false;
   #hedgeSize = 1;
 
-  takeHedgeSize({ elapsedMs }: Hedge): number {
+  takeHedge({ elapsedMs }: Hedge): HedgeDecision {
     this.searchesAlone ||= elapsedMs >= MAX_FOLLOWING_MS;
-    if (!this.searchesAlone) return 0;
+    if (!this.searchesAlone) return { size: 0 };
     this.#hedgeSize = Math.min(2 * this.#hedgeSize, MAX_TIME_HEDGE_SIZE);
-    return this.#hedgeSize;
+    return { size: this.#hedgeSize };
   }
 
-  takeReplacement(_elapsedMs: number, isBusy: boolean): boolean {
-    return this.searchesAlone && !isBusy;
+  takeReplacement(failure: FailureKind): boolean {
+    return this.searchesAlone && failure !== 'busy';
   }
 
   allowsOrigin(): boolean {

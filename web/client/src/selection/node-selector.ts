@@ -18,8 +18,7 @@ const MAX_ORIGIN_BACKOFF_MS = 4000;
 const MAX_BUSY_DELAY_MS = 5000;
 const EARLY_ORIGIN_MS = 30_000;
 const RECENT_FLOOR_MS = 10_000;
-/** `fetch` hides its connection pool, so a connection is assumed open for this long after use. */
-export const KEEP_ALIVE_MS = 60_000;
+const ORIGIN_CONNECTION_INTERVAL_MS = 10_000;
 
 /** Whether no honest node can fail in this way. */
 export function isForgery(reason: AttemptFailure['reason']): boolean {
@@ -38,19 +37,32 @@ interface Penalty {
   readonly durationMs: number;
 }
 
+export interface WinnerTiming {
+  readonly responseMs: number;
+  readonly wasConnected: boolean;
+  /** The longest wait on an open connection. Winners alone would understate an overload. */
+  readonly overdueMs: number;
+  /** Whether the winner of a race between regions was slower than a nearby mirror should be. */
+  readonly wasSlow: boolean;
+}
+
 interface SelectionState {
   /** Newest winner first. */
   preferred: { url: string; wonAt: number }[];
   penalties: [url: string, Penalty][];
   latencyMs: number;
+  /** The region of the last winner. A winner in another one restarts the average. */
+  latencyRegion?: string;
   learnedRegion?: { name: string; learnedAt: number };
 }
 
 /** What the client has learned about nodes from earlier searches (docs/client.md). */
 export class NodeSelector {
+  winnerCount = 0;
   #state: Omit<SelectionState, 'penalties'> = { preferred: [], latencyMs: INITIAL_LATENCY_MS };
   #penalties = new Map<string, Penalty>();
   #originWonAt = -Infinity;
+  #originConnectedAt = -Infinity;
   readonly #randomKeys = new Map<NodeEntry, number>();
 
   constructor(
@@ -87,12 +99,9 @@ export class NodeSelector {
     return isWithinInterval(this.clock, this.#originWonAt, EARLY_ORIGIN_MS);
   }
 
-  /** Draws a new random order. A lookup and its time search share one, and so their connections. */
+  /** Draws a new random order. Concurrent searches share one, and so their connections. */
   resetRandomOrder(): void {
-    // The order of origin nodes stays, so that a client needs a connection to only one of them.
-    for (const node of this.#randomKeys.keys()) {
-      if (node.role === 'mirror') this.#randomKeys.delete(node);
-    }
+    this.#randomKeys.clear();
   }
 
   /** Weighted sampling without replacement: sorts by an exponential variate with rate `weight`. */
@@ -112,10 +121,12 @@ export class NodeSelector {
       .sort((left, right) => isRemote(left) - isRemote(right));
   }
 
-  isConnected(node: NodeEntry): boolean {
-    return this.#state.preferred.some(
-      ({ url, wonAt }) => url === node.url && isWithinInterval(this.clock, wonAt, KEEP_ALIVE_MS),
-    );
+  /** Whether a client that is connected to one origin node may connect to another now. */
+  tryAddOriginConnection(): boolean {
+    if (isWithinInterval(this.clock, this.#originConnectedAt, ORIGIN_CONNECTION_INTERVAL_MS))
+      return false;
+    this.#originConnectedAt = this.clock().wallMs;
+    return true;
   }
 
   /** Whether the floor came from another node so recently that `node` may lack its root. */
@@ -135,7 +146,8 @@ export class NodeSelector {
     return penalty.startedAt + penalty.durationMs - this.clock().wallMs;
   }
 
-  recordWinner(node: NodeEntry, responseMs: number, wasSlow: boolean): void {
+  recordWinner(node: NodeEntry, timing: WinnerTiming): void {
+    this.winnerCount++;
     const { wallMs } = this.clock();
     if (
       this.getRemainingPenaltyMs(node) > 0 &&
@@ -144,15 +156,21 @@ export class NodeSelector {
       return;
     this.#penalties.delete(node.url);
     if (node.role === 'origin') {
-      this.#originWonAt = wallMs;
+      // The period never extends itself, so a full search of the mirrors follows each one.
+      if (!this.hasNeededOrigin) this.#originWonAt = wallMs;
       return;
     }
+    this.#originWonAt = -Infinity;
     const state = this.#state;
-    const sampleMs = this.isConnected(node) ? responseMs : responseMs / NEW_CONNECTION_ROUND_TRIPS;
-    state.latencyMs += (sampleMs - state.latencyMs) * LATENCY_SAMPLE_WEIGHT;
+    const sampleMs = timing.responseMs / (timing.wasConnected ? 1 : NEW_CONNECTION_ROUND_TRIPS);
+    if ((state.latencyRegion ?? node.region) !== node.region) state.latencyMs = sampleMs;
+    else
+      state.latencyMs +=
+        (Math.max(sampleMs, timing.overdueMs) - state.latencyMs) * LATENCY_SAMPLE_WEIGHT;
+    state.latencyRegion = node.region;
     if (!this.ownRegion) {
       // A slow response may have won only because the nearby candidates were dead: race once more.
-      const isProvisional = wasSlow && state.learnedRegion?.name !== node.region;
+      const isProvisional = timing.wasSlow && state.learnedRegion?.name !== node.region;
       state.learnedRegion = { name: node.region, learnedAt: isProvisional ? 0 : wallMs };
     }
     this.#removePreferred(node);

@@ -1,13 +1,14 @@
 import { type AttemptFailure, LookupError, TransportError } from '../errors.js';
-import { type FetchFunction, NodeConnection } from '../network/node-connection.js';
+import { NodeConnection } from '../network/node-connection.js';
 import { VerificationError } from '../protocol/verification-error.js';
-import type { DeviceClock } from '../time/clock.js';
 import { CandidateQueue } from './candidate-queue.js';
-import type { Directory, NodeEntry } from './directory.js';
-import type { HedgeSchedule } from './hedge-schedule.js';
-import { isBusy, isForgery, type NodeSelector } from './node-selector.js';
+import type { NodeEntry } from './directory.js';
+import { type HedgeSchedule, REMOTE_HEDGE_SIZE, SWEEP_START_MS } from './hedge-schedule.js';
+import { isBusy, isForgery } from './node-selector.js';
+import type { Attempt, SearchContext, SearchPolicy } from './search-context.js';
 
 const MAX_IN_FLIGHT = 128;
+/** Enough for a response from another region on a new connection. */
 const LATER_HEDGE_MIN_MS = 500;
 const HEDGE_MARGIN_MS = 15;
 const MIN_HEDGE_MS = 50;
@@ -22,58 +23,10 @@ const ORIGIN_HEDGE_MS = 2000;
 const FIRST_TIMEOUT_MS = 5000;
 const RETRY_TIMEOUT_MS = 20_000;
 
-export interface SearchPolicy {
-  /** The search fails once every node has failed `passCount` times and `minDurationMs` has passed. */
-  readonly passCount: number;
-  readonly minDurationMs: number;
-  readonly maxMirrorCount: number;
-  /** Allows for the time that a node spends batching nonces. */
-  readonly extraHedgeDelayMs: number;
-  /** Whether wins and honest failures of mirrors affect later searches. Forgeries always do. */
-  readonly ranksMirrors: boolean;
-  /** Restricts the search to one mirror. */
-  readonly onlyMirror?: NodeEntry;
-}
-
-export const LOOKUP_SEARCH: SearchPolicy = {
-  passCount: 2,
-  minDurationMs: 5000,
-  maxMirrorCount: Infinity,
-  extraHedgeDelayMs: 0,
-  ranksMirrors: true,
-};
-export const TIME_SEARCH: SearchPolicy = {
-  passCount: 1,
-  minDurationMs: 0,
-  maxMirrorCount: 32,
-  extraHedgeDelayMs: 200,
-  ranksMirrors: false,
-};
-
-export interface SearchContext {
-  readonly directory: Pick<Directory, 'listNodes'>;
-  readonly selector: NodeSelector;
-  readonly clock: DeviceClock;
-  readonly fetch: FetchFunction;
-  /** Aborted when the client closes. */
-  readonly closeSignal: AbortSignal;
-  /** Closing aborts these too. (In Node 20, `AbortSignal.any` on a long-lived signal leaks.) */
-  readonly activeSearches: Set<AbortController>;
-  readonly onAttemptFailure?: (failure: AttemptFailure) => void;
-}
-
-export interface Attempt {
-  readonly node: NodeEntry;
-  readonly connection: NodeConnection;
-  /** Aborted when the search ends. */
-  readonly signal: AbortSignal;
-  /** Runs local work on a received answer. More requests would not speed it up, so hedging waits. */
-  readonly suspendHedging: <R>(work: () => Promise<R>) => Promise<R>;
-}
-
 interface AttemptProgress {
   readonly hedgeIndex: number;
   readonly startedMs: number;
+  readonly wasConnected: boolean;
   respondedMs?: number;
 }
 
@@ -87,12 +40,14 @@ export class Search<T> {
   readonly #controller = new AbortController();
   readonly #signal: AbortSignal;
   readonly #startedMs: number;
+  readonly #initialWinnerCount: number;
   #candidates: CandidateQueue;
   #hedgeCount = 0;
   #firstHedgeSize = 2;
   #mirrorAttemptCount = 0;
   #failedMirrorCount = 0;
   #suspendedCount = 0;
+  #hasAdvancedOrigin = false;
   #hedgeTimer: ReturnType<typeof setTimeout> | undefined;
   #originTimer: ReturnType<typeof setTimeout> | undefined;
   #resolve: ((result: T) => void) | undefined;
@@ -114,6 +69,7 @@ export class Search<T> {
     this.#signal = callerSignal
       ? AbortSignal.any([callerSignal, this.#controller.signal])
       : this.#controller.signal;
+    this.#initialWinnerCount = context.selector.winnerCount;
     this.#startedMs = context.clock().monotonicMs;
   }
 
@@ -144,17 +100,20 @@ export class Search<T> {
     if (this.#canAttempt(node)) this.#startAttempt(node);
   }
 
+  restartHedgeDelay(): void {
+    if (!this.#signal.aborted) this.#scheduleHedge(this.#getHedgeDelayMs(2));
+  }
+
   #startFirstAttempts(): void {
-    const { selector } = this.context;
-    const [firstPreferred, backup] = selector.listPreferred(this.#mirrors);
-    const isConnected = !!firstPreferred && selector.isConnected(firstPreferred);
-    if (firstPreferred && selector.ownRegion) this.#startMirrorAttempts(isConnected ? 1 : 2);
-    else this.#startMirrorAttempts(Math.max(3, 2 * this.#candidates.rotatingRegionCount));
-    const hasConnectedBackup = isConnected && !!backup && selector.isConnected(backup);
-    this.#firstHedgeSize = Math.max(
-      hasConnectedBackup ? 1 : 2,
-      this.#candidates.rotatingRegionCount,
+    const { selector, connections } = this.context;
+    const { hasFailedOver, rotatingRegionCount } = this.#candidates;
+    const [firstPreferred] = selector.listPreferred(this.#mirrors);
+    const isConnected = !!firstPreferred && connections.isConnected(firstPreferred);
+    const width = isConnected ? 1 : 2;
+    this.#startMirrorAttempts(
+      firstPreferred && selector.ownRegion ? width : Math.max(3, 2 * rotatingRegionCount),
     );
+    this.#firstHedgeSize = Math.max(hasFailedOver ? REMOTE_HEDGE_SIZE : width, rotatingRegionCount);
     this.#scheduleHedge(this.#getHedgeDelayMs(isConnected ? 2 : 4));
     this.#scheduleOrigin(this.#mirrors.length === 0 ? 0 : this.#drawOriginDelayMs());
   }
@@ -173,49 +132,89 @@ export class Search<T> {
   }
 
   #scheduleHedge(delayMs: number): void {
+    clearTimeout(this.#hedgeTimer);
     this.#hedgeTimer = setTimeout(() => {
       this.#failIfExhausted();
-      if (this.#suspendedCount === 0) this.#startHedge();
       this.#scheduleHedge(
-        Math.max(this.#getHedgeDelayMs(4), this.#hedgeCount < 2 ? 0 : LATER_HEDGE_MIN_MS),
+        this.#suspendedCount === 0 ? this.#startHedge() : this.#getHedgeDelayMs(4),
       );
     }, delayMs);
   }
 
-  #startHedge(): void {
+  /** Returns the delay before the next hedge. */
+  #startHedge(): number {
+    const { selector } = this.context;
     if (this.#candidates.isEmpty) {
       const mirrors = this.#mirrors.filter((node) => this.#canAttempt(node));
-      this.#candidates = new CandidateQueue(mirrors, this.context.selector);
+      this.#candidates = new CandidateQueue(mirrors, selector);
     }
-    const size = this.schedule.takeHedgeSize({
+    const racedRegionCount = this.#candidates.rotatingRegionCount;
+    const hasOtherWinner = selector.winnerCount > this.#initialWinnerCount;
+    const { size, blackout, isFollowing } = this.schedule.takeHedge({
       index: this.#hedgeCount++,
       elapsedMs: this.#elapsedMs,
       firstHedgeSize: this.#firstHedgeSize,
+      racedRegionCount,
+      isSilent: this.#mirrorAttemptCount > 1 && !hasOtherWinner,
     });
-    const [preferred] = this.context.selector.listPreferred(this.#mirrors);
-    if (size > 0 && preferred && this.schedule.repeatsPreferred?.(this.#hedgeCount)) {
+    if (blackout === 'region') this.#candidates.includeOtherRegions();
+    const [preferred] = selector.listPreferred(this.#mirrors);
+    const followsWinner =
+      hasOtherWinner &&
+      preferred &&
+      !this.#inFlight.has(preferred) &&
+      !this.#failures.has(preferred);
+    if (
+      preferred &&
+      (followsWinner || (size > 0 && this.schedule.repeatsPreferred?.(this.#hedgeCount)))
+    ) {
       this.addAttempt(preferred);
     } else {
       this.#startMirrorAttempts(size);
     }
-    if (this.#hedgeCount === 2 && this.context.selector.hasNeededOrigin) this.#scheduleOrigin(0);
+    if (blackout === 'total' || (this.#hedgeCount >= 2 && selector.hasNeededOrigin))
+      this.#advanceOrigin();
+    if (isFollowing) return this.#getHedgeDelayMs(2);
+    const staysNearby = this.#hedgeCount < 2 && !blackout && racedRegionCount === 0;
+    return Math.max(this.#getHedgeDelayMs(4), staysNearby ? 0 : LATER_HEDGE_MIN_MS);
+  }
+
+  #advanceOrigin(): void {
+    if (!this.#hasAdvancedOrigin) this.#scheduleOrigin(Math.random() * ORIGIN_FAILOVER_JITTER_MS);
+    this.#hasAdvancedOrigin = true;
   }
 
   #scheduleOrigin(delayMs: number): void {
     clearTimeout(this.#originTimer);
     this.#originTimer = setTimeout(() => {
-      const [origin] = this.#origins
-        .filter((node) => this.#canAttempt(node) && !this.#getOriginDelayMs(node))
-        .sort((left, right) => this.#getFailureCount(left) - this.#getFailureCount(right));
       const isOriginPending = [...this.#inFlight].some(
         ([{ role }, { startedMs }]) =>
           role === 'origin' && this.#elapsedMs - startedMs < ORIGIN_HEDGE_MS,
       );
-      if (origin && !isOriginPending && this.#suspendedCount === 0 && this.#isOriginAllowed()) {
-        this.#startAttempt(origin);
+      if (!isOriginPending && this.#suspendedCount === 0 && this.#isOriginAllowed()) {
+        const origin = this.#selectOrigin();
+        if (origin) this.#startAttempt(origin);
       }
       this.#scheduleOrigin(ORIGIN_INTERVAL_MS);
     }, delayMs);
+  }
+
+  #selectOrigin(): NodeEntry | undefined {
+    const { connections, selector } = this.context;
+    const origins = this.#origins.filter((node) => this.#canAttempt(node));
+    const limitsHandshakes =
+      this.policy.ranksMirrors &&
+      this.#elapsedMs < SWEEP_START_MS &&
+      origins.some((node) => connections.isConnected(node));
+    const getRank = (node: NodeEntry) =>
+      2 * this.#getFailureCount(node) + Number(!connections.isConnected(node));
+    return origins
+      .filter((node) => !this.#getOriginDelayMs(node))
+      .sort((left, right) => getRank(left) - getRank(right))
+      .find(
+        (node) =>
+          !limitsHandshakes || connections.isConnected(node) || selector.tryAddOriginConnection(),
+      );
   }
 
   #isOriginAllowed(): boolean {
@@ -233,7 +232,7 @@ export class Search<T> {
       this.policy.maxMirrorCount - this.#mirrorAttemptCount,
     );
     for (let index = 0; index < allowedCount; index++) {
-      const node = this.#candidates.takeCandidate(this.#hedgeCount >= 2, failedRegion);
+      const node = this.#candidates.takeCandidate(failedRegion);
       if (!node) return;
       this.#mirrorAttemptCount++;
       this.addAttempt(node);
@@ -243,11 +242,16 @@ export class Search<T> {
   #startAttempt(node: NodeEntry): void {
     const signal = this.#signal;
     if (signal.aborted) return;
-    const progress: AttemptProgress = { hedgeIndex: this.#hedgeCount, startedMs: this.#elapsedMs };
+    const progress: AttemptProgress = {
+      hedgeIndex: this.#hedgeCount,
+      startedMs: this.#elapsedMs,
+      wasConnected: this.context.connections.isConnected(node),
+    };
     const timeoutMs = this.#failures.has(node) ? RETRY_TIMEOUT_MS : FIRST_TIMEOUT_MS;
     const connection = new NodeConnection(this.context.fetch, node.url, timeoutMs, signal);
     const suspendHedging: Attempt['suspendHedging'] = (work) => {
       progress.respondedMs ??= this.#elapsedMs;
+      this.context.connections.recordOutcome(node, true);
       this.#suspendedCount++;
       return work().finally(() => this.#suspendedCount--);
     };
@@ -264,17 +268,24 @@ export class Search<T> {
     if (this.#signal.aborted) return;
     if (this.policy.ranksMirrors) {
       const { selector } = this.context;
-      for (const [node, { hedgeIndex, respondedMs }] of this.#inFlight) {
-        if (hedgeIndex < progress.hedgeIndex && respondedMs === undefined)
-          selector.recordFailure(node, 'timeout');
+      let overdueMs = 0;
+      for (const [node, { hedgeIndex, startedMs, wasConnected, respondedMs }] of this.#inFlight) {
+        const isNearer = node.region === selector.ownRegion && winner.region !== node.region;
+        const isOverdue =
+          hedgeIndex < progress.hedgeIndex || (hedgeIndex === progress.hedgeIndex && isNearer);
+        if (!isOverdue || respondedMs !== undefined) continue;
+        selector.recordFailure(node, 'timeout');
+        if (wasConnected) overdueMs = Math.max(overdueMs, this.#elapsedMs - startedMs);
       }
       const responseMs = (progress.respondedMs ?? this.#elapsedMs) - progress.startedMs;
-      const isRegionRace = this.#candidates.rotatingRegionCount > 1;
-      selector.recordWinner(
-        winner,
+      const wasSlow =
+        this.#candidates.rotatingRegionCount > 1 && responseMs > this.#getHedgeDelayMs(4);
+      selector.recordWinner(winner, {
         responseMs,
-        isRegionRace && responseMs > this.#getHedgeDelayMs(4),
-      );
+        wasConnected: progress.wasConnected,
+        overdueMs,
+        wasSlow,
+      });
     }
     this.#resolve?.(result);
     this.#controller.abort();
@@ -290,6 +301,8 @@ export class Search<T> {
     this.#failures.set(node, { count, last: failure });
     this.context.onAttemptFailure?.(failure);
 
+    this.context.connections.recordOutcome(node, reason !== 'timeout' && reason !== 'unreachable');
+    const kind = error instanceof VerificationError ? 'rejected' : 'unavailable';
     const retryAfterMs = error instanceof TransportError ? error.retryAfterMs : 0;
     if (this.policy.ranksMirrors || node.role === 'origin' || isForgery(reason)) {
       this.context.selector.recordFailure(node, reason, retryAfterMs);
@@ -299,12 +312,12 @@ export class Search<T> {
       count === 1 &&
       ++this.#failedMirrorCount === this.#requiredMirrorCount
     ) {
-      this.#scheduleOrigin(Math.random() * ORIGIN_FAILOVER_JITTER_MS);
+      this.#advanceOrigin();
     }
     if (
       count === 1 &&
       !this.#candidates.isEmpty &&
-      this.schedule.takeReplacement(this.#elapsedMs, isBusy(retryAfterMs))
+      this.schedule.takeReplacement(isBusy(retryAfterMs) ? 'busy' : kind)
     ) {
       this.#startMirrorAttempts(1, node.region);
     }

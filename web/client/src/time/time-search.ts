@@ -1,16 +1,14 @@
 import { base64urlnopad } from '@scure/base';
 import { LookupError } from '../errors.js';
-import { type CandidateTrust, NodeConnection } from '../network/node-connection.js';
-import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
-import { parseSignedRoot, type SignedRoot } from '../protocol/signed-root.js';
+import { type CandidateTrust, fetchSignedRoot } from '../network/node-connection.js';
+import type { SignedRoot } from '../protocol/signed-root.js';
 import { MAX_TIME_PROOF_LENGTH, NONCE_LENGTH } from '../protocol/time-proof.js';
 import type { Verifier } from '../protocol/verifier.js';
 import type { NodeEntry } from '../selection/directory.js';
 import { TimeSchedule } from '../selection/hedge-schedule.js';
-import { type Attempt, Search, type SearchContext, TIME_SEARCH } from '../selection/search.js';
+import { type Attempt, type SearchContext, TIME_SEARCH } from '../selection/search-context.js';
+import { Search } from '../selection/search.js';
 import type { ClockReading } from './clock.js';
-
-const ROOT_TIMEOUT_MS = 2000;
 
 /**
  * - `proof`: a time proof, with both clocks watched ever since.
@@ -58,7 +56,7 @@ export class TimeSearch {
       if (!(error instanceof LookupError)) throw error;
     }
     const outcomes = await Promise.allSettled(
-      this.#askedNodes.map((node) => this.#fetchRoot(node)),
+      this.#askedNodes.map((node) => fetchSignedRoot(this.context, node.url, this.#trust)),
     );
     const roots = outcomes.flatMap((outcome) =>
       outcome.status === 'fulfilled' ? outcome.value : [],
@@ -77,6 +75,7 @@ export class TimeSearch {
   }
 
   addAttempt(node: NodeEntry, isAnswerWaiting: boolean): void {
+    if (isAnswerWaiting && !this.#schedule.searchesAlone) this.#search.restartHedgeDelay();
     this.#schedule.searchesAlone ||= isAnswerWaiting;
     this.#search.addAttempt(node);
   }
@@ -95,15 +94,5 @@ export class TimeSearch {
       verifier.verifyTimeProof(body, nonce),
     );
     return { source: 'proof', keyEpoch: signer.verifier.trustRoot.keyEpoch, timestamp, reading };
-  }
-
-  async #fetchRoot(node: NodeEntry): Promise<SignedRoot> {
-    const { fetch, closeSignal } = this.context;
-    const connection = new NodeConnection(fetch, node.url, ROOT_TIMEOUT_MS, closeSignal);
-    const root = parseSignedRoot(await connection.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH));
-    await connection.verifyWithTrustChain(this.#trust, (verifier) =>
-      verifier.verifySignature(root),
-    );
-    return root;
   }
 }
