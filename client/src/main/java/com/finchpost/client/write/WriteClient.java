@@ -41,8 +41,10 @@ public final class WriteClient implements AutoCloseable {
     private static final Set<Integer> PERMANENT_STATUSES = Set.of(400, 401, 403, 413);
 
     private static final Set<Integer> TRANSIENT_STATUSES = Set.of(429, 503);
-    private static final Set<TransportException.Reason> UNSENT_REASONS =
-            Set.of(TransportException.Reason.ADDRESS_REFUSED, TransportException.Reason.CONNECT_FAILED);
+    private static final Set<TransportException.Reason> UNSENT_REASONS = Set.of(
+            TransportException.Reason.ADDRESS_REFUSED,
+            TransportException.Reason.CONNECT_FAILED,
+            TransportException.Reason.HANDSHAKE_CLOSED);
 
     private static final int FIRST_TIMEOUT_SECONDS = 4;
     private static final int MAX_TIMEOUT_SECONDS = 30;
