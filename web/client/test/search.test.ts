@@ -122,7 +122,7 @@ it('a preferred mirror that stops responding is beaten by a hedge and backed off
 });
 
 for (const hasRestarted of [false, true]) {
-  it(`a ${hasRestarted ? 'restarted' : 'connected'} client of a lost region asks three other regions within 350 ms, and then one mirror`, async () => {
+  it(`a ${hasRestarted ? 'restarted' : 'connected'} client of a lost region asks three other regions within 250 ms, and then one mirror`, async () => {
     const client = new SimulatedClient(1400, 8, 'region-1');
     await client.runSearch(() => ({ delayMs: 120 }));
     if (hasRestarted) client.connections = new ConnectionTracker(readMockClock, client.hints);
@@ -132,7 +132,7 @@ for (const hasRestarted of [false, true]) {
     const distant = client.attempts.filter(({ node }) => node.region !== 'region-1');
     assert.equal(distant.length, 3);
     assert.equal(new Set(distant.map(({ node }) => node.region)).size, 3);
-    assert.ok(distant.every(({ startMs }) => startMs <= 350));
+    assert.ok(distant.every(({ startMs }) => startMs <= 250));
     await client.runSearch(({ region }) => (region === 'region-1' ? TIMEOUT : { delayMs: 180 }));
     assert.deepEqual(client.attempts, [{ node: winner, startMs: 0 }]);
   });

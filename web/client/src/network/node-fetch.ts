@@ -1,6 +1,7 @@
 import { lookup } from 'node:dns';
 import type { LookupFunction } from 'node:net';
-import { Agent, fetch, type RequestInit } from 'undici';
+import { createSecureContext } from 'node:tls';
+import { Agent, Client, fetch, Pool, type RequestInit } from 'undici';
 import type { ClientConfig } from '../config.js';
 import { KEEP_ALIVE_MS } from '../selection/connection-tracker.js';
 import { isPrivateAddress } from './address-policy.js';
@@ -26,8 +27,15 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
 
   const dispatcher = new Agent({
     keepAliveTimeout: KEEP_ALIVE_MS,
+    allowH2: true,
+    // A pool would open a connection for each request that starts before ALPN has selected HTTP/2.
+    factory: (origin, options) =>
+      String(origin).startsWith('https:') ? new Client(origin, options) : new Pool(origin, options),
     autoSelectFamily: true,
-    connect: { ca: config.ca_certificate ?? undefined, lookup: resolveHost },
+    connect: {
+      secureContext: createSecureContext({ ca: config.ca_certificate ?? undefined }),
+      lookup: resolveHost,
+    },
   });
   return async (url, init) =>
     (await fetch(url, { ...(init as RequestInit), dispatcher })) as unknown as Response;

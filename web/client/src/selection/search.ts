@@ -174,8 +174,8 @@ export class Search<T> {
     }
     if (blackout === 'total' || (this.#hedgeCount >= 2 && selector.hasNeededOrigin))
       this.#advanceOrigin();
-    if (isFollowing) return this.#getHedgeDelayMs(2);
     const staysNearby = this.#hedgeCount < 2 && !blackout && racedRegionCount === 0;
+    if (isFollowing || (staysNearby && this.#firstHedgeSize === 1)) return this.#getHedgeDelayMs(2);
     return Math.max(this.#getHedgeDelayMs(4), staysNearby ? 0 : LATER_HEDGE_MIN_MS);
   }
 
