@@ -27,6 +27,7 @@ public record ChaosOptions(
         double mirrorCoverage,
         boolean loopDisks,
         boolean breakpoints,
+        boolean bursts,
         @Nullable Path webDirectory) {
     public ChaosOptions {
         checkArgument(originCount == 3 || originCount == 5, "origins is %s; expected 3 or 5", originCount);

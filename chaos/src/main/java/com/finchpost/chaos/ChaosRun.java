@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.finchpost.chaos.fault.FaultInjector;
 import com.finchpost.chaos.scenario.Scenario;
 import com.finchpost.chaos.scenario.ScenarioRun;
+import com.finchpost.chaos.workload.BurstWriter;
 import com.finchpost.chaos.workload.Workload;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.History;
@@ -114,7 +115,9 @@ public final class ChaosRun implements Closeable {
             }
             Scenario scenario = round.removeLast();
             progressListener.accept(scenario);
-            recovered = new ScenarioRun(injector, workload, history, random.split()).runScenario(scenario);
+            try (var _ = options.bursts() ? new BurstWriter(cluster.getAdminConfig(), random.split()) : null) {
+                recovered = new ScenarioRun(injector, workload, history, random.split()).runScenario(scenario);
+            }
         } while (recovered
                 && (duration == null ? !round.isEmpty() : stopwatch.elapsed().compareTo(duration) < 0));
         workload.finishLoad();

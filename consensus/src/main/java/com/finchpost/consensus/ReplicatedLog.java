@@ -71,6 +71,8 @@ public interface ReplicatedLog extends AutoCloseable {
     /**
      * Operator override: stops waiting for absent peers and trusts the reachable ones. If this node's disk is old,
      * entries that only the absent peers hold are lost.
+     *
+     * @throws IllegalStateException while the node awaits a checkpoint
      */
     void overrideGate();
 

@@ -135,10 +135,11 @@ public final class OriginNode implements AutoCloseable {
     }
 
     private void startTasks() {
-        tasks.startTask(
-                "publisher",
-                Duration.ZERO,
-                () -> publisher.publishNext(state.log().isCaughtUp()));
+        IsolatedReads isolatedReads = new IsolatedReads(state, publisher);
+        tasks.startTask("publisher", Duration.ZERO, () -> {
+            publisher.publishNext(state.log().isCaughtUp());
+            isolatedReads.publishIfIsolated();
+        });
         AtomicLong dueVersion = new AtomicLong();
         tasks.startTask(
                 "committer",

@@ -4,6 +4,7 @@ import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.SealedVersion;
+import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.tree.TreeId;
@@ -108,6 +109,17 @@ final class VersionPublisher implements AutoCloseable {
         } catch (VerificationException e) {
             throw new IllegalStateException(
                     "trust_root in origin.json does not lead to the signing key: " + e.getMessage(), e);
+        }
+    }
+
+    /** Serves the version of {@code snapshot} at once, if it is newer. Call on the thread of {@link #publishNext}. */
+    void publishStoredVersion(StoreSnapshot snapshot) throws VerificationException {
+        StoredVersion stored = StoredVersion.read(snapshot).orElse(null);
+        if (stored != null && stored.root().getVersion() > replica.getLatestVersion()) {
+            publishControl(stored.control());
+            replica.publish(stored.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
+            replica.activate(stored.root());
+            feed.offerRoot(stored.root());
         }
     }
 

@@ -72,7 +72,15 @@ class OriginFaultTest {
 
             cluster.stopNode(survivor);
             cluster.startNode(survivor);
-            await().during(Duration.ofSeconds(3))
+            assertThat(cluster.readCompany(survivor, version)).containsOnlyKeys("score");
+            assertThat(cluster.sendGet(survivor, "/readyz").status()).isEqualTo(503);
+
+            // Without its restart marker, the node cannot prove its disk current.
+            cluster.stopNode(survivor);
+            DurableFiles.deleteRecursively(
+                    Path.of(cluster.readConfig(survivor).cluster().runtimeDirectory()));
+            cluster.startNode(survivor);
+            await().during(Duration.ofSeconds(5))
                     .atMost(TIMEOUT)
                     .until(() -> cluster.sendGet(survivor, "/v1/root").status() == 503);
 

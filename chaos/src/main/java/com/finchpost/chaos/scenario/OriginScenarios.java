@@ -110,6 +110,34 @@ final class OriginScenarios {
         run.injector.startNodes(run.injector.listOrigins());
     }
 
+    /** Every node dies before it releases the root of an acknowledged write, and restarts without any peer. */
+    static void restartWithoutMajority(ScenarioRun run) throws IOException, InterruptedException {
+        long version = run.awaitWrite();
+        run.killNodes(run.injector.listOrigins());
+        run.injector.getLinks().blockAllLinks();
+        run.injector.startNodes(run.injector.listOrigins());
+        run.awaitVersion("a restarted origin node serves reads alone", run.cluster.getOrigins(), 1);
+        run.awaitClients(
+                "the last write is readable without a majority",
+                readers -> {
+                    long newestVersion = 0;
+                    for (ClusterNode origin : run.cluster.getOrigins()) {
+                        newestVersion = Math.max(newestVersion, readers.lookupFromNode(origin.toAddress()));
+                    }
+                    return newestVersion;
+                },
+                version);
+        run.awaitStep(() -> run.workload
+                                .getReaders()
+                                .getFirst()
+                                .lookupFromNode(
+                                        run.listHonestMirrors().getFirst().toAddress())
+                        >= version
+                ? null
+                : "no mirror had received the newest version");
+        run.injector.getLinks().healLinks(true);
+    }
+
     /** Ends with a minority down, so that on three nodes one of the two remaining clocks is wrong. */
     static void skewLeaderClock(ScenarioRun run) throws IOException, InterruptedException {
         String leader = run.selectOrigins(1, true).getFirst();

@@ -18,6 +18,7 @@ public enum Scenario {
     LONG_MAJORITY_LOSS(OriginScenarios::loseMajorityPastExpiry, Trait.LONG),
     CLUSTER_CRASH(OriginScenarios::crashAllNodes),
     MAJORITY_RESTART(OriginScenarios::restartOnlyMajority),
+    ISOLATED_RESTART(OriginScenarios::restartWithoutMajority),
     LEADER_CLOCK(OriginScenarios::skewLeaderClock),
     KEY_ROTATION(KeyScenarios::rotateUnderLoad),
     MISSED_ROTATIONS(KeyScenarios::rotateWhileClientIsOffline, Trait.CONTROLS_MIRRORS),

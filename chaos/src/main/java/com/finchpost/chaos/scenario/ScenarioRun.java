@@ -38,8 +38,8 @@ import java.util.stream.Stream;
 
 /** One execution of a scenario: its random choices, its declared faults, and the conditions that it waits for. */
 public final class ScenarioRun {
-    /** Versions from here on are signed with a stolen key. */
-    static final long FIRST_FORGED_VERSION = 1L << 62;
+    /** Versions from here on are signed with a stolen key. The feed refuses those above 2^62. */
+    static final long FIRST_FORGED_VERSION = 1L << 61;
 
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
 

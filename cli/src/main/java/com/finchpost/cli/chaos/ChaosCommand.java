@@ -86,6 +86,11 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
     private boolean breakpoints;
 
     @Option(
+            names = "--bursts",
+            description = "Also send bursts of large transactions, which the origin commits in the background.")
+    private boolean bursts;
+
+    @Option(
             names = "--web-directory",
             paramLabel = "DIR",
             description = "Also run the TypeScript client, from a checkout's web directory after 'npm ci'.")
@@ -102,6 +107,7 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
                 mirrorCoverage,
                 loopDisks,
                 breakpoints,
+                bursts,
                 checkWebDirectory());
         Path outputDirectory = directory == null ? Files.createTempDirectory("finchpost-chaos") : directory;
         PrintWriter progress = getErrorOutput();

@@ -28,7 +28,7 @@ public final class RestartMarker implements AutoCloseable {
     }
 
     /** Returns null if {@code config} has no runtime directory on tmpfs. */
-    public static @Nullable RestartMarker open(LogConfig config, UUID historyId) throws IOException {
+    public static @Nullable RestartMarker open(LogConfig config, UUID historyId, String extension) throws IOException {
         Path directory = config.runtimeDirectory();
         if (directory == null) {
             return null;
@@ -42,7 +42,7 @@ public final class RestartMarker implements AutoCloseable {
                     fileSystem);
             return null;
         }
-        return new RestartMarker(directory.resolve(config.nodeId() + "-" + historyId + ".marker-v1"));
+        return new RestartMarker(directory.resolve(config.nodeId() + "-" + historyId + "." + extension));
     }
 
     @Nullable

@@ -187,7 +187,8 @@ final class NodeLifecycle {
 
     private synchronized void startServer() throws IOException {
         if (gate == null) {
-            gate = new VoteGate(RestartMarker.open(config, Objects.requireNonNull(directory.getHistoryId())));
+            gate = new VoteGate(
+                    RestartMarker.open(config, Objects.requireNonNull(directory.getHistoryId()), "marker-v1"));
         }
         RatisServer server = new RatisServer(
                 config,

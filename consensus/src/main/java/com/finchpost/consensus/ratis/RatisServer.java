@@ -4,6 +4,7 @@ import com.finchpost.consensus.LogConfig;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.Member;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.gate.CommitMarker;
 import com.finchpost.consensus.gate.GatedHandler;
 import com.finchpost.consensus.gate.LogReport;
 import com.finchpost.consensus.gate.VoteGate;
@@ -46,6 +47,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServer.Division;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
@@ -59,6 +61,7 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
     private final RaftServer server;
     private final Division division;
     private final DirectorySync directorySync;
+    private final CommitMarker commitMarker;
     private final Consumer<Throwable> fatalErrorHandler;
     private final PreVoteTieBreaker tieBreaker = new PreVoteTieBreaker();
     private final ClientId clientId = ClientId.randomId();
@@ -82,6 +85,7 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
         LogRecovery.recoverSegments(segmentDirectory, applied);
 
         directorySync = new DirectorySync(segmentDirectory);
+        commitMarker = new CommitMarker(config, historyId);
         RaftGroupId groupId = RaftGroupId.valueOf(historyId);
         server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.nodeId()))
@@ -94,14 +98,24 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                         applied,
                         directorySync,
                         new LogRetention(segmentDirectory, config.retainedEntryCount()),
+                        commitMarker,
                         fatalErrorHandler))
                 .build();
         try {
             division = server.getDivision(groupId);
             server.start();
+            restoreCommitIndex(division.getRaftLog(), commitMarker.readPosition());
         } catch (IOException | RuntimeException e) {
             server.close();
+            commitMarker.close();
             throw e;
+        }
+    }
+
+    /** A log that has a committed entry also has the committed entries before it. */
+    private static void restoreCommitIndex(RaftLog log, LogPosition committed) {
+        if (log.contains(TermIndex.valueOf(committed.term(), committed.index()))) {
+            log.updateCommitIndex(committed.index(), committed.term(), false);
         }
     }
 
@@ -278,5 +292,6 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
         // The server closes its divisions asynchronously, but the files must be free when this method returns.
         division.close();
         server.close();
+        commitMarker.close();
     }
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.gate.CommitMarker;
 import com.finchpost.consensus.peer.RatisTypes;
 import com.finchpost.consensus.storage.DirectorySync;
 import com.finchpost.consensus.storage.LogRetention;
@@ -34,6 +35,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
     private final ExclusiveState state;
     private final DirectorySync directorySync;
     private final LogRetention retention;
+    private final CommitMarker commitMarker;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile LogPosition snapshot;
 
@@ -42,10 +44,12 @@ public final class StateMachineAdapter extends BaseStateMachine {
             LogPosition applied,
             DirectorySync directorySync,
             LogRetention retention,
+            CommitMarker commitMarker,
             Consumer<Throwable> fatalErrorHandler) {
         this.state = state;
         this.directorySync = directorySync;
         this.retention = retention;
+        this.commitMarker = commitMarker;
         this.fatalErrorHandler = fatalErrorHandler;
         snapshot = applied;
         setLastAppliedTermIndex(TermIndex.valueOf(applied.term(), applied.index()));
@@ -56,6 +60,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
     public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         try {
+            commitMarker.writePosition(RatisTypes.toPosition(entry));
             byte[] reply = applyEntry(
                     RatisTypes.toPosition(entry),
                     entry.getStateMachineLogEntry().getLogData());

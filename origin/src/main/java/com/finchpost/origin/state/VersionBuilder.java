@@ -133,12 +133,14 @@ final class VersionBuilder {
                 manifest.computeHash(),
                 head.outcomes().expireOutcomes(transaction, timestampMillis));
         head.write(transaction);
+        SignedRoot root = SignedRoot.sign(header, signer.key());
+        StoredVersion.writeRoot(transaction, root);
 
         sealedTopTree = topTree;
         mutationsByShard.forEach(List::clear);
         pendingOutcomes.clear();
         pendingBytes = 0;
-        return new SealedVersion(manifest, SignedRoot.sign(header, signer.key()), summary, deltas, control, signer);
+        return new SealedVersion(manifest, root, summary, deltas, control, signer);
     }
 
     private void applyDeferredMutations() {

@@ -1,0 +1,41 @@
+package com.finchpost.origin;
+
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.store.StoreSnapshot;
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Lets a restarted node that finds no majority serve its last version, as it would have without the restart. A node that
+ * cannot prove its disk current serves nothing. Not thread-safe.
+ */
+final class IsolatedReads {
+    /** Outlasts an election, so that a node which can catch up serves no old version first. */
+    private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(3);
+
+    private final ReplicatedState state;
+    private final VersionPublisher publisher;
+    private final Stopwatch isolationTime = Stopwatch.createStarted();
+
+    IsolatedReads(ReplicatedState state, VersionPublisher publisher) {
+        this.state = state;
+        this.publisher = publisher;
+    }
+
+    /** Call frequently, on the publisher's thread. */
+    void publishIfIsolated() throws IOException {
+        if (state.log().isCaughtUp() || state.log().hasQuorum() || !state.log().isDiskCurrent()) {
+            isolationTime.reset().start();
+        } else if (isolationTime.elapsed().compareTo(ISOLATION_TIMEOUT) > 0) {
+            isolationTime.reset().start();
+            try (StoreSnapshot snapshot =
+                    state.machine().getStore().orElseThrow().records().openSnapshot()) {
+                publisher.publishStoredVersion(snapshot);
+            } catch (VerificationException e) {
+                throw new IOException("the stored root is invalid: " + e.getMessage(), e);
+            }
+        }
+    }
+}
