@@ -11,6 +11,7 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
+import com.finchpost.transport.TransportException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
@@ -47,7 +48,7 @@ final class ClosedLoopLoad {
     /**
      * The totals of one run.
      *
-     * @param shedCount responses of status 429 or 503, which {@code answerCount} excludes
+     * @param shedCount responses of status 429 or 503 and refused handshakes, which {@code answerCount} excludes
      */
     record Totals(long answerCount, long answerBytes, long shedCount, double seconds) {}
 
@@ -156,7 +157,11 @@ final class ClosedLoopLoad {
                     .send(request)
                     .thenAccept(response -> recordResponse(query, response))
                     .whenComplete((_, error) -> {
-                        if (error != null) {
+                        if (error != null
+                                && error.getCause() instanceof TransportException e
+                                && e.getReason() == TransportException.Reason.HANDSHAKE_CLOSED) {
+                            shedCount.increment();
+                        } else if (error != null) {
                             failure = error.getCause();
                         }
                         sendNext(transport, sentCount + 1, finished);

@@ -32,7 +32,7 @@ public enum Workload {
     BATCH(Concurrency.WARM, false),
     /** A page at a uniformly random position among the reviews of the largest company. */
     DEEP_PAGE(Concurrency.WARM, false),
-    /** The reference queries, each with a unique upper bound, so that none is in the cache. */
+    /** The reference queries, each with a unique upper bound, so that no page is in the cache. */
     UNCACHED(Concurrency.WARM, false);
 
     private static final int POPULAR_COMPANY_COUNT = 1000;

@@ -16,6 +16,8 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record BlockFragment(byte[] encoded, int contentLength) {
+    public static final BlockFragment EMPTY = new BlockFragment(new byte[0], 0);
+
     private static final int BLOCK_HEADER_BYTES = 3;
     private static final int BLOCK_SIZE_SHIFT = 3;
     private static final int BLOCK_TYPE_MASK = 0b110;

@@ -88,15 +88,12 @@ public final class ProofCodec {
         writer.writeU8(BRANCH);
     }
 
-    public static void writePruned(ByteWriter writer, Hash subtreeHash) {
-        writer.writeU8(PRUNED).writeHash(subtreeHash);
-    }
-
-    private void writeNode(ByteWriter writer, ProofNode node) {
+    /** Writes one node without its children. */
+    public void writeNode(ByteWriter writer, ProofNode node) {
         switch (node) {
             case ProofNode.EmptyBucket _ -> writer.writeU8(EMPTY_BUCKET);
             case ProofNode.Branch _ -> writeBranchTag(writer);
-            case ProofNode.Pruned pruned -> writePruned(writer, pruned.hash());
+            case ProofNode.Pruned pruned -> writer.writeU8(PRUNED).writeHash(pruned.hash());
             case ProofNode.HashLeaf leaf ->
                 writeKey(writer.writeU8(HASH_LEAF), leaf.key()).writeHash(leaf.valueHash());
             case ProofNode.ValueLeaf leaf ->

@@ -12,6 +12,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.protocol.RejectionReason;
+import com.finchpost.protocol.codec.BlockFragment;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
@@ -232,6 +233,17 @@ public final class AnswerVectors {
                 "section that expands past the size cap",
                 MALFORMED,
                 c -> c.sectionEncoder = _ -> CompressedBlock.encode(new byte[20_000_000]));
+        addCase("compressed block between raw zstd blocks", null, c -> {
+            useCompressedPage(c, UnaryOperator.identity());
+            c.cursors.put(0, Bytes.ofUtf8("review/2").appendByte(0));
+            c.sectionEncoder = proof -> {
+                ByteWriter section = new ByteWriter();
+                BlockFragment.compress(Arrays.copyOfRange(proof, 8, proof.length))
+                        .embedBetween(Arrays.copyOf(proof, 8), new byte[0])
+                        .forEach(section::writeBytes);
+                return section.toByteArray();
+            };
+        });
         addCase(
                 "second zstd frame",
                 MALFORMED,

@@ -1,25 +1,39 @@
 package com.finchpost.replica.lookup;
 
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.BlockFragment;
+import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.ProofCodec;
+import com.finchpost.protocol.proof.ProofNode;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.RecordKey;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bucket's trie down to its partitions, with the paths to each partition's first and last leaf. That is all of a
- * single-partition section except the {@link PartitionProof}, and all of the section of an absent partition.
+ * single-partition section except the {@link PartitionProof}. It is the whole section for an absent partition, and for a
+ * short last record, which is where a company's score is.
  *
  * <pre>
  * outline   = u8 partition_count || partition_hash... || node
  * node      = hash || u8 left_partition_count || u16 left_length || node || node     over several partitions
- *           | hash || u16 length || first_leaf_proof || u16 length || last_leaf_proof
+ *           | hash || u16 length || first_leaf_proof || u16 length || last_leaf_path || last_leaf
+ * last_leaf = u8 length || sort_key || (0x00 || value_hash | 0x01 || u8 length || value)
  * </pre>
  */
 @SuppressWarnings("ArrayRecordComponent")
 record BucketOutline(byte[] encoded) {
     /** Stands for a bucket that is too large for an outline. */
     static final BucketOutline OVERSIZED = new BucketOutline(new byte[] {0});
+
+    /** Neighbours are in partitions that the query does not name. */
+    static final ProofCodec NEIGHBOR_CODEC = new ProofCodec(List.of());
 
     static final int BRANCH_HEADER_BYTES = Hash.BYTES + 1 + Short.BYTES;
 
@@ -31,7 +45,7 @@ record BucketOutline(byte[] encoded) {
     int findPartition(Hash partitionHash) {
         int index = 0;
         for (; index < getPartitionCount(); index++) {
-            int order = Hash.read(encoded, 1 + index * Hash.BYTES).compareTo(partitionHash);
+            int order = getPartitionHash(index).compareTo(partitionHash);
             if (order >= 0) {
                 return order == 0 ? index : -index - 1;
             }
@@ -41,6 +55,10 @@ record BucketOutline(byte[] encoded) {
 
     /** Returns the hash of the subtree that holds exactly one partition's records. */
     Hash getSubtreeHash(int partitionIndex) {
+        return Hash.read(encoded, findNodeOffset(partitionIndex));
+    }
+
+    private int findNodeOffset(int partitionIndex) {
         int offset = getRootOffset();
         int index = partitionIndex;
         for (int count = getPartitionCount(); count > 1; ) {
@@ -54,13 +72,34 @@ record BucketOutline(byte[] encoded) {
                 offset = getRightOffset(offset);
             }
         }
-        return Hash.read(encoded, offset);
+        return offset;
     }
 
     /** Returns the section of any query for a partition that would be inserted at {@code insertionIndex}. */
     List<byte[]> encodeAbsence(int insertionIndex) {
         SectionWriter writer = new SectionWriter(insertionIndex - 1, -1, insertionIndex, new byte[0]);
         return List.of(CompressedBlock.encodeUncompressed(writer.output.toByteArray()));
+    }
+
+    /** Returns the section of a query for only the partition's last record, or null if the query or the value is larger. */
+    @Nullable
+    List<byte[]> encodeLastRecord(int partitionIndex, Query query) {
+        Bytes sortKey = query.ranges().getFirst().low();
+        for (KeyRange range : query.ranges()) {
+            if (!range.low().equals(sortKey) || !range.high().equals(sortKey)) {
+                return null;
+            }
+        }
+        int pathOffset = skipPrefixed(findNodeOffset(partitionIndex) + Hash.BYTES);
+        if (!(readLastLeaf(partitionIndex, pathOffset) instanceof ProofNode.ValueLeaf leaf)
+                || !leaf.key().sortKey().equals(sortKey)) {
+            return null;
+        }
+        ByteWriter proof = new ByteWriter();
+        copyPrefixed(pathOffset, proof);
+        new ProofCodec(List.of(leaf.key().partitionHash())).writeNode(proof, leaf);
+        SectionWriter writer = new SectionWriter(partitionIndex, partitionIndex, partitionIndex, proof.toByteArray());
+        return BlockFragment.EMPTY.embedBetween(writer.prefix, writer.output.toByteArray());
     }
 
     /** Returns the buffers of the section that has {@code proof} for the partition of {@code partitionIndex}. */
@@ -75,6 +114,31 @@ record BucketOutline(byte[] encoded) {
 
     private int getPartitionCount() {
         return encoded[0];
+    }
+
+    private Hash getPartitionHash(int partitionIndex) {
+        return Hash.read(encoded, 1 + partitionIndex * Hash.BYTES);
+    }
+
+    private ProofNode.Leaf readLastLeaf(int partitionIndex, int pathOffset) {
+        ByteReader reader = new ByteReader(encoded);
+        try {
+            reader.skipBytes(skipPrefixed(pathOffset));
+            RecordKey key = new RecordKey(getPartitionHash(partitionIndex), reader.readU8Prefixed());
+            return reader.readU8() == 0
+                    ? new ProofNode.HashLeaf(key, reader.readHash())
+                    : new ProofNode.ValueLeaf(key, reader.readU8Prefixed());
+        } catch (VerificationException e) {
+            throw new IllegalStateException("outline is malformed at offset " + pathOffset, e);
+        }
+    }
+
+    private int skipPrefixed(int offset) {
+        return offset + Short.BYTES + readLength(offset);
+    }
+
+    private void copyPrefixed(int offset, ByteWriter target) {
+        target.writeBytes(encoded, offset + Short.BYTES, readLength(offset));
     }
 
     private int getRootOffset() {
@@ -112,7 +176,7 @@ record BucketOutline(byte[] encoded) {
 
         private void writeNode(int offset, int index, int count) {
             if (index > lastIndex || index + count <= firstIndex) {
-                ProofCodec.writePruned(output, Hash.read(encoded, offset));
+                NEIGHBOR_CODEC.writeNode(output, new ProofNode.Pruned(Hash.read(encoded, offset)));
             } else if (count > 1) {
                 int leftCount = encoded[offset + Hash.BYTES];
                 ProofCodec.writeBranchTag(output);
@@ -122,13 +186,13 @@ record BucketOutline(byte[] encoded) {
                 prefix = output.toByteArray();
                 output.clear();
                 output.writeBytes(queriedSuffix);
+            } else if (index == firstIndex) {
+                int pathOffset = skipPrefixed(offset + Hash.BYTES);
+                copyPrefixed(pathOffset, output);
+                ProofNode.Leaf leaf = readLastLeaf(index, pathOffset);
+                NEIGHBOR_CODEC.writeNode(output, new ProofNode.HashLeaf(leaf.key(), leaf.valueHash()));
             } else {
-                int proofOffset = offset + Hash.BYTES;
-                if (index == firstIndex) {
-                    // The preceding partition reveals its last leaf.
-                    proofOffset += Short.BYTES + readLength(proofOffset);
-                }
-                output.writeBytes(encoded, proofOffset + Short.BYTES, readLength(proofOffset));
+                copyPrefixed(offset + Hash.BYTES, output);
             }
         }
     }

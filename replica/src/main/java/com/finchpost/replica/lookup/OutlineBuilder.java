@@ -1,10 +1,13 @@
 package com.finchpost.replica.lookup;
 
+import static com.finchpost.replica.lookup.BucketOutline.NEIGHBOR_CODEC;
+
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
-import com.finchpost.protocol.proof.ProofCodec;
+import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.store.trie.TrieBranch;
+import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieProver;
 import com.finchpost.store.trie.TrieSearch;
@@ -18,7 +21,6 @@ final class OutlineBuilder {
     static final int MAX_PARTITIONS = 32;
 
     private static final int MAX_NODE_BYTES = 0xFFFF;
-    private static final ProofCodec NEIGHBOR_CODEC = new ProofCodec(List.of());
 
     private final List<Hash> partitionHashes = new ArrayList<>();
 
@@ -40,21 +42,28 @@ final class OutlineBuilder {
     private byte @Nullable [] encodeNode(TrieNode node) {
         Hash partitionHash = TrieSearch.getLeaf(node, 0).key().partitionHash();
         int lastRank = node.leafCount() - 1;
-        if (!partitionHash.equals(TrieSearch.getLeaf(node, lastRank).key().partitionHash())) {
+        TrieLeaf lastLeaf = TrieSearch.getLeaf(node, lastRank);
+        if (!partitionHash.equals(lastLeaf.key().partitionHash())) {
             return encodeBranch((TrieBranch) node);
         }
         partitionHashes.add(partitionHash);
-        byte[] first = NEIGHBOR_CODEC.encode(TrieProver.proveNeighbor(node, 0));
-        byte[] last = NEIGHBOR_CODEC.encode(TrieProver.proveNeighbor(node, lastRank));
-        int length = Hash.BYTES + 2 * Short.BYTES + first.length + last.length;
-        if (partitionHashes.size() > MAX_PARTITIONS || length > MAX_NODE_BYTES) {
+        byte[] firstProof = NEIGHBOR_CODEC.encode(TrieProver.proveNeighbor(node, 0));
+        List<ProofNode> lastProof = TrieProver.proveNeighbor(node, lastRank).listNodes();
+        byte[] lastPath = NEIGHBOR_CODEC.encodeNodes(lastProof.subList(0, lastProof.size() - 1));
+        if (partitionHashes.size() > MAX_PARTITIONS || firstProof.length + lastPath.length > MAX_NODE_BYTES) {
             return null;
         }
-        return new ByteWriter(length)
+        ByteWriter writer = new ByteWriter(512)
                 .writeHash(node.hash())
-                .writeU16Prefixed(Bytes.wrap(first))
-                .writeU16Prefixed(Bytes.wrap(last))
-                .toByteArray();
+                .writeU16Prefixed(Bytes.wrap(firstProof))
+                .writeU16Prefixed(Bytes.wrap(lastPath))
+                .writeU8Prefixed(lastLeaf.key().sortKey());
+        if (lastLeaf.inlineValue() == null) {
+            writer.writeU8(0).writeHash(lastLeaf.valueHash());
+        } else {
+            writer.writeU8(1).writeU8Prefixed(lastLeaf.inlineValue());
+        }
+        return writer.toByteArray();
     }
 
     private byte @Nullable [] encodeBranch(TrieBranch branch) {

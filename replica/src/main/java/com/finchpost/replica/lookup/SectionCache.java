@@ -92,6 +92,10 @@ final class SectionCache {
         if (index < 0) {
             return outline.encodeAbsence(-index - 1);
         }
+        List<byte[]> lastRecord = outline.encodeLastRecord(index, query);
+        if (lastRecord != null) {
+            return lastRecord;
+        }
         CacheEntry entry = entries.findEntry(computeKey(PARTITION_PROOF, query), outline.getSubtreeHash(index)::equals);
         return entry == null ? null : outline.encodeSection(index, PartitionProof.fromEntry(entry));
     }

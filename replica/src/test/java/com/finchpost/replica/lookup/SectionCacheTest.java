@@ -65,6 +65,8 @@ class SectionCacheTest extends OriginTestBase {
                 .isFalse();
         assertThat(verifySection(createFullQuery(3))).as("second absence").isTrue();
         assertThat(verifySection(createFullQuery(0))).as("unchanged partition").isTrue();
+        Query lastRecord = Query.of(KeyRange.ofPoint(new RecordKey(createPartition(1), createSortKey(1))));
+        assertThat(verifySection(lastRecord)).as("short last record").isTrue();
         assertThat(verifySection(createFullQuery(1))).as("edited partition").isFalse();
     }
 
