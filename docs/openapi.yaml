@@ -286,6 +286,16 @@ paths:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/repair/missing:
+    post:
+      operationId: listMissingBuckets
+      tags: [origin, mirror]
+      summary: Which buckets of a range the node lacks (repair.md)
+      requestBody: {$ref: '#/components/requestBodies/Repair'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/repair/matches:
     post:
       operationId: matchRanges

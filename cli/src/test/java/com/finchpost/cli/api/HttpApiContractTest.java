@@ -20,6 +20,7 @@ import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Request;
@@ -191,6 +192,13 @@ class HttpApiContractTest {
         Exchange repair = findExchange("POST", "/v1/repair/records");
         sendUntilSuccess(HttpRequest.post(
                 repair.node().url() + "/v1/repair/matches", repair.request().body()));
+        byte[] firstBucket = new ByteWriter()
+                .writeU8(1)
+                .writeLong(1)
+                .writeVarint(0)
+                .writeVarint(1)
+                .toByteArray();
+        sendUntilSuccess(HttpRequest.post(repair.node().url() + "/v1/repair/missing", firstBucket));
     }
 
     private static void sendOperatorRequests() throws Exception {

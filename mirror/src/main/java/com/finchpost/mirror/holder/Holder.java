@@ -19,7 +19,7 @@ public final class Holder {
     private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(60);
 
     private static final Duration PROBE_RETRY_DELAY = Duration.ofMillis(500);
-    private static final Duration MAX_UNREADY_PROBE_DELAY = Duration.ofSeconds(8);
+    private static final Duration MAX_UNREADY_PROBE_DELAY = Duration.ofSeconds(4);
     private static final Duration MAX_UNREACHABLE_PROBE_DELAY = Duration.ofSeconds(30);
     private static final Duration BUSY_PENALTY = Duration.ofMillis(200);
     private static final Duration MAX_BUSY_REPAIR_DELAY = Duration.ofSeconds(2);

@@ -26,7 +26,7 @@ final class HolderRanking {
     /** By shard; the last element lists all mirrors. */
     private final List<Candidates> candidates = new ArrayList<>();
 
-    /** {@code predecessors} are the online holders before this mirror in the seeding order, the closest first. */
+    /** {@code predecessors} are the region's online holders before this mirror in the seeding order. */
     record Candidates(List<DirectoryEntry> regional, List<DirectoryEntry> remote, List<DirectoryEntry> predecessors) {}
 
     private record Ranked(DirectoryEntry entry, double cost) {}
@@ -51,7 +51,7 @@ final class HolderRanking {
         double ownCost = ownEntry == null ? Double.MAX_VALUE : computeCost(SEEDING_ORDER_SEED, ownEntry);
         rankEntries(mirrors, SEEDING_ORDER_SEED)
                 .filter(ranked -> ranked.cost() < ownCost && ranked.entry().status() == DirectoryEntry.Status.ONLINE)
-                .sorted(Comparator.comparingDouble(Ranked::cost).reversed())
+                .filter(ranked -> ranked.entry().region().equals(peers.getOwnRegion()))
                 .forEach(ranked -> addCandidate(ranked.entry(), Candidates::predecessors));
     }
 

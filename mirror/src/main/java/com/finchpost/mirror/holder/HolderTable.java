@@ -10,7 +10,6 @@ import com.finchpost.replica.Replica;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
-import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
@@ -36,8 +35,8 @@ public final class HolderTable implements AutoCloseable {
     public static final int WARM_HOLDER_COUNT = 3;
 
     private static final int MIN_REGIONAL_HOLDERS = 2;
-    private static final int PREDECESSOR_COUNT = 8;
-    private static final int MAX_PROBED_PREDECESSORS = 32;
+    /** The candidates in other regions with which a mirror exchanges buckets while both are unready. */
+    private static final int REMOTE_UNREADY_CANDIDATE_COUNT = 3;
 
     // A search covers the first candidates and a window that moves through the rest while no holder is usable. That
     // bounds the connections of a fleet in which nobody is ready yet, and still finds a single honest holder.
@@ -124,27 +123,30 @@ public final class HolderTable implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns how many online holders of {@code shard} precede this mirror in an order that all mirrors share. */
+    /** Returns how many online holders of {@code shard} in this region precede this mirror in an order that all share. */
     public int getSeedingRank(int shard) {
         return ranking.getCandidates(shard).predecessors().size();
     }
 
-    /** Returns the reachable holders that most closely precede this mirror in that order, ready or not. */
-    public Selection selectPredecessors(int shard) {
-        Selection selection = new Selection(new ArrayList<>(), new ArrayList<>());
-        for (DirectoryEntry entry :
-                Iterables.limit(ranking.getCandidates(shard).predecessors(), MAX_PROBED_PREDECESSORS)) {
-            Holder holder = probeIfDue(entry);
-            if (!holder.isProbed()) {
-                selection.unprobed().add(holder);
-            } else if (holder.isReachable() && holder.acceptsRepair()) {
-                selection.usable().add(holder);
-            }
-            if (selection.usable().size() + selection.unprobed().size() == PREDECESSOR_COUNT) {
-                break;
-            }
+    /** Returns whether every holder of a lower {@link #getSeedingRank rank} is unreachable or penalised. */
+    public boolean isFirstInRegion(int shard) {
+        return ranking.getCandidates(shard).predecessors().stream()
+                .map(this::probeIfDue)
+                .noneMatch(holder -> !holder.isProbed() || (holder.isReachable() && holder.acceptsRepair()));
+    }
+
+    /** Returns the reachable ones among the preferred holders of {@code shard} that have not claimed to be ready. */
+    public List<Holder> listUnreadyHolders(int shard) {
+        if (shard == ANY_SHARD) {
+            return List.of();
         }
-        return selection;
+        HolderRanking.Candidates candidates = ranking.getCandidates(shard);
+        return Stream.concat(
+                        candidates.regional().stream().limit(PREFERRED_CANDIDATE_COUNT),
+                        candidates.remote().stream().limit(REMOTE_UNREADY_CANDIDATE_COUNT))
+                .map(this::probeIfDue)
+                .filter(holder -> holder.isReachable() && !isReady(holder, shard))
+                .toList();
     }
 
     /** Counts the mirrors that answered their last probe but had no recent version. */
@@ -231,8 +233,7 @@ public final class HolderTable implements AutoCloseable {
                                     position - PREFERRED_CANDIDATE_COUNT + windowOffset,
                                     candidates.size() - PREFERRED_CANDIDATE_COUNT);
             Holder holder = probeIfDue(candidates.get(index));
-            ReadyShards ready = holder.getReadyShards();
-            if (ready != null && (shard == ANY_SHARD || ready.containsShard(shard, ranking.getShardCount()))) {
+            if (isReady(holder, shard)) {
                 if (filter.test(holder)) {
                     selection.usable().add(holder);
                 }
@@ -274,6 +275,11 @@ public final class HolderTable implements AutoCloseable {
                     });
         }
         return holder;
+    }
+
+    private boolean isReady(Holder holder, int shard) {
+        ReadyShards ready = holder.getReadyShards();
+        return ready != null && (shard == ANY_SHARD || ready.containsShard(shard, ranking.getShardCount()));
     }
 
     private boolean hasRecentVersion(ReadyShards ready) {

@@ -217,7 +217,8 @@ public final class RepairService implements AutoCloseable {
     }
 
     private ShardRepairer.Context createContext() {
-        return new ShardRepairer.Context(requireNonNull(writer), holders, runner, lastProgressNanos);
+        return new ShardRepairer.Context(
+                requireNonNull(writer), holders, runner, lastProgressNanos, () -> wakeups.availablePermits() > 0);
     }
 
     /** Gives each owned shard a repairer. All mirrors repair in the same order, so that they can feed each other. */

@@ -18,20 +18,24 @@ final class RepairSources {
 
     /** Reserves a holder of {@code selection} or, if all of them are busy, one of as many more. */
     static @Nullable RepairSource acquireReadyMirror(HolderTable holders, int shard, HolderTable.Selection selection) {
-        RepairSource source = acquireLeastLoaded(selection.usable());
+        RepairSource source = acquireRandom(selection.usable());
         if (source != null || selection.usable().size() < RepairRunner.MAX_PARALLEL_STEPS) {
             return source;
         }
-        return acquireLeastLoaded(
-                holders.selectHolders(shard, 2 * RepairRunner.MAX_PARALLEL_STEPS, Holder::acceptsRepair)
-                        .usable());
+        return acquireRandom(holders.selectHolders(shard, 2 * RepairRunner.MAX_PARALLEL_STEPS, Holder::acceptsRepair)
+                .usable());
     }
 
-    static @Nullable RepairSource acquireLeastLoaded(List<Holder> candidates) {
+    static @Nullable RepairSource acquireRandom(List<Holder> candidates) {
         List<Holder> shuffled = new ArrayList<>(candidates);
         Collections.shuffle(shuffled);
+        return acquireLeastLoaded(shuffled);
+    }
+
+    /** Reserves the first of the {@code candidates} that run the fewest steps. */
+    static @Nullable RepairSource acquireLeastLoaded(List<Holder> candidates) {
         for (int maxStepCount = 1; maxStepCount <= MAX_STEPS_PER_SOURCE; maxStepCount++) {
-            for (Holder holder : shuffled) {
+            for (Holder holder : candidates) {
                 RepairSource source = holder.tryAcquireForRepair(maxStepCount);
                 if (source != null) {
                     return source;

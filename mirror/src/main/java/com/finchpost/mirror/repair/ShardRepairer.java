@@ -11,14 +11,18 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
 final class ShardRepairer {
     /** In a ready shard, a bucket usually differs only because a delta is late. */
     private static final Duration GRACE_PERIOD = Duration.ofSeconds(4);
 
-    /** Bounds how long other shards, corruption reports and ownership changes wait. */
-    private static final Duration TIME_SLICE = Duration.ofSeconds(2);
+    /** Bounds how long other shards and corruption reports wait. Each slice ends with a wait for its slowest step. */
+    private static final Duration TIME_SLICE = Duration.ofSeconds(8);
+
+    /** A repair is nearly complete when at most one bucket in this many remains. */
+    private static final int NEARLY_COMPLETE_RATIO = 1024;
 
     /** A shard stays ready while at most one bucket in this many awaits repair. */
     private static final int READY_TOLERANCE = 100;
@@ -38,7 +42,12 @@ final class ShardRepairer {
     private volatile int remainingBucketCount;
 
     /** What all repairers of a mirror share. */
-    record Context(StoreWriter writer, HolderTable holders, RepairRunner runner, AtomicLong lastProgressNanos) {}
+    record Context(
+            StoreWriter writer,
+            HolderTable holders,
+            RepairRunner runner,
+            AtomicLong lastProgressNanos,
+            BooleanSupplier hasOwnershipChanged) {}
 
     ShardRepairer(TreeId tree, int shard, int shardCount, Context context) {
         this.tree = tree;
@@ -85,18 +94,23 @@ final class ShardRepairer {
             ready = false;
         }
         HolderTable holders = context.holders();
+        BucketJob job = new BucketJob(tree, differing, context.writer()::pinVersion, cursors);
+        int bucketCount = getBucketCount();
         RepairSource.Selector selector = () -> {
             holders.updateRanking();
+            remainingBucketCount = job.getRemainingCount();
             return sources.acquireSource(
-                    tree == TreeId.DATA ? holders.getShard(shard, shardCount) : HolderTable.ANY_SHARD);
+                    tree == TreeId.DATA ? holders.getShard(shard, shardCount) : HolderTable.ANY_SHARD,
+                    remainingBucketCount <= bucketCount / NEARLY_COMPLETE_RATIO);
         };
         long startNanos = System.nanoTime();
-        if (context.runner()
-                .runJob(new BucketJob(tree, differing, context.writer()::pinVersion, cursors), selector, TIME_SLICE)) {
+        BooleanSupplier hasSliceEnded = () -> System.nanoTime() - startNanos >= TIME_SLICE.toNanos()
+                || context.hasOwnershipChanged().getAsBoolean();
+        if (context.runner().runJob(job, selector, hasSliceEnded)) {
             markComplete();
             return false;
         }
-        return System.nanoTime() - startNanos >= TIME_SLICE.toNanos();
+        return hasSliceEnded.getAsBoolean();
     }
 
     void restartGracePeriod() {

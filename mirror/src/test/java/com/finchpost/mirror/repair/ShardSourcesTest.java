@@ -30,7 +30,7 @@ class ShardSourcesTest extends FleetTestBase {
     }
 
     @Test
-    void readyHolderIsUsedWhenDistantPredecessorsLackTheData() throws Exception {
+    void readyHolderIsUsedWhenDistantUnreadyHoldersLackTheData() throws Exception {
         TestMirror mirror = startUnreadyHolders(4);
         TestMirror ready = startSuccessor(mirror);
 
@@ -41,14 +41,14 @@ class ShardSourcesTest extends FleetTestBase {
     }
 
     @Test
-    void originIsUsedWhenPredecessorsSupplyOnlySmallSteps() throws Exception {
+    void originIsUsedWhenUnreadyHoldersSupplyOnlySmallSteps() throws Exception {
         List<String> urls = runStepsUntilSelected(
                 startUnreadyHolders(3),
                 origin.getServer(),
                 Duration.ofMillis(100),
                 stepIndex -> stepIndex % 5 == 0 ? PeerOutcome.VERIFIED : PeerOutcome.UNAVAILABLE);
 
-        assertThat(urls).as("steps sent to predecessors first").isNotEmpty();
+        assertThat(urls).as("steps sent to unready holders first").isNotEmpty();
     }
 
     @Test
@@ -99,7 +99,7 @@ class ShardSourcesTest extends FleetTestBase {
         ShardSources sources = new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()));
         List<String> urls = new ArrayList<>();
         await().atMost(TIMEOUT).until(() -> {
-            RepairSource source = sources.acquireSource(SHARD);
+            RepairSource source = sources.acquireSource(SHARD, /* nearlyComplete= */ false);
             if (source == null) {
                 return false;
             }

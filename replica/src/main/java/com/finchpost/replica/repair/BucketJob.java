@@ -8,6 +8,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.trie.TrieNode;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,9 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
-/** Repairs a set of buckets: many small ones in one step, and a large one in consecutive key intervals. */
+/**
+ * Repairs a set of buckets: many adjacent small ones in one step, and a large one in consecutive key intervals. Steps
+ * start at random buckets, so that mirrors that fill at the same time have different buckets to offer each other.
+ */
 public final class BucketJob implements RepairJob {
     /** Bounds the fingerprints that are sent in vain, when a response fills up early, to about 5% of its size. */
     private static final int TARGET_LOCAL_RECORDS = 3072;
@@ -33,7 +38,12 @@ public final class BucketJob implements RepairJob {
     /** A source that lacks some buckets still counts as useful if it supplies this much of the others. */
     private static final int MIN_PARTIAL_RESPONSE_BYTES = RangeProof.TARGET_RESPONSE_BYTES / 4;
 
+    /** A partly copied bucket with this many records has steps of its own, which leave the next buckets to others. */
+    private static final int LARGE_BUCKET_RECORDS = 512;
+
     private final TreeId tree;
+    private final int fromBucket;
+    private final int toBucket;
     private final Supplier<RepairTarget> targets;
     private final Map<Integer, RecordKey> cursors;
 
@@ -58,6 +68,12 @@ public final class BucketJob implements RepairJob {
             pending.set(bucketIndex);
         }
         remainingCount = bucketIndexes.length;
+        fromBucket = Math.max(0, pending.nextSetBit(0));
+        toBucket = pending.length();
+    }
+
+    public synchronized int getRemainingCount() {
+        return remainingCount;
     }
 
     @Override
@@ -71,23 +87,38 @@ public final class BucketJob implements RepairJob {
     }
 
     @Override
-    public synchronized Step takeStep() {
+    public Step takeStep(RepairSource source) {
+        if (!source.partial()) {
+            return claimBuckets(new BitSet());
+        }
+        return client -> claimBuckets(MissingBuckets.fetchIndexes(client, fromBucket, toBucket))
+                .run(client);
+    }
+
+    /** Returns a step for pending buckets that are not {@code missingAtSource}. */
+    private synchronized Step claimBuckets(BitSet missingAtSource) {
+        BitSet candidates = (BitSet) pending.clone();
+        candidates.andNot(missingAtSource);
+        if (candidates.isEmpty()) {
+            return _ -> {
+                throw new RepairException(PeerOutcome.UNAVAILABLE, "source has no pending bucket");
+            };
+        }
         // In this order, the snapshot contains every delta up to the pinned version.
         RepairTarget target = targets.get();
         try (StoreSnapshot snapshot = target.openSnapshot()) {
             List<LocalRange> ranges = new ArrayList<>();
             int recordCount = 0;
-            int bucketIndex = pending.nextSetBit(0);
+            int bucketIndex = selectFirstBucket(candidates);
             while (bucketIndex >= 0 && ranges.size() < RangeRequest.MAX_RANGES && recordCount < TARGET_LOCAL_RECORDS) {
-                ranges.add(new LocalRange(
-                        bucketIndex,
-                        target.getBucketHash(tree, bucketIndex),
-                        snapshot.getTrie(tree, bucketIndex),
-                        cursors.get(bucketIndex)));
+                TrieNode root = snapshot.getTrie(tree, bucketIndex);
+                RecordKey cursor = cursors.get(bucketIndex);
+                ranges.add(new LocalRange(bucketIndex, target.getBucketHash(tree, bucketIndex), root, cursor));
                 recordCount += ranges.getLast().countUnmatchedRecords();
-                bucketIndex = pending.nextSetBit(bucketIndex + 1);
+                pending.clear(bucketIndex);
+                boolean large = cursor != null && root != null && root.leafCount() >= LARGE_BUCKET_RECORDS;
+                bucketIndex = large ? -1 : candidates.nextSetBit(bucketIndex + 1);
             }
-            pending.clear(0, ranges.getLast().getBucketIndex() + 1);
             StoreSnapshot retained = snapshot.retain();
             return client -> {
                 Set<Integer> finished = new HashSet<>();
@@ -98,6 +129,21 @@ public final class BucketJob implements RepairJob {
                 }
             };
         }
+    }
+
+    /** Prefers a partly copied bucket, whose steps cannot run in parallel and which peers get only when it is complete. */
+    private int selectFirstBucket(BitSet candidates) {
+        for (int bucketIndex : cursors.keySet()) {
+            if (candidates.get(bucketIndex)) {
+                return bucketIndex;
+            }
+        }
+        int skippedStepCount =
+                ThreadLocalRandom.current().nextInt(Math.ceilDiv(candidates.cardinality(), RangeRequest.MAX_RANGES));
+        return candidates.stream()
+                .skip((long) skippedStepCount * RangeRequest.MAX_RANGES)
+                .findFirst()
+                .orElseThrow();
     }
 
     private synchronized void returnRanges(List<LocalRange> ranges, Set<Integer> finished) {

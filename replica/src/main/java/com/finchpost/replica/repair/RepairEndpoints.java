@@ -61,6 +61,7 @@ public final class RepairEndpoints {
                     TopTree topTree = awaitTopTree(reader.readLong(), reader.readHash());
                     yield respondWithPermit(() -> TopTreeDiff.answerRequest(reader, fingerprinter, topTree));
                 }
+                case MISSING -> respondWithPermit(() -> MissingBuckets.answerRequest(reader, replica));
                 case MATCHES ->
                     respondWithPermit(() -> ranges.answerMatches(RangeRequest.readAll(TreeId.DATA, reader)));
                 case RECORDS ->

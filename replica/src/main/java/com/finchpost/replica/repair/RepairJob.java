@@ -15,5 +15,5 @@ public interface RepairJob {
     boolean hasPendingStep();
 
     /** Removes the next step. Only one thread takes steps, and only after {@link #hasPendingStep} returned true. */
-    Step takeStep();
+    Step takeStep(RepairSource source);
 }

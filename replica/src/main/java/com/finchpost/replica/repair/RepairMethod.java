@@ -8,6 +8,7 @@ enum RepairMethod {
     TOP_TREE("/v1/repair/top-tree", TrafficClass.CLIENT),
     DIRECTORY("/v1/repair/directory", TrafficClass.CLIENT),
 
+    MISSING("/v1/repair/missing", TrafficClass.REPAIR),
     MATCHES("/v1/repair/matches", TrafficClass.REPAIR),
     RECORDS("/v1/repair/records", TrafficClass.REPAIR);
 

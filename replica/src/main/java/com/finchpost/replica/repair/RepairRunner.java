@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,23 +44,28 @@ public final class RepairRunner {
         return transferredBytes.sum();
     }
 
+    /** Runs {@code job} and starts no step after {@code timeSlice}. */
+    public boolean runJob(RepairJob job, RepairSource.Selector sources, Duration timeSlice)
+            throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeSlice.toNanos();
+        return runJob(job, sources, () -> System.nanoTime() - deadlineNanos >= 0);
+    }
+
     /**
-     * Runs {@code job} until it has no more steps, no source is available, or {@code timeSlice} has passed. No step is
+     * Runs {@code job} until it has no more steps, no source is available, or {@code stopCondition} holds. No step is
      * running when this method returns or throws.
      *
      * @return whether the job is complete
      */
-    public boolean runJob(RepairJob job, RepairSource.Selector sources, Duration timeSlice)
+    public boolean runJob(RepairJob job, RepairSource.Selector sources, BooleanSupplier stopCondition)
             throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + timeSlice.toNanos();
         ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor();
         CompletionService<PeerOutcome> completions = new ExecutorCompletionService<>(workers);
         try {
             int runningCount = 0;
             while (true) {
-                boolean mayStart = runningCount < MAX_PARALLEL_STEPS
-                        && System.nanoTime() - deadlineNanos < 0
-                        && job.hasPendingStep();
+                boolean mayStart =
+                        runningCount < MAX_PARALLEL_STEPS && !stopCondition.getAsBoolean() && job.hasPendingStep();
                 RepairSource source = mayStart ? sources.acquireSource() : null;
                 if (source != null) {
                     RepairJob.Step step = takeStep(job, source);
@@ -91,7 +97,7 @@ public final class RepairRunner {
 
     private static RepairJob.Step takeStep(RepairJob job, RepairSource source) {
         try {
-            return job.takeStep();
+            return job.takeStep(source);
         } catch (RuntimeException e) {
             source.release().accept(PeerOutcome.BUSY, 0L);
             throw e;

@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node that is reserved for one repair step. {@code release} is called once, with the step's outcome and the body bytes
  * of its requests and responses.
+ *
+ * @param partial whether the node may lack many buckets, so that a step first asks which
  */
-public record RepairSource(String url, BiConsumer<PeerOutcome, Long> release) {
+public record RepairSource(String url, boolean partial, BiConsumer<PeerOutcome, Long> release) {
+    public RepairSource(String url, BiConsumer<PeerOutcome, Long> release) {
+        this(url, false, release);
+    }
+
     /** Chooses the source of each step. */
     @FunctionalInterface
     public interface Selector {

@@ -51,7 +51,7 @@ public final class TopTreeJob implements RepairJob {
     }
 
     @Override
-    public synchronized Step takeStep() {
+    public synchronized Step takeStep(RepairSource source) {
         TopTreeDiff.Chunk chunk = pending.removeFirst();
         return client -> {
             TopTreeDiff.Chunk remaining = chunk;
