@@ -118,7 +118,6 @@ final class Mesh {
                             (now - lastUnstarvedMillis) / 3, MIN_SEARCH_INTERVAL_MILLIS, MAX_SEARCH_INTERVAL_MILLIS);
             widenSearch(requireNonNull(selectRandom(List.copyOf(starvedTopics))));
         }
-        roles.forEach((upstream, role) -> upstream.setShardLink(role == Role.REGULAR));
     }
 
     /** Forgets past failures. A peer may have been rejected only because this mirror followed forged manifests. */

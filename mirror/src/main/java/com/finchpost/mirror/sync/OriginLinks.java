@@ -89,9 +89,9 @@ final class OriginLinks {
         links.values().removeIf(upstream -> {
             Set<Integer> topics = slotTopics.get(upstream.getEntry());
             if (fallback != null && fallback.upstream().equals(upstream)) {
-                upstream.setTopicFilter(_ -> true);
+                upstream.setSlotTopics(Set.of());
             } else if (topics != null) {
-                upstream.setTopicFilter(topics::contains);
+                upstream.setSlotTopics(topics);
             } else {
                 upstream.close(DropReason.REDUNDANT, "no slot at this origin node");
                 return true;

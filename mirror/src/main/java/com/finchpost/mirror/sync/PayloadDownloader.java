@@ -6,18 +6,21 @@ import com.finchpost.replica.feed.Announcement;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.PayloadQuery;
 import com.finchpost.replica.feed.Topics;
+import com.finchpost.replica.feed.VersionRange;
 import com.finchpost.server.Metrics;
 import com.google.common.primitives.Ints;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 
 /**
  * Downloads each announced payload from one upstream, and from another if the first is slow. An upstream has one
- * download at a time, which covers every topic that it can advance.
+ * download at a time, which covers every topic that it can advance. The payloads of an origin slot are requested
+ * before they exist, which saves a round trip between regions.
  */
 final class PayloadDownloader {
     /** Exceeds two round trips between regions, which a download on a new connection takes. */
@@ -43,7 +46,15 @@ final class PayloadDownloader {
             Comparator.comparing(Upstream::isOrigin).thenComparingDouble(Upstream::getDownloadMillis);
 
     /** {@code hedgeMillis} is {@link Long#MAX_VALUE} for a push of payloads that no upstream has announced yet. */
-    private record Download(PayloadQuery query, long startMillis, long hedgeMillis, Upstream.PendingRequest request) {}
+    private record Download(
+            PayloadQuery query,
+            long startMillis,
+            long hedgeMillis,
+            Set<Integer> slotTopics,
+            Upstream.PendingRequest request) {}
+
+    /** An unverified delta that an origin node pushed before the meshes delivered its manifest. */
+    private record EarlyDelta(Upstream upstream, Payload payload) {}
 
     private final VersionChain chain;
     private final SyncExecutor executor;
@@ -51,6 +62,7 @@ final class PayloadDownloader {
     private final LongAdder receivedBytes;
     private final LongAdder overtakenDownloads;
     private final Map<Upstream, Download> downloads = new HashMap<>();
+    private final Map<Integer, EarlyDelta> earlyDeltasByTopic = new HashMap<>();
     private double averageDownloadMillis;
 
     PayloadDownloader(VersionChain chain, SyncExecutor executor, int pushUpstreamCount, Metrics metrics) {
@@ -73,17 +85,22 @@ final class PayloadDownloader {
                     false,
                     (topic, version) -> upstream.offersVersion(topic, version) && !isAwaited(topic, version, now));
         }
+        for (Upstream upstream : upstreams) {
+            if (!upstream.getSlotTopics().isEmpty()) {
+                startDownload(
+                        upstream,
+                        true,
+                        (topic, version) -> isUpcoming(upstream, topic, version) && !isRequested(topic));
+            }
+        }
         if (pushUpstreamCount > 0) {
             upstreams.stream()
                     .filter(upstream -> !upstream.isOrigin() && upstream.getRange(Topics.GLOBAL) != null)
                     .sorted(Comparator.comparingLong(Upstream::getLastUsefulMillis)
                             .reversed())
                     .limit(pushUpstreamCount)
-                    .forEach(upstream -> startDownload(
-                            upstream,
-                            true,
-                            (topic, version) ->
-                                    upstream.getRange(topic) != null && !upstream.offersVersion(topic, version)));
+                    .forEach(upstream ->
+                            startDownload(upstream, true, (topic, version) -> isUpcoming(upstream, topic, version)));
         }
         return downloads.values().stream()
                 .mapToLong(Download::hedgeMillis)
@@ -92,11 +109,25 @@ final class PayloadDownloader {
                 .orElse(Long.MAX_VALUE);
     }
 
+    private static boolean isUpcoming(Upstream upstream, int topic, long version) {
+        VersionRange range = upstream.getRange(topic);
+        return range != null && range.last() < version;
+    }
+
+    private boolean isRequested(int topic) {
+        return downloads.values().stream()
+                .anyMatch(download -> download.query().firstVersions().containsKey(topic));
+    }
+
     private void cancelObsoleteDownloads(long now) {
         downloads.entrySet().removeIf(entry -> {
             Upstream upstream = entry.getKey();
             Download download = entry.getValue();
             if (upstream.isClosed()) {
+                return true;
+            }
+            if (download.query().longPoll() && !download.slotTopics().equals(upstream.getSlotTopics())) {
+                upstream.cancelRequest(download.request());
                 return true;
             }
             if (download.query().longPoll()
@@ -121,7 +152,8 @@ final class PayloadDownloader {
             Download download = entry.getValue();
             if (version.equals(download.query().firstVersions().get(topic))) {
                 if (download.hedgeMillis() == Long.MAX_VALUE) {
-                    entry.setValue(new Download(download.query(), now, now + PUSH_GRACE_MILLIS, download.request()));
+                    entry.setValue(new Download(
+                            download.query(), now, now + PUSH_GRACE_MILLIS, download.slotTopics(), download.request()));
                 }
                 awaited |= entry.getValue().hedgeMillis() > now;
             }
@@ -138,9 +170,16 @@ final class PayloadDownloader {
         for (Map.Entry<Integer, Long> next : chain.getNextVersions().entrySet()) {
             int topic = next.getKey();
             PayloadDigest digest = chain.getPendingDigest(topic);
-            // A delta that overtook its manifest would be discarded. The global topic comes first in this loop.
-            boolean verifiable = topic == Topics.GLOBAL || digest != null || firstVersions.containsKey(Topics.GLOBAL);
-            if (verifiable && upstream.isTopicAllowed(topic) && isNeeded.test(topic, next.getValue())) {
+            // A mirror's delta that overtook its manifest would be discarded. The global topic comes first in this
+            // loop.
+            boolean verifiable = topic == Topics.GLOBAL
+                    || digest != null
+                    || firstVersions.containsKey(Topics.GLOBAL)
+                    || (push && upstream.isOrigin());
+            if (verifiable
+                    && upstream.isTopicAllowed(topic)
+                    && !earlyDeltasByTopic.containsKey(topic)
+                    && isNeeded.test(topic, next.getValue())) {
                 firstVersions.put(topic, next.getValue());
                 knownBytes += digest == null ? 0 : digest.length();
             }
@@ -159,7 +198,10 @@ final class PayloadDownloader {
         long hedgeDelayMillis =
                 Math.clamp((long) (3 * averageDownloadMillis), MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS)
                         + knownBytes / EXPECTED_BYTES_PER_MILLI;
-        downloads.put(upstream, new Download(query, now, push ? Long.MAX_VALUE : now + hedgeDelayMillis, request));
+        downloads.put(
+                upstream,
+                new Download(
+                        query, now, push ? Long.MAX_VALUE : now + hedgeDelayMillis, upstream.getSlotTopics(), request));
     }
 
     private void acceptBatch(Upstream upstream, PayloadQuery query, long startMillis, byte[] body)
@@ -168,7 +210,10 @@ final class PayloadDownloader {
         receivedBytes.add(body.length);
         long elapsedMillis = executor.getNowMillis() - startMillis;
         List<Payload> batch = Payload.decodeBatch(body);
-        if (batch.stream().noneMatch(query::startsWith)) {
+        // A push starts after the requested version if that version's delta is empty.
+        if ((query.longPoll() && upstream.isOrigin())
+                ? batch.isEmpty()
+                : batch.stream().noneMatch(query::startsWith)) {
             if (!query.longPoll() || elapsedMillis < Announcement.POLL_TIMEOUT_MILLIS / 2) {
                 upstream.close(DropReason.WITHHELD, "no payload for " + query.formatTarget());
             }
@@ -181,9 +226,24 @@ final class PayloadDownloader {
         long revision = chain.getRevision();
         for (Payload payload : batch) {
             chain.acceptPayload(payload, upstream.getCandidateTrustRoots());
+            if (upstream.isOrigin() && chain.isNextPayload(payload)) {
+                earlyDeltasByTopic.put(payload.topic(), new EarlyDelta(upstream, payload));
+            }
         }
         if (chain.getRevision() != revision) {
             upstream.recordDelivery(body.length);
+        }
+        earlyDeltasByTopic.values().removeIf(this::tryAcceptEarlyDelta);
+    }
+
+    /** Returns false while the delta's manifest is missing. */
+    private boolean tryAcceptEarlyDelta(EarlyDelta delta) {
+        try {
+            chain.acceptPayload(delta.payload(), List.of());
+            return !chain.isNextPayload(delta.payload());
+        } catch (VerificationException e) {
+            delta.upstream().close(DropReason.INVALID, e.getMessage());
+            return true;
         }
     }
 }

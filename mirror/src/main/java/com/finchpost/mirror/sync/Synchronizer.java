@@ -35,7 +35,7 @@ public final class Synchronizer implements AutoCloseable {
     public static final String RECEIVED_BYTES_METRIC = "finchpost_sync_received_bytes_total";
     public static final String DROPPED_UPSTREAMS_METRIC = "finchpost_sync_dropped_upstreams_total";
 
-    private static final double[] DELAY_BOUNDS_SECONDS = {0.25, 0.5, 1, 2, 5, 15};
+    private static final double[] DELAY_BOUNDS_SECONDS = {0.25, 0.5, 1, 1.5, 2, 3, 5, 15};
     private static final Logger LOG = LoggerFactory.getLogger(Synchronizer.class);
     private static final long TICK_MILLIS = 200;
     private static final long RETAINED_BYTES = 32L * 1024 * 1024;

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** One subscription: it polls a node's announcements until any request to that node fails. */
@@ -55,8 +54,7 @@ final class Upstream {
     private @Nullable SignedRoot pendingRoot;
     private @Nullable DropReason dropReason;
     private String dropDetail = "";
-    private IntPredicate topicFilter = _ -> true;
-    private boolean shardLink;
+    private Set<Integer> slotTopics = Set.of();
     private boolean answered;
     private boolean polling;
     private int remainingPolls;
@@ -106,13 +104,17 @@ final class Upstream {
                 : announcement.ranges().get(topic);
     }
 
-    /** Limits downloads to some topics. Announcements of the others are still heard. */
-    void setTopicFilter(IntPredicate topicFilter) {
-        this.topicFilter = topicFilter;
+    /** Limits downloads to {@code slotTopics}, unless that is empty. Announcements of other topics are still heard. */
+    void setSlotTopics(Set<Integer> slotTopics) {
+        this.slotTopics = slotTopics;
+    }
+
+    Set<Integer> getSlotTopics() {
+        return slotTopics;
     }
 
     boolean isTopicAllowed(int topic) {
-        return topicFilter.test(topic);
+        return slotTopics.isEmpty() || slotTopics.contains(topic);
     }
 
     boolean offersVersion(int topic, long version) {
@@ -175,11 +177,6 @@ final class Upstream {
         if (++lostHedgeCount >= 2) {
             close(DropReason.STALLED, "two consecutive downloads were overtaken");
         }
-    }
-
-    /** Lets polls end only for shared shards. Manifests and roots are then heard together with a shard's delta. */
-    void setShardLink(boolean shardLink) {
-        this.shardLink = shardLink;
     }
 
     /** Called once per tick. */
@@ -281,10 +278,7 @@ final class Upstream {
                 awaited.put(topic, Math.max(range.last() + 1, sameEpoch ? nextVersions.getOrDefault(topic, 0L) : 0));
             }
         });
-        if (shardLink && awaited.size() > 1) {
-            awaited.remove(Topics.GLOBAL);
-            return new AnnouncementQuery(last.keyEpoch(), awaited, AnnouncementQuery.IGNORE_ROOTS);
-        }
+
         return new AnnouncementQuery(
                 last.keyEpoch(), awaited, Math.max(getVersion(last.root()), getVersion(knownRoot)));
     }

@@ -104,10 +104,14 @@ final class VersionChain {
         appendEmptyDeltas(topic);
     }
 
+    boolean isNextPayload(Payload payload) {
+        Long nextVersion = nextVersions.get(payload.topic());
+        return nextVersion != null && payload.version() == nextVersion;
+    }
+
     /** Verifies and appends {@code payload} if it is the next of its topic, and otherwise ignores it. */
     void acceptPayload(Payload payload, List<TrustRoot> candidateTrustRoots) throws VerificationException {
-        Long nextVersion = nextVersions.get(payload.topic());
-        if (head == null || nextVersion == null || payload.version() != nextVersion) {
+        if (head == null || !isNextPayload(payload)) {
             return;
         }
         if (payload.topic() == Topics.GLOBAL) {

@@ -52,6 +52,7 @@ final class FeedNetwork implements AutoCloseable {
     private Hash previousHash = VersionManifest.NO_PREVIOUS;
     private SignedRoot unreleasedRoot;
     private long version;
+    private boolean sealing = true;
 
     FeedNetwork(Path directory) throws IOException {
         this.directory = directory;
@@ -62,7 +63,7 @@ final class FeedNetwork implements AutoCloseable {
         serveTrustChain(originServer, trustRoots);
         originServer.start();
         origins = List.of(createEntry("origin", "region-0", originServer.getLocalUrl(), List.of()));
-        var _ = runtime.getScheduler().scheduleWithFixedDelay(this::sealVersion, 0, 200, MILLISECONDS);
+        var _ = runtime.getScheduler().scheduleWithFixedDelay(this::sealPeriodicVersion, 0, 200, MILLISECONDS);
     }
 
     static DirectoryEntry createEntry(String id, String region, String url, List<Integer> shards) {
@@ -128,6 +129,16 @@ final class FeedNetwork implements AutoCloseable {
     synchronized void recoverAtVersion(long genuineVersion) {
         version = genuineVersion;
         startNextEpoch(true);
+    }
+
+    synchronized void stopSealing() {
+        sealing = false;
+    }
+
+    private synchronized void sealPeriodicVersion() {
+        if (sealing) {
+            sealVersion();
+        }
     }
 
     synchronized void sealVersion() {

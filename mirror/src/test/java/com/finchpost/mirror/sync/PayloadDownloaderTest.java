@@ -1,0 +1,93 @@
+package com.finchpost.mirror.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.replica.feed.FeedCredential;
+import com.finchpost.replica.feed.FeedLog;
+import com.finchpost.replica.feed.Topics;
+import com.finchpost.server.Metrics;
+import com.finchpost.transport.AddressPolicy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PayloadDownloaderTest {
+    private static final int TOPIC = Topics.ofShard(0);
+
+    private final SyncExecutor executor = new SyncExecutor();
+    private final Metrics metrics = new Metrics();
+    private FeedNetwork network;
+    private TrustChainStore trustStore;
+    private VersionChain chain;
+    private GapResolver gapResolver;
+    private PayloadDownloader downloader;
+
+    @BeforeEach
+    void startNetwork(@TempDir Path directory) throws IOException {
+        network = new FeedNetwork(directory);
+        trustStore = new TrustChainStore(
+                directory.resolve("trust.json"), TestNetwork.create().trustRoot(), _ -> {});
+        chain = new VersionChain(new FeedLog(1000, 1 << 20), trustStore);
+        gapResolver = new GapResolver(chain, network.runtime.getClock());
+        downloader = new PayloadDownloader(chain, executor, 0, metrics);
+    }
+
+    @AfterEach
+    void stopNetwork() {
+        network.close();
+    }
+
+    @Test
+    void slotDeltaThatPrecedesItsManifestIsKeptUntilTheManifestArrives() throws IOException {
+        RecordingMirror relay = network.addMirror(List.of(), SyncConfig.DEFAULT);
+        relay.peers.setDirectory(List.of(relay.entry), network.origins);
+        String ownId = network.addMirror(List.of(0), SyncConfig.DEFAULT).entry.id();
+        Upstream manifestSource = subscribe(ownId, relay.entry, false);
+        Upstream origin = subscribe(ownId, network.origins.getFirst(), true);
+        origin.setSlotTopics(Set.of(TOPIC));
+        runSyncUntil(manifestSource, () -> chain.getHead() != null);
+        network.stopSealing();
+        long version = network.getVersion() + 1;
+        runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == version - 1);
+        chain.followShards(Set.of(0), version);
+        runSyncUntil(origin, origin::hasAnswered);
+        double initialBytes = metrics.getTotal(Synchronizer.RECEIVED_BYTES_METRIC);
+
+        network.sealVersion();
+        runSyncUntil(origin, () -> metrics.getTotal(Synchronizer.RECEIVED_BYTES_METRIC) > initialBytes);
+        assertThat(chain.getNextVersions()).containsEntry(TOPIC, version);
+
+        runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == version);
+        assertThat(chain.getNextVersions()).containsEntry(TOPIC, version + 1);
+    }
+
+    private Upstream subscribe(String ownId, DirectoryEntry entry, boolean origin) {
+        String audience = origin ? FeedCredential.ORIGIN_AUDIENCE : entry.id();
+        var credential = FeedCredential.sign(TestNetwork.NETWORK_ID, ownId, audience, TestNetwork.deriveKey(ownId));
+        var transport = network.runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
+        return new Upstream(entry, origin, credential, transport, trustStore, executor);
+    }
+
+    private void runSyncUntil(Upstream upstream, BooleanSupplier condition) {
+        await().atMost(RecordingMirror.TIMEOUT)
+                .pollInterval(Duration.ofMillis(5))
+                .until(() -> {
+                    executor.runTasks(0);
+                    gapResolver.resolveGaps(List.of(upstream), executor.getNowMillis());
+                    var _ = downloader.scheduleDownloads(List.of(upstream));
+                    upstream.renewPollBudget();
+                    upstream.pollAnnouncement(chain.getNextVersions(), null);
+                    return condition.getAsBoolean();
+                });
+    }
+}
