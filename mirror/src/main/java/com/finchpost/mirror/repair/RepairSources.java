@@ -32,8 +32,13 @@ final class RepairSources {
         return acquireLeastLoaded(shuffled);
     }
 
+    /** Prefers the nearest origin node. */
+    static @Nullable RepairSource acquireOrigin(HolderTable holders) {
+        return acquireLeastLoaded(holders.listReadyOrigins());
+    }
+
     /** Reserves the first of the {@code candidates} that run the fewest steps. */
-    static @Nullable RepairSource acquireLeastLoaded(List<Holder> candidates) {
+    private static @Nullable RepairSource acquireLeastLoaded(List<Holder> candidates) {
         for (int maxStepCount = 1; maxStepCount <= MAX_STEPS_PER_SOURCE; maxStepCount++) {
             for (Holder holder : candidates) {
                 RepairSource source = holder.tryAcquireForRepair(maxStepCount);

@@ -83,7 +83,7 @@ final class ShardSources {
             source = acquireReadyHolder(shard, ready);
         }
         if (source == null && seeding && (nearlyComplete || holders.isFirstInRegion(shard))) {
-            source = acquireOrigin();
+            source = RepairSources.acquireOrigin(holders);
         }
         // While few holders are ready, their uplinks are left for the buckets that no other mirror has.
         if (source == null && !lastPollFailed) {
@@ -105,10 +105,6 @@ final class ShardSources {
         pollDelaysByUrl.clear();
     }
 
-    private @Nullable RepairSource acquireOrigin() {
-        return RepairSources.acquireLeastLoaded(holders.listReadyOrigins());
-    }
-
     private @Nullable RepairSource acquireOriginIfStalled(int shard) {
         if (readyHolderStepCount > 0) {
             return null;
@@ -121,7 +117,7 @@ final class ShardSources {
                 .plus(STALL_TIMEOUT_PER_RANK.multipliedBy(Math.min(holders.getSeedingRank(shard), MAX_STALL_RANK)));
         long stalledNanos =
                 Math.min(System.nanoTime() - stalledSinceNanos, System.nanoTime() - lastProgressNanos.get());
-        return stalledNanos >= timeout.toNanos() ? acquireOrigin() : null;
+        return stalledNanos >= timeout.toNanos() ? RepairSources.acquireOrigin(holders) : null;
     }
 
     private @Nullable RepairSource acquireReadyHolder(int shard, HolderTable.Selection ready) {
