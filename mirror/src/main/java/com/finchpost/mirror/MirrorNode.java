@@ -14,6 +14,7 @@ import com.finchpost.mirror.storage.StoreSink;
 import com.finchpost.mirror.sync.Synchronizer;
 import com.finchpost.mirror.sync.TrustChainStore;
 import com.finchpost.mirror.time.TimeRelay;
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
@@ -84,7 +85,7 @@ public final class MirrorNode implements AutoCloseable {
 
         var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), repair);
         var sink = new StoreSink(replica, repair, directory, ownership);
-        server.getRouter().get("/v1/manifest", TrafficClass.CLIENT, Handler.ofImmediate(sink::serveManifest));
+        server.getRouter().get(ReadPaths.MANIFEST, TrafficClass.CLIENT, Handler.ofImmediate(sink::serveManifest));
         var synchronizer = new Synchronizer(
                 config.sync(),
                 new Synchronizer.Identity(trustRoot.policy().networkId(), key, config.computeUplinkMbps()),

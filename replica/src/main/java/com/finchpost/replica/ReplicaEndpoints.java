@@ -1,5 +1,6 @@
 package com.finchpost.replica;
 
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.proof.Query;
@@ -57,18 +58,18 @@ public final class ReplicaEndpoints {
                 new SectionLoader(replica, forwarder, cache, runtime.getDiskExecutor(), server.getMetrics());
         addQueryRoute(
                 router,
-                "/v1/lookup",
+                ReadPaths.LOOKUP,
                 TrafficClass.CLIENT,
                 new LookupHandler(TreeId.DATA, replica, sections, runtime.getScheduler()));
         addQueryRoute(
                 router,
-                "/v1/directory",
+                ReadPaths.DIRECTORY,
                 TrafficClass.CLIENT,
                 new LookupHandler(TreeId.DIRECTORY, replica, sections, runtime.getScheduler()));
         addQueryRoute(router, SectionHandler.PATH, TrafficClass.FORWARDED, new SectionHandler(replica, sections));
-        router.get("/v1/root", TrafficClass.CLIENT, Handler.ofImmediate(_ -> serveRoot(replica)));
+        router.get(ReadPaths.ROOT, TrafficClass.CLIENT, Handler.ofImmediate(_ -> serveRoot(replica)));
         router.get(
-                "/v1/trust",
+                ReadPaths.TRUST,
                 TrafficClass.TIME,
                 Handler.ofImmediate(request -> Response.ofBinary(replica.getTrustChain()
                         .skipThrough(request.requireLongParameter("after"))
@@ -80,7 +81,7 @@ public final class ReplicaEndpoints {
 
         NonceBatcher batcher = new NonceBatcher(timeSource, runtime.getScheduler(), server.getMetrics());
         router.get(
-                "/v1/time",
+                ReadPaths.TIME,
                 TrafficClass.TIME,
                 request -> batcher.proveNonce(BinaryParameters.requireHash(request, "nonce"))
                         .thenApply(proof -> Response.ofBinary(proof.encode())));

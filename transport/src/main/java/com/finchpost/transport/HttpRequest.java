@@ -1,5 +1,7 @@
 package com.finchpost.transport;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.time.Duration;
 import java.util.Map;
 
@@ -16,6 +18,7 @@ public record HttpRequest(
         String method, String url, Map<String, String> headers, byte[] body, Duration timeout, int maxResponseBytes) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int DEFAULT_MAX_RESPONSE_BYTES = 1 << 20;
+    private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
 
     public static HttpRequest get(String url) {
         return of("GET", url, new byte[0]);
@@ -23,6 +26,13 @@ public record HttpRequest(
 
     public static HttpRequest post(String url, byte[] body) {
         return of("POST", url, body);
+    }
+
+    /** Returns a GET with the query string {@code parameters}, or a POST with that body if it is too long for a URL. */
+    public static HttpRequest ofParameters(String url, String parameters) {
+        return parameters.length() <= MAX_GET_PARAMETER_LENGTH
+                ? get(url + "?" + parameters)
+                : post(url, parameters.getBytes(US_ASCII)).withHeader("content-type", "text/plain");
     }
 
     public static HttpRequest of(String method, String url, byte[] body) {

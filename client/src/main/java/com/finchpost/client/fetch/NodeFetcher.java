@@ -1,9 +1,8 @@
 package com.finchpost.client.fetch;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.state.TrustStore;
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
@@ -35,7 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeFetcher {
     private static final Base64.Encoder BASE64URL = Base64.getUrlEncoder().withoutPadding();
-    private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
     private static final int MAX_QUOTED_LENGTH = 200;
     private static final int STATUS_OK = 200;
     private static final int STATUS_BEHIND = 409;
@@ -92,7 +90,7 @@ public final class NodeFetcher {
     public SignedTime fetchTime(NodeAddress node, Hash nonce, Duration timeout)
             throws AttemptException, InterruptedException {
         try {
-            String target = "/v1/time?nonce=" + BASE64URL.encodeToString(nonce.toByteArray());
+            String target = ReadPaths.TIME + "?nonce=" + BASE64URL.encodeToString(nonce.toByteArray());
             TimeProof proof = TimeProof.decode(fetchBody(node, target, TimeProof.MAX_ENCODED_BYTES, timeout));
             resolveTrustRoot(node, proof.time().keyEpoch(), timeout).verifyTime(proof, nonce);
             return proof.time();
@@ -104,7 +102,7 @@ public final class NodeFetcher {
     /** Returns the authentic root that {@code node} serves, whatever its age. */
     public SignedRoot fetchRoot(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
         try {
-            SignedRoot root = SignedRoot.decode(fetchBody(node, "/v1/root", SignedNote.MAX_BYTES, timeout));
+            SignedRoot root = SignedRoot.decode(fetchBody(node, ReadPaths.ROOT, SignedNote.MAX_BYTES, timeout));
             resolveTrustRoot(node, root.header().keyEpoch(), timeout).verifyRoot(root);
             return root;
         } catch (VerificationException e) {
@@ -157,8 +155,8 @@ public final class NodeFetcher {
         List<TrustRoot> roots = new ArrayList<>();
         TrustRoot last = trusted;
         while (last.getKeyEpoch() < keyEpoch) {
-            byte[] body =
-                    fetchBody(node, "/v1/trust?after=" + last.getKeyEpoch(), TrustChain.MAX_ENCODED_BYTES, timeout);
+            byte[] body = fetchBody(
+                    node, ReadPaths.TRUST + "?after=" + last.getKeyEpoch(), TrustChain.MAX_ENCODED_BYTES, timeout);
             List<TrustRoot> page = TrustChain.decode(body).roots().stream()
                     .limit(keyEpoch - last.getKeyEpoch())
                     .toList();
@@ -183,11 +181,8 @@ public final class NodeFetcher {
                         "&root=" + BASE64URL.encodeToString(floor.getEncoded().array());
             }
         }
-        String url = node.url() + (tree == TreeId.DATA ? "/v1/lookup" : "/v1/directory");
-        HttpRequest request = parameters.length() <= MAX_GET_PARAMETER_LENGTH
-                ? HttpRequest.get(url + "?" + parameters)
-                : HttpRequest.post(url, parameters.getBytes(US_ASCII)).withHeader("content-type", "text/plain");
-        return request.withMaxResponseBytes(query.getMaxAnswerBytes());
+        String url = node.url() + (tree == TreeId.DATA ? ReadPaths.LOOKUP : ReadPaths.DIRECTORY);
+        return HttpRequest.ofParameters(url, parameters).withMaxResponseBytes(query.getMaxAnswerBytes());
     }
 
     private byte[] fetchBody(NodeAddress node, String target, int maxBytes, Duration timeout)

@@ -2,6 +2,7 @@ package com.finchpost.harness.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.ClientConfig;
@@ -44,7 +45,7 @@ public final class ClusterProbe implements AutoCloseable {
 
     /** Returns the version that {@code node} claims to serve to clients. The signature is not checked. */
     public CompletableFuture<Optional<Long>> fetchVersion(ClusterNode node) {
-        return fetchPath(node, "/v1/root").thenApply(body -> body.flatMap(ClusterProbe::decodeVersion));
+        return fetchPath(node, ReadPaths.ROOT).thenApply(body -> body.flatMap(ClusterProbe::decodeVersion));
     }
 
     public CompletableFuture<Boolean> fetchIsLeader(ClusterNode origin) {

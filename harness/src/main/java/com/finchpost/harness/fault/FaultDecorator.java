@@ -2,6 +2,7 @@ package com.finchpost.harness.fault;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
@@ -25,11 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Applies a {@link Behavior} to the responses of an otherwise honest mirror. Status and metrics stay honest. */
 final class FaultDecorator implements HandlerDecorator {
     static final Duration LAG = Duration.ofSeconds(10);
-
-    private static final String LOOKUP_PATH = "/v1/lookup";
-    private static final String DIRECTORY_PATH = "/v1/directory";
-    private static final String ROOT_PATH = "/v1/root";
-    private static final String TIME_PATH = "/v1/time";
 
     private final Supplier<Behavior> behavior;
     private final Supplier<@Nullable PinnedVersion> oldVersion;
@@ -73,7 +69,9 @@ final class FaultDecorator implements HandlerDecorator {
                             ? forgeResponse(request, Forgery.CHANGED_VALUE)
                             : honest.handle(request);
                 case LIE_TO_CLIENTS ->
-                    path.equals(LOOKUP_PATH) ? forgeResponse(request, Forgery.CHANGED_VALUE) : honest.handle(request);
+                    path.equals(ReadPaths.LOOKUP)
+                            ? forgeResponse(request, Forgery.CHANGED_VALUE)
+                            : honest.handle(request);
                 case MIX_VERSIONS -> serveOldVersion(request, newestRoot.get(), 0);
                 case FREEZE -> serveOldVersion(request, null, 0);
                 case ROLLBACK ->
@@ -103,15 +101,15 @@ final class FaultDecorator implements HandlerDecorator {
                     return response.getStatus() != 200
                             ? response
                             : switch (path) {
-                                case LOOKUP_PATH ->
+                                case ReadPaths.LOOKUP ->
                                     response.withBody(
                                             forgery.forgeAnswer(response.getBody(), TreeId.DATA, decodeQuery(request)));
-                                case DIRECTORY_PATH ->
+                                case ReadPaths.DIRECTORY ->
                                     response.withBody(forgery.forgeAnswer(
                                             response.getBody(), TreeId.DIRECTORY, decodeQuery(request)));
                                 case SectionHandler.PATH ->
                                     response.withBody(forgery.forgeSection(response.getBody(), decodeQuery(request)));
-                                case TIME_PATH -> FaultyResponses.flipRandomBit(response);
+                                case ReadPaths.TIME -> FaultyResponses.flipRandomBit(response);
                                 default -> response;
                             };
                 } catch (VerificationException e) {
@@ -124,13 +122,13 @@ final class FaultDecorator implements HandlerDecorator {
         private CompletableFuture<Response> serveOldVersion(
                 Request request, @Nullable SignedRoot claimedRoot, long minVersion) throws Exception {
             PinnedVersion version = oldVersion.get();
-            if (version == null || !(path.equals(LOOKUP_PATH) || path.equals(ROOT_PATH))) {
+            if (version == null || !(path.equals(ReadPaths.LOOKUP) || path.equals(ReadPaths.ROOT))) {
                 return honest.handle(request);
             }
             SignedRoot root = requireNonNullElse(claimedRoot, version.root());
-            if (path.equals(ROOT_PATH) || root.getVersion() < minVersion) {
+            if (path.equals(ReadPaths.ROOT) || root.getVersion() < minVersion) {
                 return Response.ofText(
-                                path.equals(ROOT_PATH) ? 200 : 409,
+                                path.equals(ReadPaths.ROOT) ? 200 : 409,
                                 root.getEncoded().toUtf8())
                         .toFuture();
             }

@@ -4,6 +4,7 @@ import com.finchpost.mirror.holder.HedgedRequester;
 import com.finchpost.mirror.holder.Holder;
 import com.finchpost.mirror.holder.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.time.TimeProof;
@@ -61,7 +62,8 @@ public final class TimeRelay implements TimeSource {
 
             @Override
             public HttpRequest createRequest(String baseUrl) {
-                return HttpRequest.get(baseUrl + "/v1/time?nonce=" + BinaryParameters.encode(batchRoot.toByteArray()))
+                return HttpRequest.get(
+                                baseUrl + ReadPaths.TIME + "?nonce=" + BinaryParameters.encode(batchRoot.toByteArray()))
                         .withMaxResponseBytes(TimeProof.MAX_ENCODED_BYTES);
             }
 

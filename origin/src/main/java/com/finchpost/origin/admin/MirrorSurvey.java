@@ -1,5 +1,6 @@
 package com.finchpost.origin.admin;
 
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -35,7 +36,7 @@ public final class MirrorSurvey {
     /** Returns {@code known}, followed by the later trust roots that any mirror has. */
     public List<TrustRoot> extendTrustChain(List<TrustRoot> known) throws InterruptedException {
         TrustRoot last = known.getLast();
-        List<TrustRoot> longest = fetchFromAll("/v1/trust?after=" + last.getKeyEpoch(), body -> {
+        List<TrustRoot> longest = fetchFromAll(ReadPaths.TRUST + "?after=" + last.getKeyEpoch(), body -> {
                     TrustChain chain = TrustChain.decode(body);
                     chain.verifyFrom(last);
                     return chain.roots();
@@ -52,7 +53,7 @@ public final class MirrorSurvey {
 
     /** Returns the version that each mirror serves to clients, by URL. */
     public Map<String, VersionHeader> fetchServedVersions(List<TrustRoot> trustRoots) throws InterruptedException {
-        return fetchFromAll("/v1/root", body -> {
+        return fetchFromAll(ReadPaths.ROOT, body -> {
             SignedRoot root = SignedRoot.decode(body);
             selectTrustRoot(trustRoots, root.header()).verifyRoot(root);
             return root.header();
@@ -61,7 +62,7 @@ public final class MirrorSurvey {
 
     /** Returns the newest version that each mirror has applied, by URL. Its root may never have been released. */
     public Map<String, VersionHeader> fetchAppliedVersions(List<TrustRoot> trustRoots) throws InterruptedException {
-        return fetchFromAll("/v1/manifest", body -> {
+        return fetchFromAll(ReadPaths.MANIFEST, body -> {
             VersionManifest manifest = VersionManifest.decode(body);
             selectTrustRoot(trustRoots, manifest.header()).verifyManifest(manifest);
             return manifest.header();

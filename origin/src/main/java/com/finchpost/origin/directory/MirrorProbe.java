@@ -2,6 +2,7 @@ package com.finchpost.origin.directory;
 
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.Answer;
@@ -32,7 +33,7 @@ final class MirrorProbe {
 
     AuditResult auditMirror(DirectoryEntry mirror, Query query, ControlState control, long nowMillis)
             throws InterruptedException {
-        String url = mirror.url() + "/v1/lookup?q=" + BinaryParameters.encode(query.encode());
+        String url = mirror.url() + ReadPaths.LOOKUP + "?q=" + BinaryParameters.encode(query.encode());
         HttpResponse response;
         try {
             response = transport.fetchResponse(

@@ -1,7 +1,5 @@
 package com.finchpost.replica.lookup;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.BucketQuery;
 import com.finchpost.protocol.proof.Query;
@@ -20,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 /** Serves one section, by bucket hash, to a mirror that forwards a lookup. Never forwards the request again. */
 public final class SectionHandler implements Handler {
     public static final String PATH = "/v1/section";
-    private static final int MAX_GET_PARAMETER_CHARACTERS = 6000;
 
     private final Replica replica;
     private final SectionLoader sections;
@@ -34,10 +31,7 @@ public final class SectionHandler implements Handler {
     public static HttpRequest createRequest(String baseUrl, Query subQuery, Hash bucketHash) {
         String parameters = "q=" + BinaryParameters.encode(subQuery.encode()) + "&bucket_hash="
                 + BinaryParameters.encode(bucketHash.toByteArray());
-        HttpRequest request = parameters.length() <= MAX_GET_PARAMETER_CHARACTERS
-                ? HttpRequest.get(baseUrl + PATH + "?" + parameters)
-                : HttpRequest.post(baseUrl + PATH, parameters.getBytes(UTF_8));
-        return request.withMaxResponseBytes(subQuery.getMaxAnswerBytes());
+        return HttpRequest.ofParameters(baseUrl + PATH, parameters).withMaxResponseBytes(subQuery.getMaxAnswerBytes());
     }
 
     @Override
