@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.origin.admin.AdminEndpoints;
 import com.finchpost.origin.admin.BackupEndpoints;
+import com.finchpost.origin.config.KnownMembers;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.control.ClusterSecret;
@@ -24,6 +25,7 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
 import com.finchpost.replica.feed.OriginFeed;
+import com.finchpost.server.HttpException;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Router;
@@ -50,6 +52,7 @@ public final class OriginNode implements AutoCloseable {
     private static final int AUDIT_ROUNDS_PER_INTERVAL = 30;
     private static final Duration BACKUP_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
+    private static final Duration MEMBERS_SAVE_INTERVAL = Duration.ofSeconds(2);
     private static final Duration REGION_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
     /** A version of a burst waits for its commit for at most twice this interval. */
@@ -127,11 +130,25 @@ public final class OriginNode implements AutoCloseable {
         return termination;
     }
 
-    /** Lets requests in progress finish, then stops. */
+    /** Transfers leadership, lets requests in progress finish, then stops. */
     @Override
     public synchronized void close() throws IOException {
-        resources.close();
+        try (resources) {
+            transferLeadership();
+        }
         termination.complete(null);
+    }
+
+    private void transferLeadership() {
+        try {
+            // Writers would otherwise wait for up to two version intervals.
+            proposeSeal();
+            state.log().transferLeadership();
+        } catch (HttpException _) {
+            // Without a majority or cluster time, no successor could seal either.
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void startTasks() {
@@ -147,6 +164,7 @@ public final class OriginNode implements AutoCloseable {
                 () -> state.machine()
                         .commitThrough(dueVersion.getAndSet(
                                 publisher.getSignedVersions().getVersion())));
+        tasks.startTask("members", MEMBERS_SAVE_INTERVAL, () -> new KnownMembers(config).saveMembers(state.log()));
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
         tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);
         Duration auditInterval = Duration.ofMillis(config.settings().auditIntervalMillis());

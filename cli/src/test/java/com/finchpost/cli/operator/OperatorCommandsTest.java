@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.FinchpostCommand;
+import com.finchpost.consensus.Member;
+import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
 import com.finchpost.origin.OriginNode;
+import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.TestSpecs;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
@@ -22,6 +25,7 @@ import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.LoopbackPorts;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -30,6 +34,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -159,7 +164,14 @@ class OperatorCommandsTest {
         });
         try {
             for (String id : List.of("a", "b", "c")) {
+                OriginStatus before = origins.get(id).getStatus();
                 origins.remove(id).close();
+                if (before.leader()) {
+                    assertThat(origins.values())
+                            .as("an election began before the leader stopped")
+                            .anyMatch(node ->
+                                    node.getStatus().log().term() > before.log().term());
+                }
                 runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
                 startOrigins("network", id);
                 await().atMost(TIMEOUT)
@@ -236,9 +248,20 @@ class OperatorCommandsTest {
         await().atMost(TIMEOUT)
                 .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
 
-        origins.remove(leader.equals("a") ? "b" : "a").close();
+        String stoppedId = leader.equals("a") ? "b" : "a";
+        OriginConfig stopped = OriginConfig.readFile(directory.resolve("network", stoppedId, "origin.json"));
+        await().atMost(TIMEOUT).until(() -> Files.exists(stopped.getFiles().getMembersFile()));
+        origins.remove(stoppedId).close();
         awaitSpread(runCommand("review takedown shop.example 10" + ADMIN));
         assertThat(lookupOnMirror()).contains("4.5").doesNotContain("defamatory");
+
+        DurableFiles.deleteRecursively(stopped.getFiles().getDataDirectory());
+        assertThat(stopped.toLogConfig().members())
+                .extracting(Member::id)
+                .containsExactlyInAnyOrderElementsOf(Sets.union(origins.keySet(), Set.of(stoppedId)));
+        startOrigins("network", stoppedId);
+        await().atMost(TIMEOUT)
+                .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
     }
 
     private void awaitSpread(String editOutput) {

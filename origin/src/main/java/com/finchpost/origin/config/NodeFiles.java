@@ -13,6 +13,11 @@ public record NodeFiles(Path directory) {
         return directory.resolve("cluster.secret");
     }
 
+    /** Exists once the membership has differed from that in the configuration. */
+    public Path getMembersFile() {
+        return directory.resolve("members.json");
+    }
+
     /** Exists on the first node only, until the import. */
     public Path getGenesisFile() {
         return directory.resolve("genesis.json");

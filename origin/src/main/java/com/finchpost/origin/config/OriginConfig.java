@@ -99,11 +99,11 @@ public record OriginConfig(
         return KeyEpoch.parseTrustRoot(trustRoot);
     }
 
-    public LogConfig toLogConfig() {
+    public LogConfig toLogConfig() throws IOException {
         return new LogConfig(
                 cluster.id(),
                 id,
-                cluster.members(),
+                new KnownMembers(this).readMembers(),
                 cluster.listen(),
                 requireNonNullElse(cluster.dialOverrides(), Map.of()),
                 getFiles().getLogDirectory(),
