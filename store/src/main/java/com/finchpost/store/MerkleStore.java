@@ -121,6 +121,11 @@ public final class MerkleStore implements AutoCloseable {
         return state.engine().getDiskUsageBytes();
     }
 
+    /** Returns the part of the quota that files use or that pending compactions can need; 0 without a quota. */
+    public long getReservedBytes() {
+        return state.engine().getReservedBytes();
+    }
+
     /** Estimates the disk bytes of the data buckets {@code [fromBucket, toBucket)}. */
     public long estimateDiskBytes(int fromBucket, int toBucket) {
         return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket);
@@ -192,6 +197,8 @@ public final class MerkleStore implements AutoCloseable {
     private void runWrite(Runnable write) {
         try {
             write.run();
+        } catch (DiskQuota.ExceededException e) {
+            throw e;
         } catch (StoreException e) {
             // Reopening does not remove corruption; that is left to discardCorruptData.
             commitFailed = !(e instanceof StoreCorruptionException);
@@ -231,7 +238,7 @@ public final class MerkleStore implements AutoCloseable {
     }
 
     private static State loadState(Path directory, StoreOptions options) {
-        Engine engine = Engine.open(directory, options.writeBufferBytes());
+        Engine engine = Engine.open(directory, options.writeBufferBytes(), options.quota());
         try {
             SystemEntries.checkFormat(engine, options.bucketBits());
             EngineSnapshot snapshot = engine.openSnapshot();

@@ -90,8 +90,8 @@ class CorruptionTest {
         flipBit(compactAndListFiles(Column.VALUES).getFirst());
         List<Mutation> edit = List.of(new Mutation.Put(records.firstKey(), Bytes.EMPTY));
 
-        try (MerkleStore store =
-                MerkleStore.open(getStoreDirectory(), new StoreOptions(BUCKET_BITS, 1 << 20, Duration.ofMillis(1)))) {
+        try (MerkleStore store = MerkleStore.open(
+                getStoreDirectory(), new StoreOptions(BUCKET_BITS, 1 << 20, Duration.ofMillis(1), null))) {
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThatThrownBy(() -> StoreFixtures.commitMutations(
                                     store,

@@ -54,7 +54,7 @@ class PurgeTest {
             assertThat(isOnDisk(put.value())).isTrue();
         }
 
-        try (MerkleStore _ = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300)))) {
+        try (MerkleStore _ = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), null))) {
             for (Mutation.Put put : removed) {
                 waitUntilPurged(put.value());
             }
@@ -66,7 +66,8 @@ class PurgeTest {
     void valueHeldByASnapshotSurvivesPurgesUntilTheSnapshotCloses() {
         Mutation.Put held = createPut("a", 2000);
         Mutation.Put unheld = createPut("b", 2000);
-        try (MerkleStore store = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300)))) {
+        try (MerkleStore store =
+                MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), null))) {
             StoreFixtures.commitMutations(store, List.of(held));
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 StoreFixtures.commitMutations(store, List.of(unheld, new Mutation.Delete(held.key())));

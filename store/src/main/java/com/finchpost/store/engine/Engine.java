@@ -2,10 +2,11 @@ package com.finchpost.store.engine;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.finchpost.files.DiskUsage;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.store.DiskQuota;
 import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +48,7 @@ public final class Engine implements AutoCloseable {
 
     final Path directory;
     final EngineOptions options;
+    final @Nullable SpaceReservations reservations;
     private final RocksDB rocksDb;
     private final EngineWriter writer = new EngineWriter(this);
     private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
@@ -58,18 +60,23 @@ public final class Engine implements AutoCloseable {
 
     /** Opens the database in {@code directory}, creating both if necessary. */
     public static Engine open(Path directory, long writeBufferBytes) {
-        return new Engine(directory, writeBufferBytes, /* compactionEnabled= */ true);
+        return open(directory, writeBufferBytes, null);
+    }
+
+    public static Engine open(Path directory, long writeBufferBytes, @Nullable DiskQuota quota) {
+        return new Engine(directory, writeBufferBytes, quota, /* compactionEnabled= */ true);
     }
 
     /** Like {@link #open}, but existing table files are never read or replaced in the background. */
     public static Engine openWithoutCompaction(Path directory, long writeBufferBytes) {
-        return new Engine(directory, writeBufferBytes, /* compactionEnabled= */ false);
+        return new Engine(directory, writeBufferBytes, null, /* compactionEnabled= */ false);
     }
 
-    private Engine(Path directory, long writeBufferBytes, boolean compactionEnabled) {
+    private Engine(Path directory, long writeBufferBytes, @Nullable DiskQuota quota, boolean compactionEnabled) {
         this.directory = directory;
         Directories.createDirectory(directory);
-        options = new EngineOptions(writeBufferBytes, compactionEnabled);
+        options = new EngineOptions(writeBufferBytes, quota, compactionEnabled);
+        reservations = quota == null ? null : new SpaceReservations(this, quota);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Column.values())
                 .map(column -> new ColumnFamilyDescriptor(
                         column.familyName.getBytes(US_ASCII), options.getColumnOptions(column)))
@@ -129,9 +136,11 @@ public final class Engine implements AutoCloseable {
     }
 
     public long getDiskUsageBytes() {
-        // File.length returns 0 for a file that a compaction has just deleted, where Files.size would throw.
-        File[] files = directory.toFile().listFiles();
-        return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
+        return DiskUsage.measureBytes(directory);
+    }
+
+    public long getReservedBytes() {
+        return reservations == null ? 0 : reservations.getReservedBytes();
     }
 
     public boolean isClosed() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.tree.TreeId;
 import com.google.common.collect.Maps;
 import java.util.Arrays;
 import java.util.Collection;
@@ -97,7 +98,15 @@ public final class EngineBatch {
         }
     }
 
-    private int estimateBytes() {
+    boolean hasDataPages() {
+        return getChanges(Column.PAGES).values().stream()
+                .anyMatch(change -> change.value() != null
+                        && KeySpace.PAGES.decodeBucketIndex(
+                                        TreeId.DATA, 0, change.key().array())
+                                == 0);
+    }
+
+    int estimateBytes() {
         long byteCount = changes.values().stream()
                 .flatMap(columnChanges -> columnChanges.values().stream())
                 .mapToLong(change -> OPERATION_OVERHEAD_BYTES

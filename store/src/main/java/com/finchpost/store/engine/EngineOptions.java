@@ -1,8 +1,10 @@
 package com.finchpost.store.engine;
 
+import com.finchpost.store.DiskQuota;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
@@ -18,13 +20,26 @@ final class EngineOptions implements AutoCloseable {
     private static final int MIN_BLOB_BYTES = 512;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
     private static final int VALUE_BLOCK_BYTES = 8 << 10;
+    private static final int MAX_COMPACTION_FILES = 12;
+
+    /** RocksDB exceeds its limit by the upper level's file and by one file at each end of the key range. */
+    private static final int EXCESS_COMPACTION_FILES = 4;
+
+    private static final int QUOTA_FILES_PER_JOB = 256;
 
     // Declared first: initialising SharedResources loads the native library.
     private final Cache blockCache = SharedResources.BLOCK_CACHE;
+    private final long tableFileBytes;
+    private final int backgroundJobCount;
     private final DBOptions database;
     private final Map<Column, ColumnFamilyOptions> columns = new EnumMap<>(Column.class);
 
-    EngineOptions(long writeBufferBytes, boolean compactionEnabled) {
+    EngineOptions(long writeBufferBytes, @Nullable DiskQuota quota, boolean compactionEnabled) {
+        tableFileBytes = quota == null ? Engine.TABLE_FILE_BYTES : writeBufferBytes;
+        long affordableJobCount =
+                quota == null ? Long.MAX_VALUE : quota.maxBytes() / (QUOTA_FILES_PER_JOB * tableFileBytes);
+        backgroundJobCount =
+                Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), affordableJobCount), 2, 16);
         database = new DBOptions()
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
@@ -33,12 +48,12 @@ final class EngineOptions implements AutoCloseable {
                 // Flushing all columns together releases the write-ahead log at every flush.
                 .setAtomicFlush(true)
                 .setMaxTotalWalSize(writeBufferBytes)
-                .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 16))
+                .setMaxBackgroundJobs(backgroundJobCount)
                 .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setMaxFileOpeningThreads(1)
                 .setTableCacheNumshardbits(2)
                 .setAllowFAllocate(false)
-                .setMaxManifestFileSize(4L << 20)
+                .setMaxManifestFileSize(tableFileBytes / 4)
                 .setBytesPerSync(1L << 20)
                 .setAvoidUnnecessaryBlockingIO(true)
                 .setStatsDumpPeriodSec(0)
@@ -48,6 +63,11 @@ final class EngineOptions implements AutoCloseable {
                     column,
                     createColumnOptions(column, writeBufferBytes).setDisableAutoCompactions(!compactionEnabled));
         }
+    }
+
+    /** Bounds the output of all concurrent compactions below level 0. The flush job's share covers a purge. */
+    long getMaxCompactionOutputBytes() {
+        return tableFileBytes * (MAX_COMPACTION_FILES + EXCESS_COMPACTION_FILES) * backgroundJobCount;
     }
 
     DBOptions getDatabaseOptions() {
@@ -77,8 +97,8 @@ final class EngineOptions implements AutoCloseable {
         ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setWriteBufferSize(writeBufferBytes)
                 .setArenaBlockSize(ARENA_BLOCK_BYTES)
-                .setTargetFileSizeBase(Engine.TABLE_FILE_BYTES)
-                .setMaxCompactionBytes(12 * Engine.TABLE_FILE_BYTES)
+                .setTargetFileSizeBase(tableFileBytes)
+                .setMaxCompactionBytes(MAX_COMPACTION_FILES * tableFileBytes)
                 .setMaxBytesForLevelBase(4 * writeBufferBytes)
                 // Pages and values are read only by keys known to exist, so their last level needs no filter.
                 .setOptimizeFiltersForHits(column != Column.METADATA)

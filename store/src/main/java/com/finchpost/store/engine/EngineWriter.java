@@ -36,6 +36,9 @@ public final class EngineWriter {
     public synchronized void writeBatch(Durability durability, Consumer<EngineBatch> builder) {
         EngineBatch batch = new EngineBatch();
         builder.accept(batch);
+        if (engine.reservations != null) {
+            engine.reservations.reserveSpace(batch);
+        }
         if (inBurst) {
             flushMemtables(/* wait= */ true);
             setMode(/* burst= */ false, purging);
