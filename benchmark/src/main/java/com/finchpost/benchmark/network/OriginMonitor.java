@@ -14,6 +14,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Counts what clients receive from the origin nodes in the last part of the measured interval. Thread-safe. */
 final class OriginMonitor implements AttemptListener {
+    /** A version signed later than this before the end may be released only after the last lookup. */
+    private static final long RELEASE_MARGIN_MILLIS = 4_000;
+
     private final List<NodeAddress> origins;
     private final long startMillis;
     private final long endMillis;
@@ -53,7 +56,8 @@ final class OriginMonitor implements AttemptListener {
     }
 
     void recordPage(CompanyPage page) {
-        if (isMeasuredTime(page.signedAt().toEpochMilli())) {
+        long signedMillis = page.signedAt().toEpochMilli();
+        if (signedMillis >= startMillis && signedMillis < endMillis - RELEASE_MARGIN_MILLIS) {
             signedVersions.add(page.version());
         }
     }
@@ -64,7 +68,9 @@ final class OriginMonitor implements AttemptListener {
                 .putCount("origin_shed_with_retry_after", withRetryAfterCount.sum())
                 .putCount("origin_errors_without_retry_after", withoutRetryAfterCount.sum())
                 .putCount("origin_other_failures", otherFailureCount.sum())
-                .putRounded("signed_versions_per_second", signedVersions.size() * 1000.0 / (endMillis - startMillis));
+                .putRounded(
+                        "signed_versions_per_second",
+                        signedVersions.size() * 1000.0 / Math.max(0, endMillis - RELEASE_MARGIN_MILLIS - startMillis));
     }
 
     private boolean isMeasuredAttempt(Purpose purpose, NodeAddress node) {
