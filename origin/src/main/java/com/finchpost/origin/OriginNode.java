@@ -81,6 +81,7 @@ public final class OriginNode implements AutoCloseable {
         TrustRoot trustRoot = config.decodeTrustRoot();
         secret = ClusterSecret.readFile(files.getClusterSecretFile());
         server = HttpServer.create(config.server(), files.directory(), runtime);
+        server.getTrafficMeter().useLastResortHandshakeShare();
         clock = new ClusterClock(runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
         replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
         OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.getMetrics());
