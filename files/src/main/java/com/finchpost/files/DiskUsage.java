@@ -12,6 +12,7 @@ public final class DiskUsage {
     /** Returns the size of all files under {@code directory}. One that is deleted meanwhile counts as empty. */
     public static long measureBytes(Path directory) {
         return Streams.stream(Files.fileTraverser().breadthFirst(directory.toFile()))
+                .filter(File::isFile)
                 .mapToLong(File::length)
                 .sum();
     }

@@ -12,6 +12,7 @@ import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.ServerConfig;
+import com.finchpost.store.DiskQuota;
 import com.finchpost.transport.AddressPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -146,6 +147,10 @@ public record MirrorConfig(
     public AddressPolicy createAddressPolicy() {
         return AddressPolicy.of(
                 allowPrivateAddresses, origins.stream().map(NodeAddress::url).toList());
+    }
+
+    public @Nullable DiskQuota createDiskQuota() {
+        return diskQuotaBytes == null ? null : new DiskQuota(Path.of(dataDirectory), diskQuotaBytes);
     }
 
     public Path resolvePath(String fileName) {

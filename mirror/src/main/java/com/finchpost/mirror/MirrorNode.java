@@ -66,13 +66,19 @@ public final class MirrorNode implements AutoCloseable {
         var trustStore = new TrustChainStore(config.resolvePath("trust.json"), trustRoot, replica::addTrustRoot);
         var holders = new HolderTable(peers, replica, transport, runtime);
         resources.register(holders::close);
-        var repair = new RepairService(replica, config.resolvePath("store"), holders, transport, server.getMetrics());
+        var repair = new RepairService(
+                replica,
+                config.resolvePath("store"),
+                config.createDiskQuota(),
+                holders,
+                transport,
+                server.getMetrics());
         resources.register(repair::close);
         resources.register(replica::close);
         FileCache fileCache = resources.register(FileCache.start(
-                config.resolvePath("section-cache"),
+                config.resolvePath(FileCacheBudget.FILE_NAME),
                 () -> FileCacheBudget.computeBytes(
-                        repair.getDiskUsageBytes(), config.diskCacheBytes(), config.diskQuotaBytes()),
+                        repair.getDiskUsageBytes(), config.diskCacheBytes(), config.createDiskQuota()),
                 runtime));
         ReplicaEndpoints.registerMirror(
                 server,

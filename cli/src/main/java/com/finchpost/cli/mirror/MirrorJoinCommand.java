@@ -38,7 +38,7 @@ import picocli.CommandLine.Parameters;
         description =
                 "Create a key, enrol with an invitation, synchronise and serve. Repeat it to change the settings.")
 public final class MirrorJoinCommand extends PrintingCommand implements Callable<Integer> {
-    /** Below this, the store's write-ahead log and compaction output alone could exceed the quota. */
+    /** Below this, the space that the store reserves for one large version is too great a part of the quota. */
     private static final long MIN_DISK_QUOTA_BYTES = 500_000_000;
 
     private static final int MAX_TOKEN_BYTES = 1024 * 1024;

@@ -12,7 +12,9 @@ import com.finchpost.replica.ReadyShards;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.server.Metrics;
+import com.finchpost.store.DiskQuota;
 import com.finchpost.store.StoreCorruptionException;
+import com.finchpost.store.StoreOptions;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.Lists;
@@ -52,6 +54,7 @@ public final class RepairService implements AutoCloseable {
 
     private final Replica replica;
     private final Path storeDirectory;
+    private final @Nullable DiskQuota quota;
     private final HolderTable holders;
     private final RepairRunner runner;
 
@@ -80,19 +83,26 @@ public final class RepairService implements AutoCloseable {
     private record Ownership(int shardCount, Set<Integer> shards) {}
 
     public RepairService(
-            Replica replica, Path storeDirectory, HolderTable holders, HttpTransport transport, Metrics metrics) {
-        this(replica, storeDirectory, holders, transport, metrics, SCRUB_PERIOD);
+            Replica replica,
+            Path storeDirectory,
+            @Nullable DiskQuota quota,
+            HolderTable holders,
+            HttpTransport transport,
+            Metrics metrics) {
+        this(replica, storeDirectory, quota, holders, transport, metrics, SCRUB_PERIOD);
     }
 
     RepairService(
             Replica replica,
             Path storeDirectory,
+            @Nullable DiskQuota quota,
             HolderTable holders,
             HttpTransport transport,
             Metrics metrics,
             Duration scrubPeriod) {
         this.replica = replica;
         this.storeDirectory = storeDirectory;
+        this.quota = quota;
         this.holders = holders;
         this.scrubPeriod = scrubPeriod;
         runner = new RepairRunner(transport, metrics);
@@ -175,6 +185,12 @@ public final class RepairService implements AutoCloseable {
         return opened == null ? 0 : opened.getStore().getDiskUsageBytes();
     }
 
+    /** Returns the reserved part of the disk quota, or 0 before the store is open. Reads the file system. */
+    public long getReservedBytes() {
+        StoreWriter opened = writer;
+        return opened == null ? 0 : opened.getStore().getReservedBytes();
+    }
+
     /** Estimates the disk bytes of one shard, or returns 0 before the store is open. */
     public long estimateShardBytes(int shardCount, int shard) {
         StoreWriter opened = writer;
@@ -204,7 +220,7 @@ public final class RepairService implements AutoCloseable {
         }
         StoreWriter opened = writer;
         if (opened == null) {
-            opened = new StoreWriter(replica, storeDirectory, bucketBits);
+            opened = new StoreWriter(replica, storeDirectory, StoreOptions.forMirror(bucketBits, quota));
             writer = opened;
             replica.setCorruptionListener((_, _) -> requireNonNull(writer).reportStoreFailure());
             thread.start();

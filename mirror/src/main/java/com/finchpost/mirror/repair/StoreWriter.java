@@ -70,9 +70,9 @@ final class StoreWriter implements AutoCloseable {
     }
 
     /** Opens the store, or replaces it with an empty one if it is too damaged to open. */
-    StoreWriter(Replica replica, Path directory, int bucketBits) {
+    StoreWriter(Replica replica, Path directory, StoreOptions options) {
         this.replica = replica;
-        this.store = openStore(directory, StoreOptions.forMirror(bucketBits));
+        this.store = openStore(directory, options);
     }
 
     MerkleStore getStore() {

@@ -4,17 +4,15 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
- * Decides how many shards fit in a disk quota. The origin normally assigns few enough; this covers a lowered quota, a
- * wrong estimate and other files in the data directory. Not thread-safe.
+ * Decides how many shards fit in a disk quota, so that the store rarely has to refuse a write. The origin normally
+ * assigns few enough; this covers a lowered quota, a wrong estimate and other files. Not thread-safe.
  */
 final class QuotaPolicy {
-    /** Room for compaction output and the write-ahead log, within a tenth and a half of the quota. */
-    private static final long RESERVE_BYTES = 400_000_000;
+    /** The store reserves about a tenth of the quota for compaction. */
+    private static final double MAX_SHARD_FILL = 0.85;
 
-    private static final double MAX_TOTAL_FILL = 0.95;
-
-    /** A fraction of the shards' budget. The gap keeps a shard from being downloaded and deleted repeatedly. */
-    private static final double MAX_FILL_TO_ADD = 0.85;
+    /** The gap to MAX_SHARD_FILL keeps a shard from being downloaded and deleted repeatedly. */
+    private static final double MAX_RESERVED_FILL = 0.97;
 
     /** The store needs time to erase a dropped shard. */
     private static final long DROP_INTERVAL_NANOS = SECONDS.toNanos(60);
@@ -22,33 +20,27 @@ final class QuotaPolicy {
     private static final long ADD_INTERVAL_NANOS = MINUTES.toNanos(10);
 
     private final long quotaBytes;
-    private final long shardBudgetBytes;
     private int shardLimit = Integer.MAX_VALUE;
     private long shardBytes;
-    private long previousUsedBytes = Long.MAX_VALUE;
     private long nextDropNanos;
     private long nextAddNanos;
 
     QuotaPolicy(long quotaBytes, long nowNanos) {
         this.quotaBytes = quotaBytes;
-        this.shardBudgetBytes = quotaBytes - Math.clamp(RESERVE_BYTES, quotaBytes / 10, quotaBytes / 2);
         this.nextDropNanos = nowNanos;
     }
 
     /**
      * Returns the most shards to hold.
      *
-     * @param usedBytes the size of all files in the data directory
+     * @param reservedBytes the size of all files in the data directory, plus the space that compactions can need
      */
-    int updateShardLimit(int ownedCount, long largestShardBytes, long usedBytes, long nowNanos) {
+    int updateShardLimit(int ownedCount, long largestShardBytes, long reservedBytes, long nowNanos) {
         if (ownedCount > 0) {
             shardBytes = largestShardBytes;
         }
-        long growthBytes = Math.max(0, usedBytes - previousUsedBytes);
-        previousUsedBytes = usedBytes;
-        long fittingCount = shardBudgetBytes / Math.max(1, shardBytes);
-        boolean growsQuickly = growthBytes > quotaBytes / 100;
-        if (usedBytes + growthBytes > MAX_TOTAL_FILL * quotaBytes && (growsQuickly || nowNanos - nextDropNanos >= 0)) {
+        long fittingCount = (long) (MAX_SHARD_FILL * quotaBytes) / Math.max(1, shardBytes);
+        if (reservedBytes > MAX_RESERVED_FILL * quotaBytes && nowNanos - nextDropNanos >= 0) {
             fittingCount = Math.min(fittingCount, Math.max(0, ownedCount - 1));
         }
         if (fittingCount < ownedCount) {
@@ -57,7 +49,7 @@ final class QuotaPolicy {
             nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
         } else if (shardLimit == ownedCount
                 && nowNanos - nextAddNanos >= 0
-                && usedBytes + shardBytes < MAX_FILL_TO_ADD * shardBudgetBytes) {
+                && reservedBytes + shardBytes < MAX_SHARD_FILL * quotaBytes) {
             shardLimit++;
             nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
         }

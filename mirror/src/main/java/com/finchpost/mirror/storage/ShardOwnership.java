@@ -3,12 +3,10 @@ package com.finchpost.mirror.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.finchpost.files.DiskUsage;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.mirror.repair.RepairService;
 import com.google.common.collect.Maps;
-import com.google.common.collect.Streams;
-import com.google.common.io.Files;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -46,11 +44,9 @@ public final class ShardOwnership {
         return repair.getProgress();
     }
 
-    /** Returns the size of all files in the data directory. One that is deleted meanwhile counts as empty. Thread-safe. */
+    /** Returns the size of all files in the data directory. Thread-safe. */
     public long measureDiskUsage() {
-        return Streams.stream(Files.fileTraverser().breadthFirst(dataDirectory.toFile()))
-                .mapToLong(File::length)
-                .sum();
+        return DiskUsage.measureBytes(dataDirectory);
     }
 
     Set<Integer> getOwnedShards() {
@@ -65,7 +61,8 @@ public final class ShardOwnership {
             bytesByShard = Maps.toMap(ownedShards, shard -> repair.estimateShardBytes(shardCount, shard));
             long largestShardBytes =
                     bytesByShard.values().stream().max(Long::compare).orElse(0L);
-            shardLimit = quotaPolicy.updateShardLimit(ownedShards.size(), largestShardBytes, measureDiskUsage(), now);
+            shardLimit =
+                    quotaPolicy.updateShardLimit(ownedShards.size(), largestShardBytes, repair.getReservedBytes(), now);
         }
         Set<Integer> selected = assignedShards.stream()
                 .filter(shard -> shard < newShardCount)

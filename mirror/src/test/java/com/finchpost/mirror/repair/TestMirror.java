@@ -44,7 +44,7 @@ public record TestMirror(
         PeerTable peers = new PeerTable(id, region, List.of(), List.of());
         HolderTable holders = new HolderTable(peers, replica, transport, runtime);
         RepairService repair =
-                new RepairService(replica, directory.resolve("store"), holders, transport, metrics, scrubPeriod);
+                new RepairService(replica, directory.resolve("store"), null, holders, transport, metrics, scrubPeriod);
         ReplicaEndpoints.registerMirror(
                 server.getHttpServer(),
                 runtime,

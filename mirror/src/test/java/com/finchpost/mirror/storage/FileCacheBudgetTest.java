@@ -2,7 +2,13 @@ package com.finchpost.mirror.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.store.DiskQuota;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -17,8 +23,20 @@ class FileCacheBudgetTest {
             1000,           , 1200, 0
             """)
     void budgetFollowsTheStoreOrTheSettingWithinTheQuota(
-            long storeBytes, @Nullable Long configuredBytes, @Nullable Long quotaBytes, long expectedBytes) {
-        assertThat(FileCacheBudget.computeBytes(storeBytes, configuredBytes, quotaBytes))
+            long storeBytes,
+            @Nullable Long configuredBytes,
+            @Nullable Long quotaBytes,
+            long expectedBytes,
+            @TempDir Path directory)
+            throws IOException {
+        for (String name : List.of("store", FileCacheBudget.FILE_NAME)) {
+            try (var sparseFile = new RandomAccessFile(directory.resolve(name).toFile(), "rw")) {
+                sparseFile.setLength(storeBytes);
+            }
+        }
+        DiskQuota quota = quotaBytes == null ? null : new DiskQuota(directory, quotaBytes);
+
+        assertThat(FileCacheBudget.computeBytes(storeBytes, configuredBytes, quota))
                 .isEqualTo(expectedBytes);
     }
 }

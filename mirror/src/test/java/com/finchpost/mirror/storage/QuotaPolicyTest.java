@@ -12,7 +12,7 @@ class QuotaPolicyTest {
     @Test
     void firstDownloadedShardLimitsTheOthersBeforeTheQuotaIsReached() {
         assertThat(policy.updateShardLimit(16, 10, 20, 0)).isGreaterThanOrEqualTo(16);
-        assertThat(policy.updateShardLimit(16, 120, 130, SECONDS.toNanos(1))).isEqualTo(4);
+        assertThat(policy.updateShardLimit(16, 120, 130, SECONDS.toNanos(1))).isEqualTo(7);
     }
 
     @Test
@@ -23,16 +23,9 @@ class QuotaPolicyTest {
     }
 
     @Test
-    void quickGrowthNearTheQuotaDoesNotWaitForTheDropInterval() {
-        assertThat(policy.updateShardLimit(4, 100, 900, 0)).isGreaterThanOrEqualTo(4);
-        assertThat(policy.updateShardLimit(4, 100, 930, SECONDS.toNanos(1))).isEqualTo(3);
-        assertThat(policy.updateShardLimit(3, 100, 960, SECONDS.toNanos(2))).isEqualTo(2);
-    }
-
-    @Test
     void shardReturnsOnlyWithAmpleRoom() {
         assertThat(policy.updateShardLimit(1, 100, 990, 0)).isZero();
-        assertThat(policy.updateShardLimit(0, 0, 550, MINUTES.toNanos(11))).isZero();
+        assertThat(policy.updateShardLimit(0, 0, 760, MINUTES.toNanos(11))).isZero();
         assertThat(policy.updateShardLimit(0, 0, 100, MINUTES.toNanos(12))).isEqualTo(1);
     }
 }
