@@ -112,6 +112,13 @@ it('a client without a region races every region and stores the fastest', async 
   assert.equal(restored.ownRegion, 'region-2');
 });
 
+it('a race between regions that takes 250 ms is neither hedged nor repeated', async () => {
+  const client = new SimulatedClient(40, 4);
+  await client.runSearch((node) => ({ delayMs: node.region === 'region-2' ? 250 : 600 }));
+  assert.equal(client.attempts.length, 8);
+  assert.equal(client.selector.ownRegion, 'region-2');
+});
+
 it('a preferred mirror that stops responding is beaten by a hedge and backed off', async () => {
   const client = new SimulatedClient(40, 4, 'region-1');
   const preferred = await client.runSearch(() => SUCCESS);

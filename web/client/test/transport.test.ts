@@ -1,5 +1,8 @@
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import type { RequestListener } from 'node:http';
+import { createSecureServer, type Http2ServerResponse, type Http2Session } from 'node:http2';
+import type { AddressInfo } from 'node:net';
 import { Readable } from 'node:stream';
 import { describe, it } from 'node:test';
 import { parseClientConfig } from '../src/index.js';
@@ -8,7 +11,9 @@ import { NodeConnection } from '../src/network/node-connection.js';
 import { createNodeFetch } from '../src/node.js';
 import { createAddress, FakeFleet } from './support/fake-fleet.js';
 import { startServer } from './support/fixtures.js';
+import { runCommand } from './support/test-cluster.js';
 import { createTrustRoot, getOnlineKey } from './support/test-network.js';
+import { waitUntil } from './support/wait.js';
 
 const { config } = new FakeFleet();
 
@@ -92,6 +97,37 @@ describe('the private-address rule', () => {
     );
   });
 });
+
+it(
+  'Node multiplexes requests on one connection, and an abort leaves the others running',
+  { timeout: 60_000 },
+  async (context) => {
+    const opensslArguments =
+      'req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=test -addext subjectAltName=IP:127.0.0.1';
+    const pem = await runCommand('openssl', opensslArguments.split(' '));
+    const responses: Http2ServerResponse[] = [];
+    const sessions: Http2Session[] = [];
+    const server = createSecureServer({ cert: pem, key: pem }, (_request, response) =>
+      responses.push(response),
+    );
+    await once(
+      server.on('session', (session) => sessions.push(session)).listen(0, '127.0.0.1'),
+      'listening',
+    );
+    context.after(() => [...sessions, server].forEach((resource) => resource.close()));
+    const url = `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+    const fetch = createNodeFetch({ ...config, ca_certificate: pem });
+    const controller = new AbortController();
+    const aborted = fetch(url, { signal: controller.signal });
+    const other = fetch(url, {});
+    await waitUntil(() => responses.length === 2);
+    controller.abort();
+    await assert.rejects(aborted);
+    for (const response of responses) response.end('body');
+    assert.equal(await (await other).text(), 'body');
+    assert.equal(sessions.length, 1);
+  },
+);
 
 describe('a configuration is refused by name for', () => {
   const cases: [string, object, RegExp][] = [

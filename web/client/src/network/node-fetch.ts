@@ -7,6 +7,8 @@ import { KEEP_ALIVE_MS } from '../selection/connection-tracker.js';
 import { isPrivateAddress } from './address-policy.js';
 import type { FetchFunction } from './node-connection.js';
 
+const MAX_CONCURRENT_STREAMS = 100;
+
 /**
  * A `fetch` for Node that honours `ca_certificate`, and refuses a directory entry whose host name
  * resolves to a private address. Only the origin is exempt, because volunteers control mirrors' names.
@@ -30,7 +32,9 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
     allowH2: true,
     // A pool would open a connection for each request that starts before ALPN has selected HTTP/2.
     factory: (origin, options) =>
-      String(origin).startsWith('https:') ? new Client(origin, options) : new Pool(origin, options),
+      String(origin).startsWith('https:')
+        ? new Client(origin, { ...options, pipelining: MAX_CONCURRENT_STREAMS })
+        : new Pool(origin, options),
     autoSelectFamily: true,
     connect: {
       secureContext: createSecureContext({ ca: config.ca_certificate ?? undefined }),

@@ -114,7 +114,9 @@ export class Search<T> {
       firstPreferred && selector.ownRegion ? width : Math.max(3, 2 * rotatingRegionCount),
     );
     this.#firstHedgeSize = Math.max(hasFailedOver ? REMOTE_HEDGE_SIZE : width, rotatingRegionCount);
-    this.#scheduleHedge(this.#getHedgeDelayMs(isConnected ? 2 : 4));
+    // The handshakes of a race between regions delay each other, and a browser cannot cancel them.
+    const coldFactor = rotatingRegionCount > 1 ? 6 : 4;
+    this.#scheduleHedge(this.#getHedgeDelayMs(isConnected && selector.ownRegion ? 2 : coldFactor));
     this.#scheduleOrigin(this.#mirrors.length === 0 ? 0 : this.#drawOriginDelayMs());
   }
 
@@ -279,7 +281,7 @@ export class Search<T> {
       }
       const responseMs = (progress.respondedMs ?? this.#elapsedMs) - progress.startedMs;
       const wasSlow =
-        this.#candidates.rotatingRegionCount > 1 && responseMs > this.#getHedgeDelayMs(4);
+        this.#candidates.rotatingRegionCount > 1 && responseMs > this.#getHedgeDelayMs(8);
       selector.recordWinner(winner, {
         responseMs,
         wasConnected: progress.wasConnected,
