@@ -31,7 +31,7 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
     keepAliveTimeout: KEEP_ALIVE_MS,
     allowH2: true,
     // A pool would open a connection for each request that starts before ALPN has selected HTTP/2.
-    factory: (origin, options) =>
+    factory: (origin, options: Client.Options) =>
       String(origin).startsWith('https:')
         ? new Client(origin, { ...options, pipelining: MAX_CONCURRENT_STREAMS })
         : new Pool(origin, options),
