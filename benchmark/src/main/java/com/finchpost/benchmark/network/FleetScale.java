@@ -2,14 +2,19 @@ package com.finchpost.benchmark.network;
 
 /** The default size of a fleet and its load. A larger one would measure the wait for a processor. */
 public record FleetScale(
-        int mirrorCount, double mirrorCoverage, long recordCount, double lookupsPerSecond, int editsPerSecond) {
+        int originCount,
+        int mirrorCount,
+        double mirrorCoverage,
+        long recordCount,
+        double lookupsPerSecond,
+        int editsPerSecond) {
     public static FleetScale selectScale(int processorCount) {
-        if (processorCount >= 16) {
-            return new FleetScale(160, 0.25, 30_000, 1000, 300);
+        if (processorCount >= 24) {
+            return new FleetScale(5, 160, 0.25, 30_000, 1000, 300);
         }
-        if (processorCount >= 8) {
-            return new FleetScale(80, 0.5, 20_000, 400, 150);
+        if (processorCount >= 12) {
+            return new FleetScale(5, 80, 0.5, 20_000, 400, 150);
         }
-        return processorCount >= 4 ? new FleetScale(48, 1, 10_000, 200, 40) : new FleetScale(32, 1, 5_000, 100, 10);
+        return processorCount >= 4 ? new FleetScale(5, 32, 1, 5_000, 100, 20) : new FleetScale(1, 24, 1, 5_000, 60, 10);
     }
 }

@@ -35,7 +35,7 @@ public record FleetSettings(
 
     /** With few processors, the optimising compilers of all nodes would still occupy them after the warm-up. */
     private static final List<String> JVM_OPTIONS =
-            PROCESSOR_COUNT < 16 ? List.of("-XX:TieredStopAtLevel=1") : List.of();
+            PROCESSOR_COUNT < 12 ? List.of("-XX:TieredStopAtLevel=1") : List.of();
 
     static final int MAX_MIRRORS_PER_PROCESS = 50;
 

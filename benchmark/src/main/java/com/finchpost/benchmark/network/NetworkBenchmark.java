@@ -58,11 +58,14 @@ public final class NetworkBenchmark {
 
     static void putPeer(Figures figures, LoadReport report, String peerName, LoadReport peer) {
         double peerP99 = peer.getTotal().computeWaitMillis(99, ClientClass.values());
+        // A peer whose lookups failed gives no ratio, rather than a ratio of 0.
+        double ratio = Double.isFinite(peerP99)
+                ? report.getTotal().computeWaitMillis(99, ClientClass.values()) / peerP99
+                : Double.NaN;
         figures.putRounded(peerName + "_p50_ms", peer.getTotal().computeWaitMillis(50, ClientClass.values()))
                 .putRounded(peerName + "_p99_ms", peerP99)
                 .putRounded(
                         peerName + "_bytes_per_lookup", peer.getTotal().computePerLookup(LoadCounter.BYTES_RECEIVED))
-                .putRounded(
-                        "p99_vs_" + peerName, report.getTotal().computeWaitMillis(99, ClientClass.values()) / peerP99);
+                .putRounded("p99_vs_" + peerName, ratio);
     }
 }

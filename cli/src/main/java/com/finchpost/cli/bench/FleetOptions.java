@@ -24,8 +24,8 @@ final class FleetOptions {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
 
-    @Option(names = "--origins", description = "Origin nodes, each in another region.")
-    private int originCount = 5;
+    @Option(names = "--origins", description = "Origin nodes, each in another region." + SCALED_DEFAULT)
+    private @Nullable Integer originCount;
 
     @Option(names = "--mirrors", description = "Mirrors, offline ones included." + SCALED_DEFAULT)
     private @Nullable Integer mirrorCount;
@@ -81,7 +81,7 @@ final class FleetOptions {
         FleetScale scale = FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
         double lookupsPerSecond = requireNonNullElse(rate, scale.lookupsPerSecond());
         return new FleetSettings(
-                originCount,
+                requireNonNullElse(originCount, scale.originCount()),
                 requireNonNullElse(mirrorCount, scale.mirrorCount()),
                 regionCount,
                 requireNonNullElse(mirrorCoverage, scale.mirrorCoverage()),
