@@ -74,3 +74,47 @@ large differences mean anything:
 
 What remains: at 400 lookups/s the same set-up served 162/s, so goodput no longer falls as load rises. But most
 lookups still fail by timeout, not by a quick refusal.
+
+## An overloaded origin
+
+Every mirror is silent, and three origin nodes have 1 Mbit/s each for 150 lookups/s
+([failover.md](failover.md#every-mirror-gone)). One run each on a busy machine; outcomes are those of the last 25 s.
+Every run signed 1.0 versions/s and acknowledged every edit.
+
+| Change | Origin attempts, whole run | Served | `Retry-After` | No response | Failures with `Retry-After` |
+|---|---|---|---|---|---|
+| None | 22,393 | 845 | 4,268 | 16,228 | 21% |
+| Clients back off after any failure, and keep a busy node's connection | 7,122 | 879 | 2,637 | 3,036 | 46% |
+| Also: a connected client tries another node only every 10 s | 5,834 | 833 | 2,481 | 1,894 | 57% |
+| Also: handshakes get 25% of the uplink, not 5% | 5,741 | 772 | 3,172 | 1,190 | 73% |
+| **Handshakes get 50%** | 6,061 | 684 | 4,581 | 317 | 94% |
+
+A `Retry-After` needs a handshake, so it competes with answers: the last row serves 18% fewer lookups than the third.
+Origin nodes use it because the design asks for an explicit refusal.
+Mirrors keep 5%, since their clients have other mirrors. No share can answer an unlimited rate of connections.
+
+The client had also closed a connection first if its last response was a 503, and kept those of silent mirrors.
+
+## Shedding that sustained an overload
+
+On one-core machines, a fleet of young JVMs stayed for 5 s at 2.2 attempts and 0.75 handshakes per lookup, against
+the usual 1.2 and 0.25. Each shed lookup, closed connection and hedge sent a client to a new handshake.
+
+`scripts/simulate-selection cpu` reproduces this with real clients. The mirror is a model: a FIFO queue in which a
+handshake costs 4 requests and a refusal 0.5; both ratios are assumptions. At 4 ms per request, the present
+client's traffic needs about 84% of the processors before any hedge, and at 5 ms about 105%. Origin nodes are unlimited,
+so their share is what the mirrors failed to serve. One run each:
+
+| Change, cumulative | 4 ms: p99; origin share | 5 ms: origin share |
+|---|---|---|
+| Release 0.1.0 | 3,613 ms; 90% | |
+| The fifth schedule, and a cold client asks 1 mirror | 3,624 ms; 87% | 96% |
+| Mirrors shed after 200 ms of queueing, not 50 | 5,215 ms; 36% | 90% |
+| The first hedge is 1 mirror, not 2 | 2,065 ms; 3.4% | 86% |
+| A loser's wait raises `latency` | 902 ms; 0.04% | 86% |
+| Only the permit's holder sends blackout hedges; only rejected answers are replaced without budget | 904 ms; 0.1% | 84% |
+| A connection closed before TLS counts as busy | 347 ms; 0.01% | 10% |
+
+With all the client's changes, shedding after 50 ms gives a p99 of 786 ms instead of 342. The average of the winners
+had hidden the overload from the client: a hedge that won on a new connection counted for a third of its time,
+and so kept the hedge delay short.

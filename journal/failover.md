@@ -71,7 +71,8 @@ the last mirror was lost:
 The origin signed 1.0 versions/s and acknowledged every edit, with a p99 of 1.0 s. **Only a quarter of the
 failed attempts received a `Retry-After`.** We attribute the rest to the server's rule of closing new
 connections before TLS, but did not count them by cause. A client does not defer an origin node after such a
-close, so 150 lookups/s became about 1,250 origin attempts/s, time requests included. Deferring it is untried.
+close, so 150 lookups/s became about 1,250 origin attempts/s, time requests included. The fixes are in
+[admission-control.md](admission-control.md#an-overloaded-origin).
 
 ## One honest mirror among 1,400
 
@@ -80,6 +81,64 @@ With 140 liars, the benchmark stalled during start-up. It ran 50 mirrors per pro
 synchronisations timed out. The process count now follows the running mirrors, which gives 3 JVMs, and the
 run ends in about 3 minutes on the same processors. The number of liars hardly changes the search: its
 median was 33 s with 7 and 34 s with 140.
+
+## A fifth schedule, from a simulation
+
+At 1,400 mirrors a lost region had a p99 of 4.6 s, with its load hosts saturated. To separate the policy from
+that limit, `scripts/simulate-selection` runs unmodified Java clients, with real proofs, in virtual time.
+Its steady state had 0.22 handshakes per lookup, where the real benchmark had 0.24.
+
+**The wrong guess was that a large region keeps its clients longer.** With unlimited CPU, schedule 4 already
+answered 99.7% of first lookups within 1 s, at 175 mirrors per region. The fault was its cost: 11 connection
+attempts and 3.6 handshakes per client, repeated by each concurrent lookup, and a scan of all 1,400 mirrors
+for each distant candidate.
+
+Each row adds one change; one run of 2,000 restarted clients each. "First" is each client's first lookup
+after the loss. "10 s" is the reference traffic of those clients, at 1.3 lookups/s each.
+
+| Change | First: over 1 s; connects; handshakes | 10 s: p99; connects and handshakes per lookup | Every mirror lost, 10 s: p50; p99 |
+|---|---|---|---|
+| Schedule 4 | 0.3%; 11.1; 3.6 | 792; 2.17, 0.79 | 1,510; 3,622 |
+| Concurrent searches draw the same mirrors; origin connections are reused | 0.1%; 11.0; 3.6 | 797; 1.91, 0.67 | 1,463; 3,452 |
+| A winner in another region restarts `latency`; the origin's answers do not count | 0.4%; 11.1; 3.6 | 800; 1.87, 0.68 | 779; 3,447 |
+| A nearby hedge first, then 3 distant mirrors; the origin after 7 | 1.9%; 9.1; 2.5 | 863; 1.81, 0.58 | 555; 3,616 |
+| A cold client asks 1 mirror | 2.1%; 8.1; 2.4 | 874; 1.65, 0.52 | 558; 3,621 |
+| The time search's hedge delay starts with the answer | 2.2%; 8.1; 2.4 | 868; 1.66, 0.53 | 558; 3,640 |
+| The first hedge is 1 mirror | 2.2%; 7.1; 2.4 | 844; 1.58, 0.52 | 548; 3,493 |
+| A loser's wait raises `latency` | 2.2%; 7.1; 2.4 | 850; 1.60, 0.54 | 551; 3,487 |
+| Only the permit's holder sends blackout hedges | 2.2%; 7.1; 2.4 | 886; 1.52, 0.53 | 541; 2,038 |
+
+- We traded 2% of first lookups, which now take 1.2 s, for a third fewer handshakes. A region is an eighth of
+  the traffic, so 8% would be allowed. Two distant mirrors would fail for 7.8%, which leaves no margin.
+- The early origin request did nothing for the p99 until the last row. Concurrent lookups had divided the
+  retry budget, so none of them completed both blackout hedges.
+- The origin answered at most 0.1% of the lost region's lookups, an eighth of the allowed share.
+- The time search's change has no gain here. We kept it because a proof from a distant mirror otherwise arrives
+  within about 20 ms of its hedge, and the model has no CPU delay to exceed that.
+
+## Lagging mirrors
+
+A frozen mirror's answers are acceptable for 300 s, and it answers fast, so its clients stayed and missed takedowns.
+But every root also ages when the origin stops, so age alone must not cost much.
+
+| Option | Cost while the origin is stopped |
+|---|---|
+| Reject roots older than some seconds | Lookups fail, against promise 6 |
+| Hold the answer, and ask a second mirror | A browser makes few lookups, so nearly each would be sent twice; uplinks are at 20 of 40 Mbit/s |
+| **Compare roots in the background** | One small request per client every 20 to 40 s, at most; no wait |
+
+Only the last was built. Its price is that the lookup which notices the lag still returns the old version. A root
+that is only slightly newer does not raise the floor: when the origin stops, a liar may be alone in holding
+the last version, and the comparisons would lead every client to it.
+
+## The TypeScript client
+
+Measuring it against a real cluster found three faults that its virtual-time tests could not:
+
+- Node used HTTP/1.1, so a lookup and its time request needed a connection each: 34 per new client, and 23 with HTTP/2.
+- undici then sent one request at a time, until `pipelining` was raised.
+- It had Java's threshold for a slow race, but applied it to a response instead of a handshake. Most new clients
+  therefore raced again, which showed as one new connection per warm lookup.
 
 ## Rejected without building
 

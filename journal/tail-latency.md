@@ -30,7 +30,28 @@ on a steep part of the distribution, so a difference of 20 ms means nothing.
 - **Racing on a cold connection gained nothing here**, against our expectation, and costs 8% of the bytes
   and 40% of the handshakes. In this benchmark a preferred mirror almost never fails between two lookups.
   A real client returns after hours, when its mirror is offline with a probability of up to 20%: 2% of all
-  lookups would wait for a hedge. We kept the race on that calculation, which is not measured.
+  lookups would wait for a hedge. The race is therefore kept only for a client that has had no answer for 15 minutes.
+
+## The cold race, simulated
+
+`scripts/simulate-selection steady` ([failover.md](failover.md#a-fifth-schedule-from-a-simulation)), about 100,000
+lookups per row. Runs of nearly equal policies differ by 10 ms.
+
+| Change, cumulative | p99 | Over 240 ms | Connects per lookup | Handshakes per lookup | Over 240 ms, of clients that return after an hour |
+|---|---|---|---|---|---|
+| Release 0.1.0 | 192 | 0.91% | 0.55 | 0.220 | 6.2% |
+| Hedge when a handshake is overdue, not when the response is | 176 | 0.78% | 0.52 | 0.217 | 3.7% |
+| Ask 1 mirror if one answered in the last 15 minutes | 194 | 0.84% | 0.44 | 0.136 | 4.0% |
+| The [overload rules](admission-control.md#shedding-that-sustained-an-overload) | 201 | 0.86% | 0.44 | 0.135 | 4.4% |
+
+So the steady p99 did not improve: the second racer had also hidden slow holders, which was worth about 20 ms in this
+model and nothing in the real run above. We prefer 38% fewer handshakes, because CPU queueing sets the tail on one-core
+mirrors. `--cold-race 2` restores the race. **The benchmark's cold clients all had an answer seconds earlier**, so real
+traffic, in which many return later, saves less.
+
+The 240 ms step cannot be lowered by the client. The nonce can leave only after TCP and TLS (60 ms), and must reach
+a distant origin node and return (180 ms). Skipping the proof when the device's clock agrees with the root would let
+a slow clock accept a frozen mirror.
 
 ## What the first distributions showed
 

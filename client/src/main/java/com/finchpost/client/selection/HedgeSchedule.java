@@ -62,7 +62,7 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
     abstract int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered);
 
     /** Returns whether another mirror is asked at once, after a mirror's {@code failure}. */
-    abstract boolean takeReplacement(long nowMillis, AttemptException failure);
+    abstract boolean takeReplacement(AttemptException failure);
 
     /** Returns whether an origin request that is due may start. */
     abstract boolean allowsOrigin(boolean originIsPending);

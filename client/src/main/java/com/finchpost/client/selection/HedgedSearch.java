@@ -242,7 +242,7 @@ public final class HedgedSearch<R> {
         if (purpose == Purpose.LOOKUP || failure.provesMisbehavior() || !isMirror) {
             selector.recordFailure(node, failure);
         }
-        if (isMirror && completedPassCount == 0 && hedges.takeReplacement(getElapsedMillis(), failure)) {
+        if (isMirror && completedPassCount == 0 && hedges.takeReplacement(failure)) {
             candidates.takeReplacement(node).forEach(this::startAttempt);
         }
         if (pending.getCount() == 0 && candidates.isExhausted()) {

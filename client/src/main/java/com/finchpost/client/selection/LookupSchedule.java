@@ -101,7 +101,7 @@ final class LookupSchedule extends HedgeSchedule {
     }
 
     @Override
-    boolean takeReplacement(long nowMillis, AttemptException failure) {
+    boolean takeReplacement(AttemptException failure) {
         if (failure.isBusy()) {
             return ++busyCount < CONGESTED_BUSY_COUNT && context.retryBudget.withdrawAttempts(1) > 0;
         }

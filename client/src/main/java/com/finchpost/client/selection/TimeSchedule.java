@@ -25,7 +25,7 @@ final class TimeSchedule extends HedgeSchedule {
     }
 
     @Override
-    boolean takeReplacement(long nowMillis, AttemptException failure) {
+    boolean takeReplacement(AttemptException failure) {
         return hasAnswer && !failure.isBusy();
     }
 
