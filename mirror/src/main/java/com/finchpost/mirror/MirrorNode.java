@@ -13,6 +13,7 @@ import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.mirror.storage.StoreSink;
 import com.finchpost.mirror.sync.Synchronizer;
 import com.finchpost.mirror.sync.TrustChainStore;
+import com.finchpost.mirror.time.ProvenClock;
 import com.finchpost.mirror.time.TimeRelay;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
@@ -35,10 +36,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A running mirror. It starts with no version and serves nothing until a peer supplies a current manifest, so whatever a
- * crash or an old backup left on disk is only material for repair. Thread-safe.
+ * A running mirror. It catches up from a peer before it answers, so whatever a crash or an old backup left on disk
+ * is only material for repair. Without any peer, it serves its saved root while that is fresh. Thread-safe.
  */
 public final class MirrorNode implements AutoCloseable {
     /** Leaves time to close the store within the usual 10 s between SIGTERM and SIGKILL. */
@@ -62,7 +65,8 @@ public final class MirrorNode implements AutoCloseable {
                 config.resolvePath("peers.json"), config.id(), config.region(), config.mirrors(), config.origins());
         PeerTable peers = directory.getPeerTable();
 
-        replica = new Replica(List.of(trustRoot), runtime.getClock());
+        var clock = new ProvenClock(runtime.getClock());
+        replica = new Replica(List.of(trustRoot), clock);
         var trustStore = new TrustChainStore(config.resolvePath("trust.json"), trustRoot, replica::addTrustRoot);
         var holders = new HolderTable(peers, replica, transport, runtime);
         resources.register(holders::close);
@@ -80,12 +84,21 @@ public final class MirrorNode implements AutoCloseable {
                 () -> FileCacheBudget.computeBytes(
                         repair.getDiskUsageBytes(), config.diskCacheBytes(), config.createDiskQuota()),
                 runtime));
+        var timeRelay = new TimeRelay(peers, holders, replica, transport, runtime, server.getMetrics());
+        long clockCheckMillis = ProvenClock.CHECK_INTERVAL.toMillis();
+        Future<?> clockCheck = runtime.getScheduler()
+                .scheduleWithFixedDelay(
+                        () -> clock.requestProofIfDue(replica, timeRelay),
+                        clockCheckMillis,
+                        clockCheckMillis,
+                        TimeUnit.MILLISECONDS);
+        resources.register(() -> clockCheck.cancel(false));
         ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
                 replica,
                 new TieredCache(config.cacheBytes(), fileCache),
-                new TimeRelay(peers, holders, replica, transport, runtime, server.getMetrics()),
+                timeRelay,
                 new Forwarder(holders, transport, runtime, server.getMetrics()),
                 repair::getReadyShards);
 

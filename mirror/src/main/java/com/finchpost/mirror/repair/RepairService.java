@@ -64,6 +64,7 @@ public final class RepairService implements AutoCloseable {
     private final AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread;
+    private final Thread saverThread;
 
     /** Opened by the first resynchronisation, whose header gives the number of buckets. */
     private volatile @Nullable StoreWriter writer;
@@ -106,7 +107,8 @@ public final class RepairService implements AutoCloseable {
         this.holders = holders;
         this.scrubPeriod = scrubPeriod;
         runner = new RepairRunner(transport, metrics);
-        resynchronizer = new Resynchronizer(replica, holders, runner);
+        VersionFile versionFile = new VersionFile(storeDirectory.resolveSibling(VersionFile.FILE_NAME));
+        resynchronizer = new Resynchronizer(replica, holders, runner, versionFile);
 
         thread = Thread.ofVirtual().name("repair").unstarted(this::runRepairLoop);
 
@@ -114,6 +116,9 @@ public final class RepairService implements AutoCloseable {
                 "finchpost_repair_remaining_buckets",
                 "Owned buckets that await repair.",
                 () -> getProgress().remainingBucketCount());
+        saverThread = Thread.ofVirtual()
+                .name("version-saver")
+                .start(new VersionSaver(versionFile, replica, this::tryPublishSavedVersion));
     }
 
     /**
@@ -206,12 +211,22 @@ public final class RepairService implements AutoCloseable {
         synchronized (this) {
             closed = true;
         }
+        saverThread.interrupt();
+        Uninterruptibles.joinUninterruptibly(saverThread);
         StoreWriter opened = writer;
         if (opened != null) {
             thread.interrupt();
             Uninterruptibles.joinUninterruptibly(thread);
             opened.close();
         }
+    }
+
+    private synchronized boolean tryPublishSavedVersion(VersionHeader header, TopTree topTree) throws IOException {
+        if (writer != null) {
+            return false;
+        }
+        openWriter(header.bucketBits()).restartAtVersion(header, topTree);
+        return true;
     }
 
     private synchronized StoreWriter openWriter(int bucketBits) throws IOException {

@@ -26,24 +26,23 @@ final class Resynchronizer {
     private final Replica replica;
     private final HolderTable holders;
     private final RepairRunner runner;
+    private final VersionFile versionFile;
 
     // Kept from a failed attempt for the next one.
     private @Nullable TopTree partialTopTree;
     private @Nullable TopTreeSources sources;
 
-    Resynchronizer(Replica replica, HolderTable holders, RepairRunner runner) {
+    Resynchronizer(Replica replica, HolderTable holders, RepairRunner runner, VersionFile versionFile) {
         this.replica = replica;
         this.holders = holders;
         this.runner = runner;
+        this.versionFile = versionFile;
     }
 
     /** Stores the directory of {@code header}, and returns its top tree. */
     TopTree fetchVersion(VersionHeader header, StoreWriter writer) throws IOException, InterruptedException {
-        PublishedVersion latest = replica.getLatest();
-        TopTreeJob topTreeJob = new TopTreeJob(
-                header,
-                Objects.requireNonNullElse(
-                        partialTopTree, latest != null ? latest.topTree() : writer.getStoredTree(TreeId.DATA)));
+        TopTreeJob topTreeJob =
+                new TopTreeJob(header, Objects.requireNonNullElseGet(partialTopTree, () -> loadBaseTree(writer)));
         try {
             completeJob(topTreeJob, header);
             completeJob(
@@ -58,6 +57,16 @@ final class Resynchronizer {
         partialTopTree = null;
         sources = null;
         return topTreeJob.getTopTree();
+    }
+
+    private TopTree loadBaseTree(StoreWriter writer) {
+        PublishedVersion latest = replica.getLatest();
+        if (latest != null) {
+            return latest.topTree();
+        }
+        TopTree stored = writer.getStoredTree(TreeId.DATA);
+        VersionFile.SavedVersion saved = versionFile.readVersion();
+        return saved != null && saved.topTree().getBucketBits() == stored.getBucketBits() ? saved.topTree() : stored;
     }
 
     private void completeJob(RepairJob job, VersionHeader header) throws IOException, InterruptedException {

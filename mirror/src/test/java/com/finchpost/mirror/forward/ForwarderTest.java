@@ -10,7 +10,9 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
@@ -58,6 +60,22 @@ class ForwarderTest extends FleetTestBase {
 
         assertThat(honest).allMatch(holder -> holder.server().countRequests(SectionHandler.PATH) > 0);
         assertThat(liar.server().countRequests(SectionHandler.PATH)).isLessThan(COMPANY_COUNT / 5);
+    }
+
+    @Test
+    void holderWithoutTheNewestRootSuppliesThatVersionWhileTheOriginIsDown() throws Exception {
+        TestMirror holder = startHolder("holder", "europe");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        List<Mutation> delta = List.of(TestOrigin.createPut(SCORE_KEY, "5"));
+        SignedRoot root = origin.publishVersion(TreeId.DATA, delta);
+        var topTree = origin.getReplica().getLatest().topTree();
+        holder.repair().applyVersion(root.header(), topTree, delta, List.of());
+        mirror.repair().applyVersion(root.header(), topTree, List.of(), List.of());
+        origin.getServer().close();
+
+        mirror.replica().activate(root);
+
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("5@" + root.getVersion());
     }
 
     @Test

@@ -59,6 +59,41 @@ class RepairServiceTest extends FleetTestBase {
     }
 
     @Test
+    void restartedPartialMirrorDoesNotFetchTheTopTreeAgain() throws Exception {
+        stopAfterSavingVersion(startMirror("partial", "europe", List.of()));
+
+        assertThat(startMirror("partial", "europe", List.of())
+                        .repair()
+                        .getProgress()
+                        .transferredBytes())
+                .isZero();
+    }
+
+    @Test
+    void restartedMirrorWithoutAnyPeerServesItsSavedFreshRoot() throws Exception {
+        stopAfterSavingVersion(startHolder("mirror", "europe"));
+        origin.getServer().close();
+
+        TestMirror mirror = addMirror("mirror", "europe", ALL_SHARDS);
+
+        await().atMost(TIMEOUT).until(() -> mirror.replica().getActive() != null);
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");
+    }
+
+    @Test
+    void unreadyHolderSuppliesTheBucketsThatItHas() throws Exception {
+        TestMirror partial = startHolder("partial", "europe");
+        origin.getServer().setFault(TestServer.Fault.WITHHOLD);
+        sealVersion(TestOrigin.createRecords(20, 1, 100, random), false);
+        await().atMost(TIMEOUT)
+                .until(() -> partial.repair().getReadyShards().shards().isEmpty());
+
+        TestMirror mirror = startMirror("new", "europe", ALL_SHARDS);
+
+        await().atMost(TIMEOUT).until(() -> mirror.repair().getProgress().transferredBytes() > 2_000_000);
+    }
+
+    @Test
     void faultyPeersDoNotPreventRepairFromOneHonestPeer() throws Exception {
         Map<TestServer.Fault, TestMirror> sources = new EnumMap<>(TestServer.Fault.class);
         for (TestServer.Fault fault : TestServer.Fault.values()) {
@@ -179,6 +214,12 @@ class RepairServiceTest extends FleetTestBase {
 
         assertThat(startHolder("mirror", "europe").repair().getProgress().transferredBytes())
                 .isGreaterThan(3_000_000);
+    }
+
+    private void stopAfterSavingVersion(TestMirror mirror) {
+        await().atMost(TIMEOUT)
+                .until(() -> Files.exists(mirror.storeDirectory().resolveSibling(VersionFile.FILE_NAME)));
+        stopMirror(mirror);
     }
 
     /** Reopening a store moves its write-ahead log into table files. */

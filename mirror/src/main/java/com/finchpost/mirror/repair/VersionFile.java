@@ -1,0 +1,139 @@
+package com.finchpost.mirror.repair;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.store.TopTree;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The last served root and its top tree: all bucket hashes, followed by each later version's changes. It is never
+ * fsynced, because the tree is checked against the root when it is read. One thread writes; any may read.
+ */
+final class VersionFile {
+    static final String FILE_NAME = "top-tree";
+
+    private static final Logger LOG = LoggerFactory.getLogger(VersionFile.class);
+    private static final int FORMAT = 1;
+    private static final int HEADER_BYTES = 2;
+
+    /** The file is rewritten after this many appended bytes: every 12 minutes at 300 edits/s. */
+    private static final long MAX_APPENDED_BYTES = 8L << 20;
+
+    /** {@code root}'s signature is unverified. */
+    record SavedVersion(SignedRoot root, TopTree topTree) {}
+
+    private final Path file;
+    private @Nullable TopTree writtenTree;
+    private long appendedBytes;
+
+    VersionFile(Path file) {
+        this.file = file;
+    }
+
+    /** Returns the last completely written version, or null if the file is missing or damaged. */
+    @Nullable
+    SavedVersion readVersion() {
+        try {
+            return decodeVersion(Files.readAllBytes(file));
+        } catch (NoSuchFileException _) {
+            return null;
+        } catch (IOException | VerificationException e) {
+            LOG.warn("Ignoring {}; the top tree will be downloaded again: {}", file, e.getMessage());
+            return null;
+        }
+    }
+
+    void writeVersion(SignedRoot root, TopTree topTree) throws IOException {
+        TopTree base = writtenTree;
+        // After a failure, the file may end in a partial record.
+        writtenTree = null;
+        if (base == null || appendedBytes > MAX_APPENDED_BYTES) {
+            rewriteFile(root, topTree);
+            appendedBytes = 0;
+        } else {
+            byte[] record = encodeRecord(root, base, topTree);
+            Files.write(file, record, APPEND);
+            appendedBytes += record.length;
+        }
+        writtenTree = topTree;
+    }
+
+    private void rewriteFile(SignedRoot root, TopTree topTree) throws IOException {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        try {
+            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
+                output.write(FORMAT);
+                output.write(topTree.getBucketBits());
+                for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
+                    output.write(topTree.getBucketHash(bucketIndex).toByteArray());
+                }
+                output.write(encodeRecord(root, topTree, topTree));
+            }
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private static byte[] encodeRecord(SignedRoot root, TopTree base, TopTree topTree) {
+        int[] changedBuckets = topTree.findDifferingBuckets(base, 0, topTree.getBucketCount());
+        ByteWriter writer = new ByteWriter().writeVarint(changedBuckets.length);
+        for (int bucketIndex : changedBuckets) {
+            writer.writeVarint(bucketIndex).writeHash(topTree.getBucketHash(bucketIndex));
+        }
+        return writer.writeU16Prefixed(root.getEncoded()).toByteArray();
+    }
+
+    private static SavedVersion decodeVersion(byte[] content) throws VerificationException {
+        ByteReader reader = new ByteReader(content);
+        reader.expectFormat("version file", FORMAT);
+        int bucketBits = reader.readVarint(Limits.MAX_BUCKET_BITS);
+        reader.skipBytes(Hash.BYTES << bucketBits);
+        SignedRoot root = applyRecord(reader, bucketBits, content);
+        try {
+            while (reader.getRemaining() > 0) {
+                root = applyRecord(reader, bucketBits, content);
+            }
+        } catch (VerificationException e) {
+            LOG.debug("The record after version {} is incomplete: {}", root.getVersion(), e.getMessage());
+        }
+        TopTree topTree = TopTree.build(bucketBits, bucketIndex -> Hash.read(content, computeOffset(bucketIndex)));
+        if (!topTree.getRootHash().equals(root.header().dataRoot())) {
+            throw VerificationException.badProof("bucket hashes do not match the root of version " + root.getVersion());
+        }
+        return new SavedVersion(root, topTree);
+    }
+
+    /** Overwrites the bucket hashes at the start of {@code content}, if the whole record can be read. */
+    private static SignedRoot applyRecord(ByteReader reader, int bucketBits, byte[] content)
+            throws VerificationException {
+        Map<Integer, Hash> changes = new HashMap<>();
+        for (int remaining = reader.readVarint(1 << bucketBits); remaining > 0; remaining--) {
+            changes.put(reader.readVarint((1 << bucketBits) - 1), reader.readHash());
+        }
+        SignedRoot root = SignedRoot.decode(reader.readU16Prefixed().array());
+        changes.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex)));
+        return root;
+    }
+
+    private static int computeOffset(int bucketIndex) {
+        return HEADER_BYTES + bucketIndex * Hash.BYTES;
+    }
+}
