@@ -74,11 +74,36 @@ each and only 9% of the lookups succeeded. Two earlier runs hit the limit of 20,
 - On 1,400 separate JVMs, mirrors dropped 160 redundant links a second in all. We attribute this to
   searches for single late versions, and the search now starts after 1.5 s. The gain is not measured.
 
+## The delay at 1,400 mirrors
+
+On separate machines, a version was stored 1.5 s after its timestamp on average, and later than 2 s in 10% of cases. That
+overstates the misses, because the root delay starts at the commit and not at the timestamp. We expected the shard meshes to be the
+cause, but they are only three or four hops deep. The manifest was: to save requests, only a mirror's three cross-shard links announced
+it, and a slot's holder asked a distant origin node for its delta only after the manifest had crossed that mesh.
+
+`experiments/mesh-delay/model.py` models the time from the origin's announcement. These are not measurements.
+
+| Design | Mean | p99 | Cost |
+|---|---|---|---|
+| Before | 983 ms | 1,332 ms | |
+| All eight links announce manifests | 799 ms | 1,104 ms | Up to five more requests a second |
+| The origin pushes slot payloads; a delta waits for its manifest | 681 ms | 1,015 ms | |
+| **Both** | **566 ms** | **833 ms** | |
+| Both, and one slot per shard carries the global payload | 443 ms | 697 ms | About one more copy from the origin |
+| Both, and all six do | 329 ms | 557 ms | About seven more copies |
+
+The last row exceeds the origin's budget, and a 0.1.0 origin node would not grant either. One run of the chosen design, with 160 mirrors of
+one shard and 40 edits/s at a load average above 100, measured a mean of 0.55 s from the timestamp, 96% within 1 s, all within
+2 s, 7.1 copies from the origin, 1.007 copies per mirror and 16 sync requests a second.
+
 ## Restarts
 
-A mirror saves no version and no top tree; each start takes the repair path. That costs a partial mirror
-up to 32 MB per restart. In exchange, no crash can leave a version number that disagrees with the data,
-commits need no fsync, and the path for a day offline is exercised constantly.
+At first a mirror saved no version and no top tree, so that no crash could leave a version number that disagrees with the data. That
+cost a partial mirror up to 44 MB per restart, and a mirror without a peer served nothing. It now saves both, but as a
+claim that is checked on reading, in a file apart from the store. Commits still need no fsync, and each start still takes the repair path.
+
+Updating the hashes in place was rejected: 300 random writes a second would dirty most pages of the 32 MB file between two
+write-backs. The saved root is served only if no peer shows any manifest, because a mirror that can catch up must do so first.
 
 ## Disk quota
 

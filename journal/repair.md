@@ -122,3 +122,30 @@ time or the origin's share of bytes at 1,400 mirrors.
 
 Passing on part of a bucket would let large buckets use the pipeline too. It was not built: a partial copy
 cannot prove its records against the current bucket hash.
+
+## From a pipeline to an exchange
+
+Reading the pipeline's code gave three reasons for its half rate; we did not measure them separately. Four parallel steps left gaps, so a
+successor often asked for buckets that its predecessor lacked, and backed off. Each 2 s time slice ended by waiting for its slowest step.
+And a shard's 70 holders formed a chain of 35 hops or more, mostly between regions, in which every large bucket stopped the flow once per hop.
+
+Holders now start steps at random buckets, and ask a neighbour what it lacks before they claim any. The origin feeds one holder per region.
+`experiments/seeding/run-shard` has 16 holders of the shard with the largest company; one copy at the uplink rate takes 18 s.
+
+| Sources | Load average | Last holder ready | Copies from the origin |
+|---|---|---|---|
+| Pipeline | 112 at the start | 109 s | 2.7 |
+| Exchange | 47 rising to 112 | 88 s | 5.0 |
+| Exchange, with a profiler | 119 at the start | 111 s | 5.9 |
+| Exchange | 15 to 29 | 42 s | 5.5 |
+
+The first three runs measured the machine, so they show no gain, and 16 holders do not have the pipeline's depth. In the last, every holder
+received 32 of 40 Mbit/s until the largest buckets remained. Those took the last 17 s in the region without an origin node, one step per round trip.
+
+**The largest buckets come from the origin.** Eight holders that share one uplink for a 30 MB bucket need 50 s, and whole copies that double
+need three generations. We also designed unverified transfers from a partial copy, checked by a second request to a complete one. Two
+sequential round trips per step would have been no faster. So the origin pays, once per fleet.
+
+**Wrong guess: compaction.** It is half of the CPU time when one mirror fills 1M records, but with one shard of 2M records
+all native threads outside the JVM took under 4%. The JIT compilers took 30%, serving others 17% (zstd 11%), the event loops 20%, and verifying and storing 11%.
+We left compaction alone, apart from its [lower priority](small-mirror.md).

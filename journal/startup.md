@@ -20,8 +20,8 @@ average of 45 to 150.
 ## Rejected, and wrong guesses
 
 - **A cache for `mirror run`.** It saves a fifth of the time to the first answer and of the warm-up CPU, but
-  adds 51 MiB of RSS, and a mirror with 1/16 of 60M records already has 491 MiB. It remains available through
-  `FINCHPOST_JAVA_OPTIONS`. Origin nodes and test clusters use it.
+  adds 51 MiB of RSS, and a mirror with 1/16 of 60M records already has 491 MiB. Later measurements under fleet load
+  reversed this, with a smaller cache: see [small-mirror.md](small-mirror.md).
 - **A cache for `--help`.** It is slower, 0.98 s against 0.66 s, because the JVM loads all 7,000 cached classes.
 - **The cache was expected to remove most of the start-up.** It saves parsing and linking, but static
   initialisers still run: Jackson, the TLS providers and foreign-function linking. It also left out picocli's
