@@ -31,9 +31,10 @@ public final class GeneratorCost {
         ClientConfig config = cluster.getClientConfig();
         var network = NetworkProfile.of(config.withNodes(config.origins(), listAliases(config.mirrors())));
         ChannelCustomizer linkDelay = cluster.getTopology().createLinkDelay("region-0");
-        var clients = new VerifyingClientFactory(network, EventLoops.create(), _ -> linkDelay, (_, _) -> {});
+        EventLoops eventLoops = EventLoops.create();
+        var clients = new VerifyingClientFactory(network, eventLoops, _ -> linkDelay, (_, _) -> {});
         LoadSchedule schedule = LoadSchedule.startNow(30, WINDOW_COUNT * WINDOW_SECONDS);
-        LoadResult result = ReadLoad.run(dataset, traffic, schedule, clients, 0);
+        LoadResult result = ReadLoad.run(dataset, traffic, schedule, clients, eventLoops, 0);
         for (int index = 0; index < WINDOW_COUNT; index++) {
             long fromSecond = schedule.getFirstMeasuredSecond() + index * WINDOW_SECONDS;
             LoadReport report = new LoadReport(List.of(result), fromSecond, fromSecond + WINDOW_SECONDS);

@@ -52,7 +52,7 @@ final class CentralApi implements SimulatedClient.Factory, Closeable {
     private final int regionCount;
     private final Path directory = Files.createTempDirectory("finchpost-central-");
     private final NodeRuntime runtime = NodeRuntime.create(Fleet.createEventLoops());
-    private final EventLoops clientEventLoops = Fleet.createEventLoops();
+    final EventLoops clientEventLoops = Fleet.createEventLoops();
     private final HttpServer server;
     private final ClientTls clientTls;
     private final NodeAddress address;

@@ -118,7 +118,8 @@ final class Fleet implements Closeable {
                 new FutureTask<>(() -> writeEdits(settings.dataset(), schedule, settings.editsPerSecond()));
         Thread.startVirtualThread(writes);
         long editCount = countWrittenEdits() + WriteLoad.countEdits(schedule, settings.editsPerSecond());
-        LoadResult reads = ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, editCount);
+        LoadResult reads =
+                ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, eventLoops, editCount);
         writeResults.add(writes.get());
         return createValidReport(
                 Stream.concat(Stream.of(reads), writeResults.stream()).toList());

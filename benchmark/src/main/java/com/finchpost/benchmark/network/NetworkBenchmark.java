@@ -52,6 +52,7 @@ public final class NetworkBenchmark {
                     settings.traffic(),
                     LoadSchedule.startNow(settings.warmupSeconds() / 3, settings.durationSeconds()),
                     api,
+                    api.clientEventLoops,
                     0)));
         }
     }

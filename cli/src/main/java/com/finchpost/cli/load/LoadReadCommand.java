@@ -56,7 +56,8 @@ final class LoadReadCommand implements Callable<Integer> {
         try (OutputStream output = options.openOutput();
                 EventLoops eventLoops = EventLoops.create()) {
             var clients = new VerifyingClientFactory(network, eventLoops, _ -> ChannelCustomizer.NONE, (_, _) -> {});
-            ReadLoad.run(dataset, traffic, schedule, clients, editLimit).writeTo(output);
+            ReadLoad.run(dataset, traffic, schedule, clients, eventLoops, editLimit)
+                    .writeTo(output);
         }
         return 0;
     }

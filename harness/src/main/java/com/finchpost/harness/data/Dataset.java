@@ -99,7 +99,7 @@ public record Dataset(long seed, long recordCount) {
      */
     public Edit getEdit(long editIndex) {
         RandomGenerator random = createRandom(Field.EDIT, editIndex);
-        int rank = findRank(random.nextLong(recordCount));
+        int rank = drawEditedRank(random);
         String company = getCompany(rank);
         int reviewIndex = random.nextInt(Math.max(1, getReviewCount(rank)));
         int percentile = random.nextInt(100);
@@ -115,6 +115,15 @@ public record Dataset(long seed, long recordCount) {
                 percentile < 92
                         ? Operation.ofPut(company, key, formatReview(random, reviewIndex))
                         : Operation.ofDelete(company, key));
+    }
+
+    /** Returns the company rank of {@link #getEdit} without generating its value. */
+    public int getEditedRank(long editIndex) {
+        return drawEditedRank(createRandom(Field.EDIT, editIndex));
+    }
+
+    private int drawEditedRank(RandomGenerator random) {
+        return findRank(random.nextLong(recordCount));
     }
 
     private long countRecordsBefore(int rank) {

@@ -4,6 +4,7 @@ import com.finchpost.client.CompanyPage;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.check.AnswerLog;
 import com.finchpost.protocol.Limits;
+import com.finchpost.transport.EventLoops;
 import com.google.common.math.LongMath;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReadLoad {
     /** Ends every lookup, so it also limits the backlog to the arrivals of 10 s. */
     private static final long DEADLINE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** An arrival that the generator delays for longer fails, because starting it would only prolong the overload. */
+    private static final long MAX_ARRIVAL_DELAY_NANOS = Duration.ofSeconds(9).toNanos();
 
     private static final double RAMP_SHARE_OF_WARMUP = 0.7;
     private static final double INITIAL_RATE_SHARE = 0.01;
@@ -61,6 +65,7 @@ public final class ReadLoad {
     /**
      * Blocks until the schedule and its last lookup have ended.
      *
+     * @param eventLoops those of the clients
      * @param editLimit a bound above the index of every edit that is ever written to the network
      */
     public static LoadResult run(
@@ -68,6 +73,7 @@ public final class ReadLoad {
             ReadTraffic traffic,
             LoadSchedule schedule,
             SimulatedClient.Factory clients,
+            EventLoops eventLoops,
             long editLimit)
             throws IOException, InterruptedException {
         ReadLoad load = new ReadLoad(dataset, traffic, schedule);
@@ -75,12 +81,14 @@ public final class ReadLoad {
                 var monitor =
                         new GeneratorMonitor(load.recorder, InstantSource.system(), load::measureArrivalDelayNanos)) {
             monitor.start();
-            load.finishedLookups.acquire(load.scheduleLookups(population));
+            load.finishedLookups.acquire(load.scheduleLookups(
+                    population, new ArrivalThrottle(traffic.lookupsPerSecond(), eventLoops.getGroup())));
         }
         return LoadResult.ofReads(dataset, load.recorder, load.answers.compact(dataset, editLimit));
     }
 
-    private int scheduleLookups(ClientPopulation population) throws IOException, InterruptedException {
+    private int scheduleLookups(ClientPopulation population, ArrivalThrottle throttle)
+            throws IOException, InterruptedException {
         int lookupCount = 0;
         // A generator that starts late joins the warm-up in progress.
         double firstOffsetSeconds =
@@ -95,7 +103,7 @@ public final class ReadLoad {
             double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
             // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
-            if (measureArrivalDelayNanos() > DEADLINE_NANOS) {
+            if (!throttle.awaitAdmission(scheduledNanos + MAX_ARRIVAL_DELAY_NANOS)) {
                 recorder.getSecond(schedule.startSecond() + (long) offsetSeconds)
                         .recordFailure(drawClientClass(false));
             } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {

@@ -36,6 +36,7 @@ class ReadLoadTest {
                     ReadTraffic.ofReference(150, 10),
                     LoadSchedule.startNow(0, 3),
                     (_, _) -> client,
+                    eventLoops,
                     0);
 
             assertThat(new LoadReport(List.of(result)).getTotal().countLookups(ClientClass.values()))

@@ -56,8 +56,7 @@ public final class AnswerChecker {
             Dataset dataset, List<WrittenEdit> edits, Outcome outcome) {
         return edits.stream()
                 .filter(edit -> edit.outcome() == outcome)
-                .collect(Collectors.groupingBy(
-                        edit -> dataset.getEdit(edit.editIndex()).companyRank()));
+                .collect(Collectors.groupingBy(edit -> dataset.getEditedRank(edit.editIndex())));
     }
 
     private static Stream<String> checkCompany(

@@ -33,7 +33,7 @@ public final class AnswerLog {
     public StoredAnswers compact(Dataset dataset, long editLimit) {
         Set<Integer> editedRanks = LongStream.range(0, editLimit)
                 .parallel()
-                .mapToObj(editIndex -> dataset.getEdit(editIndex).companyRank())
+                .mapToObj(dataset::getEditedRank)
                 .collect(Collectors.toSet());
         Map<Integer, Integer> importedDigests = new ConcurrentHashMap<>();
         return StoredAnswers.of(
