@@ -2,7 +2,7 @@ package com.finchpost.benchmark.network;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.NetworkProfile;
@@ -73,7 +73,7 @@ public final class RepairBenchmark {
         this.probe = fleet.cluster.getProbe();
     }
 
-    /** {@code offlineSeconds} is the real duration of the outage. The twin is tested only if its root expires in it. */
+    /** {@code offlineSeconds} is the real duration of the outage. The twin is tested last, if its root has expired. */
     public static BenchmarkResult run(FleetSettings settings, int offlineSeconds)
             throws IOException, InterruptedException, ExecutionException {
         checkArgument(offlineSeconds >= 1, "offline time is %s s; expected at least 1", offlineSeconds);
@@ -95,6 +95,7 @@ public final class RepairBenchmark {
         ClusterNode twin = honest.getLast();
         List<ClusterNode> returning = honest.subList(0, (int) (RETURNING_SHARE * settings.mirrorCount()));
         fleet.cluster.setBehavior(List.of(twin.id()), Behavior.FREEZE);
+        long frozenNanos = System.nanoTime();
         fleet.cluster.killNodes(ClusterNode.listIds(returning));
         long warmupEditCount = (long) settings.warmupSeconds() * settings.editsPerSecond();
         int backlogRate = (int) Math.max(
@@ -136,7 +137,7 @@ public final class RepairBenchmark {
                                         .sum())
                 .putRounded("origin_repair_share", (readOriginBytes() - originBytesBefore) / transferredBytes)
                 .putRounded("origin_seeding_share", seedingOriginBytes / seedingBytes);
-        if (SECONDS.toMillis(offlineSeconds) >= Limits.MAX_ROOT_AGE_MILLIS) {
+        if (NANOSECONDS.toMillis(System.nanoTime() - frozenNanos) > Limits.MAX_ROOT_AGE_MILLIS) {
             figures.putCount("twin_rejections", countTwinRejections(twin, Duration.ZERO, minFreshVersion))
                     .putCount(
                             "twin_rejections_slow_clock",
