@@ -9,6 +9,7 @@ import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -116,6 +117,37 @@ class CrashRecoveryTest {
             case DURING_TWO_FLUSHES -> assertThat(commitCount).isIn(BURST_START, BURST_END, BURST_END + 1);
             case AFTER_SYNC, AFTER_CHECKPOINT -> assertThat(commitCount).isEqualTo(BURST_END);
             case AFTER_LOGGED_COMMIT -> assertThat(commitCount).isEqualTo(BURST_END + 1);
+        }
+    }
+
+    /** Halts while a flush is on its way to a write error. */
+    static final class FailingFlushProcess {
+        public static void main(String[] arguments) throws IOException, InterruptedException {
+            MerkleStore store = MerkleStore.open(Path.of(arguments[0]), StoreOptions.forOrigin(BUCKET_BITS));
+            IntStream.range(0, BURST_START).forEach(_ -> commitNextBatch(store));
+            // Opening a named pipe blocks the flush until a reader appears, and syncing it then fails.
+            String pipes = "$(seq -f %06g.sst 1 60)";
+            File directory = new File(arguments[0]);
+            new ProcessBuilder("sh", "-c", "mkfifo " + pipes)
+                    .directory(directory)
+                    .start()
+                    .waitFor();
+            commitInBackground(store, 1).join();
+            new ProcessBuilder("sh", "-c", "sleep 2; for pipe in " + pipes + "; do sleep 20 <>$pipe & done")
+                    .directory(directory)
+                    .start();
+            Runtime.getRuntime().halt(0);
+        }
+    }
+
+    @Test
+    void processExitsAlthoughAFlushFailsWhileItHalts() throws Exception {
+        Process process = startProcess(FailingFlushProcess.class, "");
+        try {
+            assertThat(process.waitFor(Duration.ofMinutes(1))).isTrue();
+            assertThat(process.exitValue()).isZero();
+        } finally {
+            process.destroyForcibly();
         }
     }
 

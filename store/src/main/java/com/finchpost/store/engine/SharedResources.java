@@ -16,7 +16,6 @@ import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
-import org.slf4j.LoggerFactory;
 
 /**
  * Native objects that all stores of a process share, as they share RocksDB's background threads. Native memory is
@@ -45,14 +44,13 @@ final class SharedResources {
     static final WriteOptions UNLOGGED_WRITE = new WriteOptions().setDisableWAL(true);
     static final WriteOptions SYNCED_WRITE = new WriteOptions().setSync(true);
 
-    /** Replaces one LOG file and file descriptor per store. */
-    static final Logger LOGGER = new Logger(InfoLogLevel.ERROR_LEVEL) {
+    /**
+     * Replaces one LOG file and file descriptor per store; a background error is reported by the next write. The level
+     * keeps background threads from calling into the JVM, which blocks once it halts, while process exit joins them.
+     */
+    static final Logger LOGGER = new Logger(InfoLogLevel.HEADER_LEVEL) {
         @Override
-        protected void log(InfoLogLevel level, String message) {
-            if (level != InfoLogLevel.HEADER_LEVEL) {
-                LoggerFactory.getLogger(Engine.class).warn("RocksDB: {}", message);
-            }
-        }
+        protected void log(InfoLogLevel level, String message) {}
     };
 
     private SharedResources() {}
