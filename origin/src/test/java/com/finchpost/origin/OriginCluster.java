@@ -55,7 +55,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Real origin nodes in this JVM, each with its own sockets and directory. */
-final class OriginCluster implements AutoCloseable {
+public final class OriginCluster implements AutoCloseable {
     static final String NETWORK_ID = TestSpecs.NETWORK_ID;
     static final String COMPANY = "shop.example";
     static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -65,15 +65,15 @@ final class OriginCluster implements AutoCloseable {
             {"company": "shop.example", "key": "review/1", "value": "imported"}
             """;
 
-    final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
+    public final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
     final HttpTransport transport = runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
-    final NetworkFiles files;
-    final AdminConfig adminConfig;
-    final AdminClient admin;
-    final Map<String, OriginNode> nodes = new ConcurrentHashMap<>();
+    public final NetworkFiles files;
+    public final AdminConfig adminConfig;
+    public final AdminClient admin;
+    public final Map<String, OriginNode> nodes = new ConcurrentHashMap<>();
 
     /** Opens the network in {@code directory} without starting a node. */
-    OriginCluster(Path directory) throws IOException {
+    public OriginCluster(Path directory) throws IOException {
         files = new NetworkFiles(directory);
         adminConfig = JsonFiles.readFile(files.getAdminConfigFile(), AdminConfig.class);
         admin = new AdminClient(adminConfig);
@@ -83,7 +83,7 @@ final class OriginCluster implements AutoCloseable {
         return start(directory, createSpec(nodeCount, SETTINGS, true));
     }
 
-    static OriginCluster start(Path directory, NetworkSpec spec) throws IOException {
+    public static OriginCluster start(Path directory, NetworkSpec spec) throws IOException {
         NetworkCreator.createNetwork(spec, directory, new ByteArrayInputStream(RECORDS.getBytes(UTF_8)), _ -> {});
         return new OriginCluster(directory).startNodes(spec);
     }
@@ -99,7 +99,7 @@ final class OriginCluster implements AutoCloseable {
         return TestSpecs.createNodeSpec(id, null);
     }
 
-    OriginCluster startNodes(NetworkSpec spec) throws IOException {
+    public OriginCluster startNodes(NetworkSpec spec) throws IOException {
         for (NodeSpec node : spec.origins()) {
             startNode(node.id());
         }
@@ -107,7 +107,7 @@ final class OriginCluster implements AutoCloseable {
         return this;
     }
 
-    void startNode(String id) throws IOException {
+    public void startNode(String id) throws IOException {
         startNode(id, Duration.ZERO);
     }
 
@@ -116,7 +116,7 @@ final class OriginCluster implements AutoCloseable {
                 id, OriginNode.start(readConfig(id), runtime.withClock(Clock.offset(Clock.systemUTC(), clockOffset))));
     }
 
-    void stopNode(String id) throws IOException {
+    public void stopNode(String id) throws IOException {
         nodes.remove(id).close();
     }
 
@@ -131,7 +131,7 @@ final class OriginCluster implements AutoCloseable {
                                 node -> assertThat(node.getStatus().problem()).isNull()));
     }
 
-    String findNode(boolean leader) {
+    public String findNode(boolean leader) {
         return await().atMost(TIMEOUT)
                 .until(
                         () -> nodes.keySet().stream()
@@ -212,11 +212,15 @@ final class OriginCluster implements AutoCloseable {
         return TrustChain.decode(sendGet(id, "/v1/trust?after=1").body());
     }
 
-    @Override
-    public void close() throws IOException {
+    public void stopNodes() throws IOException {
         for (String id : List.copyOf(nodes.keySet())) {
             stopNode(id);
         }
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopNodes();
         admin.close();
         runtime.close();
         for (Path child : MoreFiles.listFiles(files.directory())) {

@@ -5,20 +5,14 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.client.FinchpostClient;
-import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
-import com.finchpost.origin.OriginNode;
+import com.finchpost.origin.OriginCluster;
 import com.finchpost.origin.TestSpecs;
-import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeSpec;
-import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.setup.KeyFiles;
-import com.finchpost.origin.setup.NetworkCreator;
-import com.finchpost.origin.setup.NetworkFiles;
-import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
@@ -27,7 +21,6 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.EventLoops;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,8 +51,7 @@ class PrivateAddressTest {
     private Path directory;
 
     private HttpServer listener;
-    private NetworkFiles files;
-    private OriginNode origin;
+    private OriginCluster origin;
 
     PrivateAddressTest(boolean allowPrivateAddresses) {
         this.allowPrivateAddresses = allowPrivateAddresses;
@@ -75,11 +67,9 @@ class PrivateAddressTest {
     @Test
     void originAuditConnectsOnlyIfAllowed() throws Exception {
         startNetwork(200);
-        try (AdminClient admin = new AdminClient(readAdminConfig())) {
-            await().atMost(TIMEOUT)
-                    .untilAsserted(() -> assertThat(admin.fetchOverview().mirrors())
-                            .allMatch(mirror -> mirror.entry().status() == DirectoryEntry.Status.OFFLINE));
-        }
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(origin.admin.fetchOverview().mirrors())
+                        .allMatch(mirror -> mirror.entry().status() == DirectoryEntry.Status.OFFLINE));
         assertConnectedOnlyIfAllowed();
     }
 
@@ -102,7 +92,7 @@ class PrivateAddressTest {
     @Test
     void dashboardConnectsOnlyIfAllowed() throws Exception {
         startNetwork(0);
-        try (NetworkMonitor monitor = new NetworkMonitor(readAdminConfig())) {
+        try (NetworkMonitor monitor = new NetworkMonitor(origin.adminConfig)) {
             monitor.startPolling();
             await().atMost(TIMEOUT).until(() -> monitor.buildSnapshot().survey() != null);
         }
@@ -113,7 +103,7 @@ class PrivateAddressTest {
     void spreadCommandConnectsOnlyIfAllowed() throws Exception {
         startNetwork(0);
         CommandResult.runSuccessfully(
-                "review", "spread", "--config", files.getAdminConfigFile(), "--wait", TIMEOUT.toSeconds(), 1);
+                "review", "spread", "--config", origin.files.getAdminConfigFile(), "--wait", TIMEOUT.toSeconds(), 1);
         assertConnectedOnlyIfAllowed();
     }
 
@@ -145,14 +135,8 @@ class PrivateAddressTest {
         List<DirectoryEntry> mirrors = List.of(createEntry(SigningKey.generate("listener")), createEntry(PEER_KEY));
         NetworkSpec spec = TestSpecs.createNetworkSpec(
                 List.of(node), mirrors, allowPrivateAddresses, new OriginSettings(50, 100, auditIntervalMillis, null));
-        files = new NetworkFiles(directory.resolve("network"));
-        NetworkCreator.createNetwork(spec, files.directory(), InputStream.nullInputStream(), _ -> {});
-        origin = OriginNode.start(
-                OriginConfig.readFile(files.getNodeFiles(node.id()).getConfigFile()), runtime);
-        await().atMost(TIMEOUT).until(() -> origin.getStatus().problem() == null);
-        try (AdminClient admin = new AdminClient(readAdminConfig())) {
-            return admin.fetchOverview().toClientConfig();
-        }
+        origin = OriginCluster.start(directory.resolve("network"), spec);
+        return origin.admin.fetchOverview().toClientConfig();
     }
 
     private DirectoryEntry createEntry(SigningKey key) {
@@ -167,9 +151,5 @@ class PrivateAddressTest {
                 id,
                 1,
                 List.of(0));
-    }
-
-    private AdminConfig readAdminConfig() throws IOException {
-        return JsonFiles.readFile(files.getAdminConfigFile(), AdminConfig.class);
     }
 }

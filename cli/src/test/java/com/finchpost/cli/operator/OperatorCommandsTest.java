@@ -9,14 +9,14 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.mirror.MirrorNode;
-import com.finchpost.origin.OriginNode;
+import com.finchpost.origin.OriginCluster;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.TestSpecs;
+import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.setup.KeyFiles;
-import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
@@ -33,9 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -54,7 +52,8 @@ class OperatorCommandsTest {
             " --offline-key @network/offline/offline-1.key --offline-key @network/offline/offline-2.key";
 
     private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
-    private final Map<String, OriginNode> origins = new ConcurrentHashMap<>();
+    private NetworkSpec spec;
+    private OriginCluster origins;
 
     private MirrorNode mirror;
 
@@ -79,15 +78,14 @@ class OperatorCommandsTest {
                 IntStream.range(0, 16).boxed().toList());
         List<NodeSpec> nodes =
                 Stream.of("a", "b", "c").map(this::createNodeSpec).toList();
-        JsonFiles.writeFile(
-                directory.resolve("network.json"),
-                TestSpecs.createNetworkSpec(nodes, List.of(entry), true, new OriginSettings(100, 1_000, 1_000, null)));
+        spec = TestSpecs.createNetworkSpec(nodes, List.of(entry), true, new OriginSettings(100, 1_000, 1_000, null));
+        JsonFiles.writeFile(directory.resolve("network.json"), spec);
         Files.writeString(directory.resolve("records.jsonl"), """
                 {"company": "shop.example", "key": "score", "value": "4.5"}
                 {"company": "shop.example", "key": "review/10", "value": "defamatory"}
                 """);
         runCommand("network create --spec @network.json --directory @network --import @records.jsonl");
-        startOrigins("network", "a", "b", "c");
+        origins = new OriginCluster(directory.resolve("network")).startNodes(spec);
 
         ClientConfig client = JsonFiles.readFile(directory.resolve("network/client.json"), ClientConfig.class);
         JsonFiles.writeFile(directory.resolve("mirror-only.json"), client.withNodes(List.of(), client.mirrors()));
@@ -107,7 +105,7 @@ class OperatorCommandsTest {
     @AfterEach
     void stopNetwork() throws IOException {
         mirror.close(Duration.ZERO);
-        stopOrigins();
+        origins.stopNodes();
         runtime.close();
     }
 
@@ -164,16 +162,16 @@ class OperatorCommandsTest {
         });
         try {
             for (String id : List.of("a", "b", "c")) {
-                OriginStatus before = origins.get(id).getStatus();
-                origins.remove(id).close();
+                OriginStatus before = origins.nodes.get(id).getStatus();
+                origins.stopNode(id);
                 if (before.leader()) {
-                    assertThat(origins.values())
+                    assertThat(origins.nodes.values())
                             .as("an election began before the leader stopped")
                             .anyMatch(node ->
                                     node.getStatus().log().term() > before.log().term());
                 }
                 runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
-                startOrigins("network", id);
+                origins.startNode(id);
                 await().atMost(TIMEOUT)
                         .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
             }
@@ -194,7 +192,7 @@ class OperatorCommandsTest {
         assertThat(lookupOnMirror()).contains("defamatory");
         long takedownVersion = parseVersion(runCommand("review takedown shop.example 10" + ADMIN));
         await().atMost(TIMEOUT).until(() -> mirror.getReplica().getLatestVersion() >= takedownVersion);
-        stopOrigins();
+        origins.stopNodes();
 
         String onlineVerifier =
                 runCommand("keys generate --name online-3 --output @online.key").strip();
@@ -207,7 +205,8 @@ class OperatorCommandsTest {
         runCommand("keys sign --offline-key @network/offline/offline-3.key @next.trust");
         runCommand(restore);
         long lastOldVersion = mirror.getReplica().getLatestVersion();
-        startOrigins("restored", "a", "b", "c");
+        origins.close();
+        origins = new OriginCluster(directory.resolve("restored")).startNodes(spec);
         await().atMost(TIMEOUT)
                 .until(() -> executeCommand("origin status --config @restored/admin.json")
                                 .exitCode()
@@ -224,7 +223,7 @@ class OperatorCommandsTest {
     @Test
     void restoreWithoutAReachableMirrorNeedsConsentToDataLoss() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
-        stopOrigins();
+        origins.stopNodes();
         mirror.close(Duration.ZERO);
         String restore = "restore --backup @backup --spec @network.json --directory @restored" + OFFLINE_KEYS;
 
@@ -234,32 +233,29 @@ class OperatorCommandsTest {
 
     @Test
     void replacementForTheLeaderFormsAMajorityWithOneOldNode() throws Exception {
-        String leader = origins.keySet().stream()
-                .filter(id -> origins.get(id).getStatus().leader())
-                .findFirst()
-                .orElseThrow();
+        String leader = origins.findNode(true);
         JsonFiles.writeFile(directory.resolve("d.json"), createNodeSpec("d"));
         Future<String> replacement = runtime.getExecutor()
                 .submit(() -> runCommand("origin replace --directory @network --node @d.json " + leader + ADMIN));
         await().atMost(TIMEOUT).until(() -> Files.exists(directory.resolve("network/d/origin.json")));
-        startOrigins("network", "d");
+        origins.startNode("d");
         assertThat(replacement.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).contains("Replaced " + leader + " with d");
-        origins.remove(leader).close();
+        origins.stopNode(leader);
         await().atMost(TIMEOUT)
                 .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
 
         String stoppedId = leader.equals("a") ? "b" : "a";
         OriginConfig stopped = OriginConfig.readFile(directory.resolve("network", stoppedId, "origin.json"));
         await().atMost(TIMEOUT).until(() -> Files.exists(stopped.getFiles().getMembersFile()));
-        origins.remove(stoppedId).close();
+        origins.stopNode(stoppedId);
         awaitSpread(runCommand("review takedown shop.example 10" + ADMIN));
         assertThat(lookupOnMirror()).contains("4.5").doesNotContain("defamatory");
 
         DurableFiles.deleteRecursively(stopped.getFiles().getDataDirectory());
         assertThat(stopped.toLogConfig().members())
                 .extracting(Member::id)
-                .containsExactlyInAnyOrderElementsOf(Sets.union(origins.keySet(), Set.of(stoppedId)));
-        startOrigins("network", stoppedId);
+                .containsExactlyInAnyOrderElementsOf(Sets.union(origins.nodes.keySet(), Set.of(stoppedId)));
+        origins.startNode(stoppedId);
         await().atMost(TIMEOUT)
                 .until(() -> executeCommand("origin status" + ADMIN).exitCode() == 0);
     }
@@ -298,24 +294,6 @@ class OperatorCommandsTest {
                 .setErr(new PrintWriter(output))
                 .execute(arguments);
         return new Execution(exitCode, output.toString());
-    }
-
-    private void startOrigins(String networkDirectory, String... ids) throws IOException {
-        for (String id : ids) {
-            origins.put(
-                    id,
-                    OriginNode.start(
-                            OriginConfig.readFile(new NetworkFiles(directory.resolve(networkDirectory))
-                                    .getNodeFiles(id)
-                                    .getConfigFile()),
-                            runtime));
-        }
-    }
-
-    private void stopOrigins() throws IOException {
-        for (String id : List.copyOf(origins.keySet())) {
-            origins.remove(id).close();
-        }
     }
 
     private NodeSpec createNodeSpec(String id) {
