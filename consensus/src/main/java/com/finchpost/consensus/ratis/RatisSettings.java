@@ -62,6 +62,8 @@ public final class RatisSettings {
     private static void configureSizes(RaftProperties properties) {
         Log.Appender.setBufferByteLimit(properties, SegmentFile.MAX_RECORD_SIZE);
         Log.setWriteBufferSize(properties, SizeInBytes.valueOf(SegmentFile.MAX_RECORD_SIZE.getSize() + 8));
+        // Ratis preallocates by writing zeros. Those beyond the current entry reach the disk with its fsync.
+        Log.setPreallocatedSize(properties, SizeInBytes.valueOf("64KB"));
         RaftServerConfigKeys.Write.setByteLimit(properties, SizeInBytes.valueOf("256MB"));
     }
 
