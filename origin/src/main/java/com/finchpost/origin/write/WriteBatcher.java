@@ -23,6 +23,9 @@ final class WriteBatcher {
 
     private static final int MAX_CONCURRENT_APPENDS = 4;
 
+    /** An append lasts until its entry is applied. This many full entries keep replication busy during a seal. */
+    private static final int MAX_CONCURRENT_FULL_APPENDS = 16;
+
     private final ReplicatedLog log;
     private final Executor executor;
 
@@ -31,6 +34,9 @@ final class WriteBatcher {
 
     @GuardedBy("this")
     private int appendCount;
+
+    @GuardedBy("this")
+    private long queuedBytes;
 
     private record Submission(
             String tokenHash,
@@ -54,7 +60,8 @@ final class WriteBatcher {
                 new CompletableFuture<>());
         synchronized (this) {
             queue.add(submission);
-            if (appendCount < MAX_CONCURRENT_APPENDS) {
+            queuedBytes += submission.byteCount();
+            if (appendCount < getAppendLimit()) {
                 appendCount++;
                 executor.execute(this::appendNextBatch);
             }
@@ -95,7 +102,7 @@ final class WriteBatcher {
     private synchronized List<Submission> takeBatch() {
         List<Submission> batch = new ArrayList<>();
         int byteCount = 0;
-        for (Iterator<Submission> waiting = queue.iterator(); waiting.hasNext(); ) {
+        for (Iterator<Submission> waiting = queue.iterator(); waiting.hasNext() && appendCount <= getAppendLimit(); ) {
             Submission next = waiting.next();
             if (batch.isEmpty()
                     || (next.tokenHash().equals(batch.getFirst().tokenHash())
@@ -105,9 +112,15 @@ final class WriteBatcher {
                 waiting.remove();
             }
         }
+        queuedBytes -= byteCount;
         if (batch.isEmpty()) {
             appendCount--;
         }
         return batch;
+    }
+
+    @GuardedBy("this")
+    private int getAppendLimit() {
+        return queuedBytes >= TARGET_ENTRY_BYTES ? MAX_CONCURRENT_FULL_APPENDS : MAX_CONCURRENT_APPENDS;
     }
 }
