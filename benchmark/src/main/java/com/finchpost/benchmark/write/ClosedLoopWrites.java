@@ -44,6 +44,7 @@ public record ClosedLoopWrites(int writerCount, int transactionCount, int transa
         writeAll(target, edits.subList(0, edits.size() / 4));
         ResourceUsage start = ResourceUsage.read();
         List<Long> endNanos = writeAll(target, measured);
+        target.waitForFollowers();
         ResourceUsage.read().recordFigures(start, measured.size(), recorder);
         int lastCount = endNanos.size() / 3;
         if (lastCount > 0) {

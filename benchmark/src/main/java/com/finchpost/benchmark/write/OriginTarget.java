@@ -6,11 +6,15 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.QueryResult;
 import com.finchpost.client.write.WriteClient;
+import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.cluster.Polling;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.proof.KeyRange;
@@ -79,6 +83,21 @@ final class OriginTarget implements WriteTarget {
         for (WriteResult result : writer.writeTransactions(transactions)) {
             checkState(result.outcome() == WriteResult.Outcome.ACKNOWLEDGED, "write failed: %s", result);
             acknowledgedVersion.accumulateAndGet(requireNonNull(result.version()), Math::max);
+        }
+    }
+
+    @Override
+    public void waitForFollowers() throws IOException {
+        for (ClusterNode node : cluster.getOrigins()) {
+            Polling.waitUntil(
+                    node.id() + " to sign the last write",
+                    Duration.ofMinutes(5),
+                    () -> cluster.getProbe()
+                            .fetchPath(node, OriginStatus.PATH)
+                            .join()
+                            .filter(body ->
+                                    Json.decode(body, OriginStatus.class).signedVersion() >= acknowledgedVersion.get())
+                            .isPresent());
         }
     }
 

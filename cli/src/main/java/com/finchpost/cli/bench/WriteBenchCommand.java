@@ -55,7 +55,9 @@ public final class WriteBenchCommand extends PrintingCommand implements Callable
             split = ",",
             paramLabel = "OPTION",
             description = "JVM options of each origin node.")
-    private String[] originJvmOptions = {"-Xms8g", "-Xmx8g"};
+    private String[] originJvmOptions = {
+        "-Xms8g", "-Xmx8g", "-Xmn5g", "-XX:+UseTransparentHugePages", "-XX:ParallelGCThreads=10"
+    };
 
     @Option(
             names = "--etcd-load",
