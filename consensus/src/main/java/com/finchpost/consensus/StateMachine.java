@@ -28,6 +28,11 @@ public interface StateMachine {
      */
     LogPosition makeDurable() throws IOException;
 
+    /** Like {@link #makeDurable}, but may return an earlier position so as not to delay the next entry. */
+    default LogPosition advanceDurablePosition() throws IOException {
+        return makeDurable();
+    }
+
     /** Creates {@code directory} with a copy of the state that is no older than the last {@link #makeDurable}. */
     void createCheckpoint(Path directory) throws IOException;
 

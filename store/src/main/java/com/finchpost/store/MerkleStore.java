@@ -102,6 +102,14 @@ public final class MerkleStore implements AutoCloseable {
         }
     }
 
+    /** Waits until {@link #openSnapshot} shows every commit that has started, or throws the failure of one. */
+    public void waitForBackgroundCommit() {
+        BackgroundCommit commit = backgroundCommit;
+        if (commit != null) {
+            commit.write().waitForCompletion();
+        }
+    }
+
     /** Makes all commits that {@link #openSnapshot} shows survive power loss. */
     public void sync() {
         state.engine().getWriter().syncWrites();
@@ -109,10 +117,7 @@ public final class MerkleStore implements AutoCloseable {
 
     /** Writes a durable copy that {@link #open} accepts, using hard links. The directory must not exist yet. */
     public void createCheckpoint(Path checkpointDirectory) {
-        BackgroundCommit commit = backgroundCommit;
-        if (commit != null) {
-            commit.write().waitForCompletion();
-        }
+        waitForBackgroundCommit();
         state.engine().getWriter().createCheckpoint(checkpointDirectory);
     }
 
@@ -128,7 +133,8 @@ public final class MerkleStore implements AutoCloseable {
 
     /** Estimates the disk bytes of the data buckets {@code [fromBucket, toBucket)}. */
     public long estimateDiskBytes(int fromBucket, int toBucket) {
-        return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket);
+        return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket)
+                + ((state.engine().getBlobBytes() * (toBucket - fromBucket)) >> options.bucketBits());
     }
 
     /**

@@ -84,11 +84,17 @@ class PurgeTest {
         Mutation.Put removed = createPut("a", 2000);
         Mutation.Put kept = createPut("b", 2000);
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {
-            try (WriteTransaction transaction = store.beginTransaction()) {
-                transaction.applyAll(TreeId.DATA, List.of(removed, kept));
-                transaction.commitInBackground(StoreSnapshot::close);
+            // A logged commit would end the burst, after which any compaction may remove the blob file.
+            for (List<Mutation> mutations :
+                    List.<List<Mutation>>of(List.of(removed, kept), List.of(new Mutation.Delete(removed.key())))) {
+                try (WriteTransaction transaction = store.beginTransaction()) {
+                    transaction.applyAll(TreeId.DATA, mutations);
+                    transaction.commitInBackground(StoreSnapshot::close);
+                }
+                store.waitForBackgroundCommit();
+                store.sync();
             }
-            StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(removed.key())));
+            assertThat(store.estimateDiskBytes(0, 16)).isGreaterThan(4000);
         }
         assertThat(StoreFixtures.listFiles(directory))
                 .anyMatch(file -> file.toString().endsWith(".blob"));

@@ -27,6 +27,10 @@ public final class ExclusiveState {
         return stateMachine.makeDurable();
     }
 
+    public synchronized LogPosition advanceDurablePosition() throws IOException {
+        return stateMachine.advanceDurablePosition();
+    }
+
     synchronized void createCheckpoint(Path directory) throws IOException {
         stateMachine.makeDurable();
         stateMachine.createCheckpoint(directory);

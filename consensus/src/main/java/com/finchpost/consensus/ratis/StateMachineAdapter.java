@@ -92,7 +92,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
 
     /** Replaces Ratis's snapshot trigger, which ignores bytes and counts from zero after every restart. */
     private void compactLog(long appliedIndex) throws IOException {
-        LogPosition durable = state.makeDurable();
+        LogPosition durable = state.advanceDurablePosition();
         // The membership file must be durable before the entry that it copies is purged.
         directorySync.syncRenames();
         if (snapshot.isBefore(durable)) {

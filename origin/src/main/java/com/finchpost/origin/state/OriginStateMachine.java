@@ -132,7 +132,14 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public synchronized LogPosition makeDurable() {
-        return getBuilder().getCommitter().makeDurable();
+        getBuilder().getCommitter().commitThrough(Long.MAX_VALUE);
+        requireNonNull(store).records().waitForBackgroundCommit();
+        return store.syncHead();
+    }
+
+    @Override
+    public synchronized LogPosition advanceDurablePosition() {
+        return getBuilder().getCommitter().advanceDurablePosition();
     }
 
     @Override

@@ -21,7 +21,7 @@ final class VersionCommitter implements AutoCloseable {
     private static final long SYNC_INTERVAL_MILLIS = 10_000;
 
     private static final long MAX_TRANSACTION_HEAP_BYTES =
-            Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 8);
+            Math.min(1L << 30, Runtime.getRuntime().maxMemory() / 10);
 
     private final StateStore store;
     private final OriginStateMachine.Listener listener;
@@ -60,6 +60,9 @@ final class VersionCommitter implements AutoCloseable {
         boolean moreExpected = header.version() - latestFullVersion <= (full ? 2 : 1);
         if (full) {
             latestFullVersion = header.version();
+        }
+        // A full version reuses the previous timestamp, so the next one may be much later without a pause in the load.
+        if (full || moreExpected) {
             burstEndMillis = latestMillis + BURST_MILLIS;
         }
         if (header.keyEpoch() != keyEpoch) {
@@ -95,7 +98,7 @@ final class VersionCommitter implements AutoCloseable {
     }
 
     /** Returns a position that survives power loss. A burst's sync takes seconds, so there it is the previous call's. */
-    LogPosition makeDurable() {
+    LogPosition advanceDurablePosition() {
         if (!isInBurst()) {
             return store.syncHead();
         }

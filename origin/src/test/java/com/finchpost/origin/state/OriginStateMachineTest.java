@@ -3,7 +3,6 @@ package com.finchpost.origin.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ClusterSecret;
@@ -37,7 +36,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -178,12 +176,12 @@ class OriginStateMachineTest {
             for (int index = 0; index < log.size(); index++) {
                 machine.apply(new LogPosition(1, index + 1L), log.get(index).encode());
                 VersionHeader expected = listener.versions().getLast().root().header();
-                assertThat(store.readHead().position().isBefore(machine.makeDurable()))
-                        .isFalse();
+                LogPosition durable = machine.advanceDurablePosition();
+                assertThat(durable.index())
+                        .isLessThanOrEqualTo(store.readHead().position().index());
 
-                machine.commitThrough(expected.version());
-                await().atMost(Duration.ofMinutes(1))
-                        .until(() -> store.readHead().version() == expected.version());
+                assertThat(machine.getLastApplied()).hasValue(machine.makeDurable());
+                assertThat(store.readHead().version()).isEqualTo(expected.version());
                 try (StoreSnapshot snapshot = store.records().openSnapshot()) {
                     assertThat(snapshot.getTopTree(TreeId.DATA).getRootHash()).isEqualTo(expected.dataRoot());
                 }

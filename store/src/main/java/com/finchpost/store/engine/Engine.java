@@ -135,6 +135,11 @@ public final class Engine implements AutoCloseable {
         });
     }
 
+    /** Returns the size of the values that a burst left outside the table files, which {@link #estimateBytes} omits. */
+    public long getBlobBytes() {
+        return call(database -> database.getLongProperty(getHandle(Column.VALUES), "rocksdb.live-blob-file-size"));
+    }
+
     public long getDiskUsageBytes() {
         return DiskUsage.measureBytes(directory);
     }

@@ -48,11 +48,10 @@ public final class EngineSnapshot implements AutoCloseable {
      * entries. RocksDB's {@code multiGetAsList} is no alternative, because it reports a failed read as an absent key.
      */
     public void getAllMetadata(List<byte[]> keys, BiConsumer<byte[], byte[]> visitor) {
-        Column column = Column.METADATA;
         checkOpen();
         List<byte[]> storedKeys = new ArrayList<>();
         for (byte[] key : keys) {
-            EngineBatch.Change change = findUnwrittenChange(column, key);
+            EngineBatch.Change change = findUnwrittenChange(Column.METADATA, key);
             if (change == null) {
                 storedKeys.add(key);
             } else if (change.value() != null) {
@@ -60,8 +59,8 @@ public final class EngineSnapshot implements AutoCloseable {
             }
         }
         storedKeys.sort(Arrays::compareUnsigned);
-        for (byte[] key : storedKeys.subList(countLeadingAbsentKeys(column, storedKeys), storedKeys.size())) {
-            byte[] value = get(column, key);
+        for (byte[] key : storedKeys.subList(countLeadingAbsentKeys(storedKeys), storedKeys.size())) {
+            byte[] value = get(Column.METADATA, key);
             if (value != null) {
                 visitor.accept(key, value);
             }
@@ -69,12 +68,12 @@ public final class EngineSnapshot implements AutoCloseable {
     }
 
     /** Returns a lower bound: it stops when the seeks rule out too few keys to be worth their cost. */
-    private int countLeadingAbsentKeys(Column column, List<byte[]> sortedKeys) {
+    private int countLeadingAbsentKeys(List<byte[]> sortedKeys) {
         if (sortedKeys.size() < MIN_KEYS_PER_SEEK) {
             return 0;
         }
         return engine.call(database -> {
-            try (RocksIterator iterator = database.newIterator(engine.getHandle(column), readOptions)) {
+            try (RocksIterator iterator = database.newIterator(engine.getHandle(Column.METADATA), readOptions)) {
                 int absentCount = 0;
                 for (int seekCount = 0;
                         absentCount < sortedKeys.size() && absentCount >= (seekCount - 1) * MIN_KEYS_PER_SEEK;
