@@ -16,7 +16,9 @@ import com.finchpost.transport.EventLoops;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -27,6 +29,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "review", description = "Add, correct and take down reviews.", subcommands = SpreadCommand.class)
 public final class ReviewCommand extends PrintingCommand {
     private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration SPELLING_CHECK_TIMEOUT = Duration.ofSeconds(10);
     private static final String ID_DESCRIPTION =
             "The review's key as 'finchpost lookup' shows it; 'review/' is optional.";
 
@@ -42,7 +45,7 @@ public final class ReviewCommand extends PrintingCommand {
         String key = id != null
                 ? ReviewKeys.parseKey(id)
                 : ReviewKeys.createNewestKey(
-                        lookupCompany(edit.admin, edit.company).reviews().stream()
+                        lookupCompany(edit.admin, edit.company, LOOKUP_TIMEOUT).reviews().stream()
                                 .map(CompanyPage.Review::key)
                                 .findFirst()
                                 .orElse(null),
@@ -86,15 +89,20 @@ public final class ReviewCommand extends PrintingCommand {
             description = "Remove a company's score and all its reviews. Subdomains are separate companies.")
     void removeCompany(@Mixin AdminOptions admin, @Parameters(paramLabel = "COMPANY") String company) throws Exception {
         String host = CompanyHost.normalize(company);
-        // The lookup lags the newest version by the root delay, so the removal does not depend on it.
-        CompanyPage page = lookupCompany(admin, host);
+        // Only a spelling check, which must not prevent the removal: it lags by the root delay, and the origin can shed
+        // it.
+        CompanyPage page;
+        try {
+            page = lookupCompany(admin, host, SPELLING_CHECK_TIMEOUT);
+        } catch (IOException | ExecutionException | TimeoutException _) {
+            page = null;
+        }
         commitTransaction(
                 admin, Transaction.of(Operation.ofDeleteCompany(host)), "Removed every record of " + host, "");
         checkArgument(
-                page.score() != null || !page.reviews().isEmpty(),
-                "%s had no score or review in version %s; check the spelling and the subdomain",
-                host,
-                page.version());
+                page == null || page.score() != null || !page.reviews().isEmpty(),
+                "%s had no score or review; check the spelling and the subdomain",
+                host);
     }
 
     private void commitTransaction(
@@ -122,12 +130,12 @@ public final class ReviewCommand extends PrintingCommand {
         }
     }
 
-    private static CompanyPage lookupCompany(AdminOptions admin, String company) throws Exception {
+    private static CompanyPage lookupCompany(AdminOptions admin, String company, Duration timeout) throws Exception {
         ClientConfig network = admin.fetchOverview().toClientConfig();
         try (FinchpostClient client = FinchpostClient.builder(network.withNodes(network.origins(), List.of()))
                 .inMemoryState()
                 .build()) {
-            return client.lookupCompany(company, 1).get(LOOKUP_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+            return client.lookupCompany(company, 1).get(timeout.toSeconds(), TimeUnit.SECONDS);
         }
     }
 }
