@@ -116,7 +116,8 @@ public final class RepairService implements AutoCloseable {
                 "finchpost_repair_remaining_buckets",
                 "Owned buckets that await repair.",
                 () -> getProgress().remainingBucketCount());
-        saverThread = Thread.ofVirtual()
+        saverThread = Thread.ofPlatform()
+                .daemon()
                 .name("version-saver")
                 .start(new VersionSaver(versionFile, replica, this::tryPublishSavedVersion));
     }

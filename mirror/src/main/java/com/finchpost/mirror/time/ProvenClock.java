@@ -20,6 +20,7 @@ public final class ProvenClock implements InstantSource {
 
     private static final Duration SUSPICIOUS_ROOT_AGE = Duration.ofMinutes(1);
     private static final Duration RENEWAL_INTERVAL = Duration.ofMinutes(10);
+    private static final Duration MEAN_RETRY_INTERVAL = Duration.ofSeconds(30);
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private record Proof(Instant time, long receivedNanos) {
@@ -30,6 +31,7 @@ public final class ProvenClock implements InstantSource {
 
     private final InstantSource wallClock;
     private volatile @Nullable Proof lastProof;
+    private volatile long nextRequestNanos = System.nanoTime();
 
     public ProvenClock(InstantSource wallClock) {
         this.wallClock = wallClock;
@@ -47,10 +49,12 @@ public final class ProvenClock implements InstantSource {
         PublishedVersion active = replica.getActive();
         Proof proof = lastProof;
         if (active == null
+                || System.nanoTime() - nextRequestNanos < 0
                 || wallClock.millis() - active.header().timestampMillis() < SUSPICIOUS_ROOT_AGE.toMillis()
                 || (proof != null && proof.computeAge().compareTo(RENEWAL_INTERVAL) < 0)) {
             return;
         }
+        nextRequestNanos = System.nanoTime() + (long) (MEAN_RETRY_INTERVAL.toNanos() * RANDOM.nextDouble(0.5, 1.5));
         Hash nonce = new Hash(RANDOM.nextLong(), RANDOM.nextLong(), RANDOM.nextLong(), RANDOM.nextLong());
         var _ = timeSource
                 .prove(nonce)

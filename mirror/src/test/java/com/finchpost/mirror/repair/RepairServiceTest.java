@@ -118,6 +118,18 @@ class RepairServiceTest extends FleetTestBase {
     }
 
     @Test
+    void topTreeComesFromTheOriginWhenManyPeersWithholdIt() throws Exception {
+        List<TestMirror> faultyMirrors = new ArrayList<>();
+        for (int index = 0; index < 8; index++) {
+            faultyMirrors.add(startMirror("faulty-" + index, "europe", List.of()));
+        }
+        faultyMirrors.forEach(faulty -> faulty.server().setFault(TestServer.Fault.STALL));
+
+        assertThat(startMirror("new", "europe", List.of()).replica().getLatestVersion())
+                .isEqualTo(3);
+    }
+
+    @Test
     void newFleetTakesMostCopiesFromItself() throws Exception {
         List<TestMirror> fleet = new ArrayList<>();
         for (int index = 0; index < 12; index++) {

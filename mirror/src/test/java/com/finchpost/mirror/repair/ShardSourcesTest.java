@@ -52,6 +52,20 @@ class ShardSourcesTest extends FleetTestBase {
     }
 
     @Test
+    void lastBucketsOfANewFleetComeFromTheOriginBeforeAnyUnreadyHolder() throws Exception {
+        TestMirror mirror = startUnreadyHolders(3);
+        await().atMost(TIMEOUT)
+                .until(() -> mirror.holders().listUnreadyHolders(SHARD).size() == 2
+                        && !mirror.holders().listReadyOrigins().isEmpty());
+        ShardSources sources = new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()));
+
+        assertThat(sources.acquireSource(SHARD, /* nearlyComplete= */ false).partial())
+                .isTrue();
+        assertThat(sources.acquireSource(SHARD, /* nearlyComplete= */ true).url())
+                .isEqualTo(origin.getServer().getUrl());
+    }
+
+    @Test
     void originIsUsedWhenTheReadyHolderShedsMostSteps() throws Exception {
         TestMirror ready = startHolder("ready", "europe");
 

@@ -13,7 +13,7 @@ import java.util.Map;
  * @param rootVersion a root above it ends the poll
  */
 public record AnnouncementQuery(long keyEpoch, Map<Integer, Long> nextVersions, long rootVersion) {
-    public static final long IGNORE_ROOTS = Long.MAX_VALUE;
+    private static final long IGNORE_ROOTS = Long.MAX_VALUE;
 
     /** A request without parameters is answered at once. */
     static AnnouncementQuery parseRequest(Request request) {
@@ -27,8 +27,8 @@ public record AnnouncementQuery(long keyEpoch, Map<Integer, Long> nextVersions, 
 
     /** Returns the path and query of the request. */
     public String formatTarget() {
-        return Announcement.PATH + "?" + Topics.formatVersions(nextVersions) + "&epoch=" + keyEpoch
-                + (rootVersion == IGNORE_ROOTS ? "" : "&root=" + rootVersion);
+        return Announcement.PATH + "?" + Topics.formatVersions(nextVersions) + "&epoch=" + keyEpoch + "&root="
+                + rootVersion;
     }
 
     boolean isSatisfiedBy(Announcement announcement) {

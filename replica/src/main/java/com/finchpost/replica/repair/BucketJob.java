@@ -100,8 +100,10 @@ public final class BucketJob implements RepairJob {
         BitSet candidates = (BitSet) pending.clone();
         candidates.andNot(missingAtSource);
         if (candidates.isEmpty()) {
+            // If the source lacks nothing, another step has claimed the last buckets, and BUSY carries no penalty.
+            PeerOutcome outcome = missingAtSource.isEmpty() ? PeerOutcome.BUSY : PeerOutcome.UNAVAILABLE;
             return _ -> {
-                throw new RepairException(PeerOutcome.UNAVAILABLE, "source has no pending bucket");
+                throw new RepairException(outcome, "source has no pending bucket");
             };
         }
         // In this order, the snapshot contains every delta up to the pinned version.
