@@ -142,6 +142,8 @@ Holders now start steps at random buckets, and ask a neighbour what it lacks bef
 The first three runs measured the machine, so they show no gain, and 16 holders do not have the pipeline's depth. In the last, every holder
 received 32 of 40 Mbit/s until the largest buckets remained. Those took the last 17 s in the region without an origin node, one step per round trip.
 
+`run-fleet`, whose 16 small shards are fetched one after another, took 111 s with 4.2 copies from the origin at a load average above 100: no gain.
+
 **The largest buckets come from the origin.** Eight holders that share one uplink for a 30 MB bucket need 50 s, and whole copies that double
 need three generations. We also designed unverified transfers from a partial copy, checked by a second request to a complete one. Two
 sequential round trips per step would have been no faster. So the origin pays, once per fleet.

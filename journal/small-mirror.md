@@ -47,5 +47,6 @@ Both bold settings are kept.
 - **The mirror's own cache** has 65 MB instead of 101 MB, all of it resident. Peak memory in the same minute was 336 against 384 MiB.
 - **C1 only and less inlining** win the first minutes and leave a slower event loop (40% and 31%, against 27%). Mirrors run for weeks.
 - **Concurrent collectors** compete for the only core. The serial collector stays, with a pause of about 10 ms each second, and a full
-  collection of 240 to 270 ms when the old generation fills.
+  collection of 240 to 270 ms when the old generation fills. That took three minutes while evicted sections were garbage;
+  with the cache in reused slabs, a four-minute run had none.
 - **Trimming the native heap** returned 20 MiB after a minute of load, and now runs every 5 s.

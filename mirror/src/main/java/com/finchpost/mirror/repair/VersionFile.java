@@ -1,14 +1,15 @@
 package com.finchpost.mirror.repair;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.TopTree;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -16,7 +17,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,30 +76,23 @@ final class VersionFile {
         writtenTree = topTree;
     }
 
+    /** Overwrites the file, because a second copy could exceed the disk quota. A crash meanwhile costs one download. */
     private void rewriteFile(SignedRoot root, TopTree topTree) throws IOException {
-        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-        try {
-            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(temporaryFile))) {
-                output.write(FORMAT);
-                output.write(topTree.getBucketBits());
-                for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
-                    output.write(topTree.getBucketHash(bucketIndex).toByteArray());
-                }
-                output.write(encodeRecord(root, topTree, topTree));
+        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
+            output.write(FORMAT);
+            output.write(topTree.getBucketBits());
+            for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
+                output.write(topTree.getBucketHash(bucketIndex).toByteArray());
             }
-            Files.move(temporaryFile, file, ATOMIC_MOVE);
-        } finally {
-            Files.deleteIfExists(temporaryFile);
+            output.write(encodeRecord(root, topTree, topTree));
         }
     }
 
     private static byte[] encodeRecord(SignedRoot root, TopTree base, TopTree topTree) {
-        int[] changedBuckets = topTree.findDifferingBuckets(base, 0, topTree.getBucketCount());
-        ByteWriter writer = new ByteWriter().writeVarint(changedBuckets.length);
-        for (int bucketIndex : changedBuckets) {
-            writer.writeVarint(bucketIndex).writeHash(topTree.getBucketHash(bucketIndex));
-        }
-        return writer.writeU16Prefixed(root.getEncoded()).toByteArray();
+        return new ByteWriter()
+                .writeVarintPrefixed(Bytes.wrap(new VersionSummary(topTree.findChangesSince(base), List.of()).encode()))
+                .writeU16Prefixed(root.getEncoded())
+                .toByteArray();
     }
 
     private static SavedVersion decodeVersion(byte[] content) throws VerificationException {
@@ -124,9 +118,11 @@ final class VersionFile {
     /** Overwrites the bucket hashes at the start of {@code content}, if the whole record can be read. */
     private static SignedRoot applyRecord(ByteReader reader, int bucketBits, byte[] content)
             throws VerificationException {
-        Map<Integer, Hash> changes = new HashMap<>();
-        for (int remaining = reader.readVarint(1 << bucketBits); remaining > 0; remaining--) {
-            changes.put(reader.readVarint((1 << bucketBits) - 1), reader.readHash());
+        Map<Integer, Hash> changes = VersionSummary.decode(
+                        reader.readVarintPrefixed(content.length).array())
+                .bucketHashes();
+        if (changes.keySet().stream().anyMatch(bucketIndex -> bucketIndex >>> bucketBits != 0)) {
+            throw VerificationException.malformed("a bucket index exceeds bucket_bits " + bucketBits);
         }
         SignedRoot root = SignedRoot.decode(reader.readU16Prefixed().array());
         changes.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex)));
