@@ -56,3 +56,17 @@ because browsers send it.
 The generator used to count an arrival as failed when 2 s of lookups were pending, although a lookup has 10 s.
 Now only that deadline limits the backlog. Each result has the generator's CPU time and delay per second, which
 separate its saturation from the network's.
+
+## A saturated generator did not recover
+
+Simulated clients share processors, so they took the generator's own lag for slow mirrors, and their hedges
+added handshakes. On separate machines, 3 of 7 load hosts collapsed that way at 357 lookups/s per vCPU. Arrivals now
+wait while a probe task on any event loop, or on a virtual thread, is over 10 ms late. That delay counts in the
+lookup's wait, and slow mirrors do not cause it.
+
+We ran 400 lookups/s on one core, and shared it with six busy loops for 10 s from about the 36th second. One run each:
+
+| p99 | 30 to 50 s | 50 to 70 s | 70 to 90 s |
+|---|---|---|---|
+| Without the throttle | Failed | Failed | Failed, at 0.93 handshakes per lookup |
+| With it | Failed | 139 ms | 136 ms, at 0.14 handshakes per lookup |
