@@ -57,7 +57,7 @@ public final class RepairBytes {
             try (WriteTransaction transaction = source.beginTransaction()) {
                 TopTree initialTree = transaction.computeTopTree(TreeId.DATA);
                 for (int count = 0; count < editsPerRecord * DATASET.recordCount(); count++) {
-                    Mutation mutation = DATASET.getEdit(editIndex++).operation().toMutation();
+                    Mutation mutation = DATASET.getEdit(editIndex++).toMutation();
                     transaction.apply(TreeId.DATA, mutation);
                     if (mutation instanceof Mutation.Put put) {
                         changedRecords.put(put.key(), put.value());

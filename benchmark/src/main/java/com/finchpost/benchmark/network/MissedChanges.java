@@ -24,7 +24,7 @@ final class MissedChanges {
     MissedChanges(Dataset dataset, long editCount) {
         Map<RecordKey, Bytes> finalValues = new TreeMap<>();
         for (long editIndex = 0; editIndex < editCount; editIndex++) {
-            switch (dataset.getEdit(editIndex).operation().toMutation()) {
+            switch (dataset.getEdit(editIndex).toMutation()) {
                 case Mutation.Put put -> finalValues.put(put.key(), put.value());
                 case Mutation.Delete delete -> finalValues.put(delete.key(), Bytes.EMPTY);
                 case Mutation.DeletePartition _ ->

@@ -24,7 +24,7 @@ public final class EditBenchmark {
         long editCount = (long) commitCount * editsPerCommit;
         for (long firstEdit = 0; firstEdit < editCount; firstEdit += editsPerCommit) {
             List<Mutation> mutations = LongStream.range(firstEdit, firstEdit + editsPerCommit)
-                    .mapToObj(index -> dataset.getEdit(index).operation().toMutation())
+                    .mapToObj(index -> dataset.getEdit(index).toMutation())
                     .toList();
             long startNanos = System.nanoTime();
             try (WriteTransaction transaction = store.beginTransaction()) {

@@ -51,7 +51,7 @@ public record WriteBenchmark(
     public Figures run(Consumer<String> progressListener) throws IOException, InterruptedException, ExecutionException {
         List<Operation> edits = IntStream.range(0, editCount)
                 .parallel()
-                .mapToObj(index -> dataset.getEdit(index).operation())
+                .mapToObj(index -> dataset.getEdit(index))
                 .toList();
         Map<String, List<Double>> samples = new LinkedHashMap<>();
         BiConsumer<String, Double> recorder = (name, value) -> {

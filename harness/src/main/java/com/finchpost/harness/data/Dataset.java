@@ -38,9 +38,6 @@ public record Dataset(long seed, long recordCount) {
         EDIT
     }
 
-    /** One operation of the edit stream, on the company of {@code companyRank}. */
-    public record Edit(int companyRank, Operation operation) {}
-
     public Dataset {
         checkArgument(
                 recordCount >= 1 && recordCount <= Integer.MAX_VALUE,
@@ -97,24 +94,22 @@ public record Dataset(long seed, long recordCount) {
      * Returns an edit of the endless edit stream: 45% new reviews, 35% score updates, 12% corrections and 8% takedowns.
      * A company is edited in proportion to its records.
      */
-    public Edit getEdit(long editIndex) {
+    public Operation getEdit(long editIndex) {
         RandomGenerator random = createRandom(Field.EDIT, editIndex);
         int rank = drawEditedRank(random);
         String company = getCompany(rank);
         int reviewIndex = random.nextInt(Math.max(1, getReviewCount(rank)));
         int percentile = random.nextInt(100);
         if (percentile < 45) {
-            return new Edit(rank, Operation.ofPut(company, getReviewKey(-1 - editIndex), formatReview(random, 0)));
+            return Operation.ofPut(company, getReviewKey(-1 - editIndex), formatReview(random, 0));
         }
         if (percentile < 80) {
-            return new Edit(rank, Operation.ofPut(company, CompanyKeys.SCORE, formatScore(rank, random)));
+            return Operation.ofPut(company, CompanyKeys.SCORE, formatScore(rank, random));
         }
         String key = getReviewKey(reviewIndex);
-        return new Edit(
-                rank,
-                percentile < 92
-                        ? Operation.ofPut(company, key, formatReview(random, reviewIndex))
-                        : Operation.ofDelete(company, key));
+        return percentile < 92
+                ? Operation.ofPut(company, key, formatReview(random, reviewIndex))
+                : Operation.ofDelete(company, key);
     }
 
     /** Returns the company rank of {@link #getEdit} without generating its value. */

@@ -59,7 +59,7 @@ public final class WriteLoad {
             WriteClient client, Dataset dataset, long from, long to, LoadSchedule schedule, long scheduledNanos)
             throws InterruptedException {
         List<WriteResult> results = client.writeTransactions(LongStream.range(from, to)
-                .mapToObj(editIndex -> Transaction.of(dataset.getEdit(editIndex).operation()))
+                .mapToObj(editIndex -> Transaction.of(dataset.getEdit(editIndex)))
                 .toList());
         long waitMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - scheduledNanos);
         long finishedAt = schedule.readMillis();

@@ -42,7 +42,7 @@ final class CompanyModel {
     /** Returns the possible page digests from each version on that changes the company, and from 0 for the import. */
     static NavigableMap<Long, Set<Integer>> replayEdits(Dataset dataset, int rank, List<WrittenEdit> acknowledged) {
         long deletionCount = acknowledged.stream()
-                .filter(edit -> dataset.getEdit(edit.editIndex()).operation().value() == null)
+                .filter(edit -> dataset.getEdit(edit.editIndex()).value() == null)
                 .count();
         CompanyModel model = new CompanyModel(dataset, rank, deletionCount);
         NavigableMap<Long, Set<Integer>> digestsByVersion = new TreeMap<>();
@@ -60,7 +60,7 @@ final class CompanyModel {
     private void applyVersion(Dataset dataset, List<WrittenEdit> edits) {
         Table<String, Long, OptionalInt> lastWriteByKeyAndRequest = HashBasedTable.create();
         for (WrittenEdit edit : edits) {
-            Operation operation = dataset.getEdit(edit.editIndex()).operation();
+            Operation operation = dataset.getEdit(edit.editIndex());
             String key = requireNonNull(operation.key());
             String value = operation.value();
             lastWriteByKeyAndRequest.put(

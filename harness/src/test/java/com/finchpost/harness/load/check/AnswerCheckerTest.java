@@ -75,7 +75,7 @@ class AnswerCheckerTest {
 
     private void applyRequest(long version, long firstIndex, int count) {
         for (long index = firstIndex; index < firstIndex + count; index++) {
-            Operation operation = DATASET.getEdit(index).operation();
+            Operation operation = DATASET.getEdit(index);
             if (operation.value() == null) {
                 records.remove(operation.company(), operation.key());
             } else {
