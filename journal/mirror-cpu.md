@@ -52,18 +52,31 @@ the first row's options gave 26,600 and 6,500. Compaction after the initial sync
 
 A 768 MiB cache, large enough for every answer, raised `zipf` only from 4,400 to 7,500 (81% hits) under edits,
 against 26,500 without edits. So at 1M records, invalidation limits the hit ratio as much as capacity does.
+[section-cache.md](section-cache.md) has the redesign that followed.
+
+## Transport
+
+Bare Netty on `popular`, 15 alternating runs of 0.8 s each on a busy machine. Single runs ranged from 3,800 to 33,600
+requests/s, and every variant's best run was within 2% of the others', so the evidence is weak.
+
+| Variant | Median requests/s | User + kernel µs |
+|---|---|---|
+| epoll, adaptive allocator | 18,300 | 34.1 + 14.0 |
+| Transparent huge pages | 20,100 | 32.0 + 13.4 |
+| **Huge pages, pooled allocator** | 22,100 | 28.0 + 12.8 |
+| The same without Netty's buffer checks | 19,700 | 29.6 + 13.2 |
+| Huge pages, io_uring (`experiments/lookup-cost/io-uring.patch`) | 19,300 | 29.9 + 12.9 |
+
+A typical answer already takes one read and one write. The write also runs the receiver's TCP path, which io_uring does not
+remove. The user time is spread over TLS, HTTP/2 and buffers, with no large part.
 
 ## Not done
 
 - **X25519 instead of the hybrid post-quantum key exchange.** The hybrid is 20% of a cold lookup, of which X25519 is
   about a third. Lookups reveal browsing, and a mirror sees 13 handshakes a second, so it stays. The benchmark's
   client offers only X25519, because nginx here has nothing else.
-- **A lower compression level.** It trades uplink, which is scarce, for CPU, which is not.
-- **Reusing a section's compressed values** when only another company in its bucket changed, by keeping the pruned
-  hashes in raw zstd blocks. It would help at 1M records, where edits sweep the buckets in minutes. At 60M, most
-  misses should be of answers that were never cached.
-- **A second cache level in a file**, to use the page cache as nginx does. It competes with shards for an 8 GiB
-  disk, and it is another place from which takedowns must be erased. `cache_bytes` buys the same with memory.
+- **A lower compression level.** It trades uplink, which is scarce, for CPU, which is not. For 20 reviews, level 3
+  gave 13,369 B in 220 µs, and level 1 with a minimum match of 5 gave 13,663 B in 154 µs.
 
 ## Measurement errors
 

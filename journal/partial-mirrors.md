@@ -36,7 +36,8 @@ three runs of three rounds; the others are one run of three rounds.
 
 Wrong guess: copying 20 hashes looked free beside 15 to 20 µs of TLS and HTTP. It was a third as much again,
 because the lower levels of a full-size tree miss the CPU caches and two of them are recomputed on each read.
-The third row helps only near saturation, which is the only time that it matters.
+The third row helps only near saturation, which is the only time that it matters. The later
+[section cache](section-cache.md) gave up the second and third rows for a higher hit ratio.
 
 A miss costs far more. For a full page of 13.7 KB on the wire:
 

@@ -69,6 +69,8 @@ final class FileStorage implements SlabStorage, Closeable {
 
     @Override
     public @Nullable ByteBuffer tryRead(long offset, int length) {
+        // A read that races with close() may get a reused descriptor. It moves no file position, fails on a socket, and
+        // another file's bytes fail the caller's checksum.
         ReadBuffer buffer = BUFFERS.get();
         MemorySegment target = buffer.bytes.asSlice(0, length);
         buffer.vector.setAtIndex(JAVA_LONG, 1, length);
