@@ -2,6 +2,7 @@ package com.finchpost.mirror.repair;
 
 import com.finchpost.mirror.holder.HolderTable;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.repair.BucketJob;
 import com.finchpost.replica.repair.RepairRunner;
@@ -54,8 +55,9 @@ final class ShardRepairer {
         this.shard = shard;
         this.shardCount = shardCount;
         this.context = context;
-        this.sources = new ShardSources(context.holders(), context.lastProgressNanos());
-        remainingBucketCount = findDifferingBuckets().length;
+        int[] differing = findDifferingBuckets();
+        this.sources = new ShardSources(context.holders(), context.lastProgressNanos(), hasOlderCopy(differing));
+        remainingBucketCount = differing.length;
         ready = remainingBucketCount == 0;
     }
 
@@ -120,6 +122,16 @@ final class ShardRepairer {
     private int[] findDifferingBuckets() {
         int firstBucket = shard * getBucketCount();
         return context.writer().findDifferingBuckets(tree, firstBucket, firstBucket + getBucketCount());
+    }
+
+    /** Requires records in most {@code differing} buckets, because deltas also write to an empty shard. */
+    private boolean hasOlderCopy(int[] differing) {
+        var stored = context.writer().getStoredTree(tree);
+        long emptyCount = Arrays.stream(differing)
+                .filter(bucketIndex ->
+                        stored.getNodeHash(stored.getBucketBits(), bucketIndex).equals(TreeHashes.EMPTY_BUCKET))
+                .count();
+        return 2 * emptyCount < differing.length;
     }
 
     private boolean hasGracePeriodEnded(int[] differing) {

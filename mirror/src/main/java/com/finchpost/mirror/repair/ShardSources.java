@@ -52,8 +52,14 @@ final class ShardSources {
 
     private @Nullable Long stalledSinceNanos;
 
-    /** {@code lastProgressNanos} is when a mirror last supplied any shard; peers may be busy with another one. */
-    ShardSources(HolderTable holders, AtomicLong lastProgressNanos) {
+    /**
+     * Creates the sources of one shard.
+     *
+     * @param lastProgressNanos when a mirror last supplied any shard; peers may be busy with another one
+     * @param hasOlderCopy whether the shard was stored before. The fleet is then not new, even if no holder responds
+     */
+    ShardSources(HolderTable holders, AtomicLong lastProgressNanos, boolean hasOlderCopy) {
+        holderWasReady = hasOlderCopy;
         this.holders = holders;
         this.lastProgressNanos = lastProgressNanos;
     }

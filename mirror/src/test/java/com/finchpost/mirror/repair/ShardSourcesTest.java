@@ -57,11 +57,25 @@ class ShardSourcesTest extends FleetTestBase {
         await().atMost(TIMEOUT)
                 .until(() -> mirror.holders().listUnreadyHolders(SHARD).size() == 2
                         && !mirror.holders().listReadyOrigins().isEmpty());
-        ShardSources sources = new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()));
+        ShardSources sources =
+                new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()), /* hasOlderCopy= */ false);
 
         assertThat(sources.acquireSource(SHARD, /* nearlyComplete= */ false).partial())
                 .isTrue();
         assertThat(sources.acquireSource(SHARD, /* nearlyComplete= */ true).url())
+                .isEqualTo(origin.getServer().getUrl());
+    }
+
+    @Test
+    void returningMirrorWithoutAReadyHolderWaitsBeforeItAsksTheOrigin() throws Exception {
+        TestMirror mirror = startUnreadyHolders(1);
+        await().atMost(TIMEOUT).until(() -> !mirror.holders().listReadyOrigins().isEmpty());
+        AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
+        var returning = new ShardSources(mirror.holders(), lastProgressNanos, /* hasOlderCopy= */ true);
+        var empty = new ShardSources(mirror.holders(), lastProgressNanos, /* hasOlderCopy= */ false);
+
+        assertThat(returning.acquireSource(SHARD, /* nearlyComplete= */ true)).isNull();
+        assertThat(empty.acquireSource(SHARD, /* nearlyComplete= */ true).url())
                 .isEqualTo(origin.getServer().getUrl());
     }
 
@@ -110,7 +124,8 @@ class ShardSourcesTest extends FleetTestBase {
     /** Returns the URLs of the sources that were selected before {@code expected}. */
     private static List<String> runStepsUntilSelected(
             TestMirror mirror, TestServer expected, Duration stepDuration, IntFunction<PeerOutcome> outcomeByStep) {
-        ShardSources sources = new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()));
+        ShardSources sources =
+                new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()), /* hasOlderCopy= */ false);
         List<String> urls = new ArrayList<>();
         await().atMost(TIMEOUT).until(() -> {
             RepairSource source = sources.acquireSource(SHARD, /* nearlyComplete= */ false);
