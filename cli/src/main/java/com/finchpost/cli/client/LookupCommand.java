@@ -25,8 +25,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -35,6 +38,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "lookup", description = "Print the verified score and reviews of companies, or their proven absence.")
 public final class LookupCommand extends PrintingCommand implements Callable<Integer> {
+    private static final int MAX_CONCURRENT_BATCHES = 8;
+
     private static final int MAX_REVIEW_COUNT = Limits.MAX_QUERY_RECORDS - 1;
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The network's client.json.")
@@ -81,11 +86,21 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
         List<String> hosts = companies.stream().map(CompanyHost::normalize).toList();
         int batchSize = Math.min(CompanyKeys.MAX_BATCH_COMPANIES, Limits.MAX_QUERY_RECORDS / (1 + reviewCount));
         try (FinchpostClient client = buildClient()) {
-            for (List<String> batch : Lists.partition(hosts, batchSize)) {
-                List<CompanyPage> pages = cursor == null
-                        ? client.lookupCompanies(batch, reviewCount).join()
-                        : List.of(client.lookupPage(batch.getFirst(), reviewCount, cursor)
-                                .join());
+            List<List<String>> batches = Lists.partition(hosts, batchSize);
+            Queue<CompletableFuture<List<CompanyPage>>> pending = new ArrayDeque<>();
+            long printedVersion = 0;
+            for (int index = 0; index < batches.size(); index++) {
+                // The first batch runs alone, so that only one search selects a node.
+                int endIndex = index == 0 ? 1 : Math.min(batches.size(), index + MAX_CONCURRENT_BATCHES);
+                while (index + pending.size() < endIndex) {
+                    pending.add(lookupBatch(client, batches.get(index + pending.size()), cursor));
+                }
+                List<CompanyPage> pages = pending.remove().join();
+                if (pages.getFirst().version() < printedVersion) {
+                    // Batches complete in any order, but their printed versions must not decrease.
+                    pages = lookupBatch(client, batches.get(index), cursor).join();
+                }
+                printedVersion = pages.getFirst().version();
                 for (CompanyPage page : pages) {
                     // The byte cap grows with the limit, so the largest limit fits the most oversized reviews.
                     printPage(
@@ -102,6 +117,13 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
             throw e;
         }
         return 0;
+    }
+
+    private CompletableFuture<List<CompanyPage>> lookupBatch(
+            FinchpostClient client, List<String> hosts, @Nullable Bytes cursor) {
+        return cursor == null
+                ? client.lookupCompanies(hosts, reviewCount)
+                : client.lookupPage(hosts.getFirst(), reviewCount, cursor).thenApply(List::of);
     }
 
     private @Nullable Bytes parseCursor() {
