@@ -1,0 +1,44 @@
+# Upgrades and first use
+
+All times are from a 32-core machine at a load average above 100.
+
+## Stopping the leader
+
+A leader that stopped on SIGTERM left its followers to their election timeout. It now seals a version and has Ratis transfer
+leadership. The seal is there because the successor's timer has its own phase, which could add a second version interval; its
+gain was not measured separately. The figures are in docs/performance/consensus.md.
+
+## The first upgrade between releases
+
+`packaging/test-upgrade` took five origin nodes and four mirrors from 0.1.0 to 0.2.0 under 200 lookups/s and 100 edits/s, with a
+burst of 50,000 edits while the origin was mixed. Two runs, on two builds, had no wrong or failed lookup and no failed edit. The
+write p99 was 1.8 and 2.4 s. An earlier attempt stopped before the upgrade: the script required a 0.1.0 mirror with a 40 MB quota
+to hold all its assigned shards. Not covered: a new leader with old followers, and a downgrade.
+
+## Mistakes that looked like success
+
+Following the manual with the 0.1.0 package, these exited 0. Each is now an error, or a warning for the region.
+
+| Mistake | Consequence |
+|---|---|
+| A mistyped company in `takedown-company` | "Removed every record", while the real company stayed |
+| Broken JSON in a review | Published |
+| Certificate and key swapped, with `--enrol-only` | The invitation was used up with unusable files |
+| A mistyped region | A region of one mirror |
+| A file name as `ca_certificate` | The name was copied into the network's configuration files |
+
+The first takedown fix made the removal depend on a lookup, which an overloaded origin sheds before writes. A failed lookup now
+skips only the check.
+
+## Small and large inputs
+
+| Command | Small | Large |
+|---|---|---|
+| `network create` | | 4.2 s for 100,000 records |
+| `backup` | 2.3 s for 80 MB | 4.1 s for 154 MB |
+| `write` | 2.0 s for 1 line, 3.1 s for 1,000 | 33 to 45 s for 100,000 |
+| `lookup`, from origin nodes | 4.9 s for 1 company | 137 s for 5,000, with 14 s of CPU time |
+
+`lookup` sent one batch of six companies at a time. With eight batches in flight, 600 companies took 6.5, 6.6 and 7.3 s instead of
+17.9, 18.3 and 19.6 s, alternately. `write` waits for a signed version after each 6 MiB, to keep the file's order. The optimising
+compiler did not help it (32 s), and it is unchanged.
