@@ -23,13 +23,23 @@ An acknowledgement waits for the next seal, so its latency is spread evenly over
 acknowledging it, but would take about 3 s; we kept the 2 s target. Sealing on demand would cut the latency, but every version costs
 every mirror a manifest and an announcement, and nobody who edits a review needs 50 ms.
 
+Both sides, from three alternating runs of `finchpost bench dissemination --records 3000 --seed 1 --mirrors 20 --origins 3 --rate 20
+--clients 20 --warmup 15 --duration 20 --version-interval MILLIS` at 300 edits/s (busy machine, optimising compiler off):
+
+| Interval | Write p99, s | Visible after the acknowledgement, p99, s | Sync requests/s per mirror | Compressed stream, kB/s |
+|---|---|---|---|---|
+| 0.25 s | 0.30, 0.30, 0.29 | 2.41, 2.32, 2.39 | 41, 42, 40 | 158, 160, 160 |
+| 1 s | 1.03, 0.98, 1.02 | 2.30, 2.25, 2.34 | 11, 11, 11 | 137, 137, 136 |
+| 2 s | 2.00, 2.01, 2.07 | 2.32, 2.43, 2.33 | 6, 6, 6 | 127, 127, 127 |
+
+1 s stays: 2 s misses the write target, and 0.25 s costs each mirror nearly four times the requests.
+
 The interval does not limit throughput, because a version is also sealed at 16 MiB: 23,100 edits/s at 1 s and 26,000 at 250 ms
 (one run each, of 800,000 and 400,000 edits, the first while its stacks were sampled).
 
 ## Throughput
 
-Three nodes on one quiet 32-core machine, 200,000 records, one edit per transaction, single runs. Current figures are in
-[docs/performance/origin.md](../docs/performance/origin.md).
+Three nodes on one quiet 32-core machine, 200,000 records, one edit per transaction, single runs.
 
 | State | Edits/s | Apply thread, from 40 to 45 stack samples |
 |---|---|---|
@@ -41,10 +51,8 @@ The three changes of the second row were measured only together. Sampling stops 
 somewhat low. We expected the outcome table to be a main cost, and large transactions to be much faster; the third row shows that they
 are not.
 
-What remains is one atomic RocksDB write per version, which is single-threaded and takes half of the apply thread. Overlapping it with
-the next version's work could therefore at most double the rate, which would match etcd with large transactions and not reach twice
-that. Going further means several concurrent writes per version, and so giving up the atomic commit that recovery relies on. We
-stopped: the rate is over ten times the largest burst that the design asks for, and a small mirror's link is full long before.
+What remained was one atomic RocksDB write per version, single-threaded and half of the apply thread. We believed that going further
+meant giving up the atomic commit. It did not: see [write-throughput.md](write-throughput.md).
 
 Raising `MALLOC_ARENA_MAX` from 2 to 64 gave 35,200 edits/s, and adding transparent huge pages gave 23,900. The host was contended
 during both runs, so they show nothing, and neither setting was adopted.

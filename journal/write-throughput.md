@@ -1,0 +1,82 @@
+# Write throughput
+
+## Problem
+
+Release 0.1.0 wrote half as many edits per second as etcd, and the target is twice as many: about 160,000. A leader used 160 µs of CPU per
+edit. A quarter of that was lookups of transaction ids, with 31 threads mostly waiting on locks. Two thirds of the apply thread went into
+committing each 16 MiB version. That size is part of the log format, so larger versions would have made old and new nodes sign different roots.
+
+## Roofline
+
+Three nodes and the load generator share 32 cores and a disk that writes 1.05 GB/s (four direct `dd` streams).
+
+| Per edit, all nodes | Budget at 160,000/s | Estimated floor | Measured now |
+|---|---|---|---|
+| Disk | 6.5 KB | 4.7 KB: three copies of 981 B of log, 430 B of compressed value, a leaf and an outcome | 10.9 KB |
+| CPU | 200 µs | 70 µs: mostly compressing each value twice per node, for the feed and for the store | 204 µs |
+
+So bytes bind first. etcd writes 6.5 KB, and could itself only just reach 160,000/s on this disk.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Concurrent batches per shard, or ingested table files, with a commit marker | Not built: a new recovery protocol, and no fewer pages |
+| Readable snapshots over unwritten changes | Not built: the 32 retained versions would pin gigabytes of heap |
+| Several versions in one atomic batch, written in the background without RocksDB's log | **Built.** Atomicity stays RocksDB's. Intermediate versions get no snapshot, so their roots are not released |
+| Never using RocksDB's log | Not built: at 300 edits/s, each sync would flush tiny files |
+| Compressed log entries | Not built: about 1.8 KB less per edit, but 0.1.0 nodes could not apply them |
+
+## Measurements
+
+The state machine alone, in one process with 6 processors, 3M edits, on a busy machine; one run each. Both sign the same manifest.
+
+| | Edits/s | CPU per edit, µs | Of that, apply thread | Store writes per edit |
+|---|---|---|---|---|
+| 0.1.0 | 32,800 | 101 | 22.8 | 6.2 KB |
+| Shared background commits, blob files, ids ruled out by seeks | 101,000 | 42 | 5.8 | 0.5 to 0.8 KB, flushes in progress excluded |
+
+Those three changes were measured only together. One seek rules out a request's ids because `WriteClient` gives them a common prefix.
+Random ids still cost one read each.
+
+Three nodes, idle machine:
+
+| State | Edits in the run | Edits/s | Nodes' CPU, µs | Disk, KB |
+|---|---|---|---|---|
+| 0.1.0, 48 writers, alternating with the last row | 1.2M | 36,000, 37,400, 39,600 | | |
+| Background commits, cheaper validation, 128 writers, 8 GiB heap | 6M | 79,200 | 234 | 10.7 |
+| With a 12 GiB heap, huge pages and 16 malloc arenas | 6M | 88,200 | 185 | 10.9 |
+| The same, short run | 1.5M | 101,400 | 162 | 8.1 |
+| The same, LZ4 for zstd in blob files (rejected) | 6M | 84,200 | 159 | 11.3 |
+| LZ4, the parallel collector and 12 processors (rejected) | 6M | 74,300 | 160 | 12.2 |
+| zstd, 64 KB log preallocation, 16 entries in flight, commits up to 1 GiB; followers' backlog counted | 9M | 65,000, 71,000, 66,400 | 192 | 10.9 |
+
+The last row is longer and stricter than the third, so **its three changes have no demonstrated gain**, and may have a cost. We expected
+6 KB and 130,000 edits/s from them, having blamed the zeros with which Ratis preallocates its log. The rate falls with the length of the
+run, and the first table's run was too short to show it. In one slow run of about 2.7M edits, a node wrote roughly 1.2 KB of log, 1.1 KB
+of flushes and 0.6 KB of compactions per edit; trie pages were over half of each flush. The long runs were not broken down. The next
+steps would be that breakdown, smaller pages for a company's newest reviews, and compressed log entries.
+
+zstd level 1 for deltas took 5.4 µs per edit instead of 8.1, but costs every mirror 18% more bytes. Level 3 stays.
+
+Mirrors share the batch code. `bench store` with one processor, a 256 MiB heap and 150,000 edits, three alternating runs on a busy machine:
+
+| | CPU per edit, µs | Peak resident memory, MiB | Written, MiB |
+|---|---|---|---|
+| Before | 242 to 254 | 398 to 419 | 1,617 to 1,651 |
+| After | 225 to 253 | 212 to 217 | 1,613 to 1,654 |
+
+We did not look for the cause of the lower memory.
+
+## Faults found on the way
+
+- **A node hung instead of exiting.** Under `chaos --bursts`, a node with failing writes stayed alive and silent. We reproduced it by
+  halting the JVM during a failing flush: RocksDB's thread called our Java logger, which blocks forever after a halt, and the exit waited
+  for that thread. RocksDB no longer logs; the next write reports the error.
+- **Restarted mirrors could not answer for 12 s** after the origin lost power while they were repairing. The first version of a burst had
+  waited up to 2 s for its snapshot, which repair needs. It now commits at once, and the schedule passes, but the cause is not proven.
+- **The crash tests passed without their guards,** because a small flush finished before the process halted. They now stop RocksDB's
+  threads, and fail if a sync or a logged commit does not wait for the flush.
+- **`multiGetAsList` returns null for a failed read,** as for an absent key. A damaged outcome would have let a transaction apply twice.
+- **96 writers collapsed the rate.** Their bodies exceeded the 64 MiB quota, so uploads were shed part of the way through and repeated. The
+  quota now grows with the heap. Writers beyond it can still cause this.
