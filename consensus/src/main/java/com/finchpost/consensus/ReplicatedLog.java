@@ -39,6 +39,13 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     CompletableFuture<byte[]> append(byte[] entry);
 
+    /**
+     * Blocks until this node has applied every entry that was committed before the call.
+     *
+     * @throws IOException without a majority, or if applying takes over {@link #APPEND_TIMEOUT}
+     */
+    void awaitCommittedEntries() throws IOException, InterruptedException;
+
     /** Whether this node leads and has applied every entry of earlier terms. Not a lease: it can be 2 s out of date. */
     boolean isLeader();
 

@@ -64,6 +64,30 @@ class ReplicationTest {
     }
 
     @Test
+    void followerThatAwaitsCommittedEntriesHasAppliedThem() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            // The followers learn of each commit this much later than the leader.
+            group.oneWayDelay = Duration.ofMillis(75);
+            group.formatAndStart();
+            for (Node node : group.nodes) {
+                awaitCondition()
+                        .ignoreExceptions()
+                        .until(
+                                () -> group.awaitLeader()
+                                        .log
+                                        .append(node.id.getBytes(UTF_8))
+                                        .get(),
+                                Objects::nonNull);
+                awaitCondition()
+                        .pollDelay(Duration.ZERO)
+                        .ignoreExceptions()
+                        .untilAsserted(node.log::awaitCommittedEntries);
+                assertThat(node.state.getEntries()).contains(node.id);
+            }
+        }
+    }
+
+    @Test
     void wideAreaGroupReplicatesTheLargestEntryAndSurvivesAOneWayPartition() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.oneWayDelay = Duration.ofMillis(75);

@@ -24,6 +24,7 @@ import com.finchpost.consensus.ratis.RatisServer;
 import com.finchpost.consensus.ratis.StateMachineAdapter;
 import com.finchpost.consensus.storage.LogDirectory;
 import com.finchpost.protocol.codec.Json;
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -222,6 +223,19 @@ public final class RaftNode implements ReplicatedLog {
                 StateMachineAdapter.DATA_PREFIX
                         .concat(UnsafeByteOperations.unsafeWrap(entry))
                         .toByteArray());
+    }
+
+    @Override
+    public void awaitCommittedEntries() throws IOException, InterruptedException {
+        long barrierIndex = Longs.fromByteArray(Futures.awaitResult(
+                proposer.propose(PeerMethod.PROPOSE_ENTRY, StateMachineAdapter.BARRIER.toByteArray())));
+        long deadlineNanos = System.nanoTime() + APPEND_TIMEOUT.toNanos();
+        while (getStatus().appliedIndex() < barrierIndex) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new IOException("log index " + barrierIndex + " is not applied yet");
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
     }
 
     @Override

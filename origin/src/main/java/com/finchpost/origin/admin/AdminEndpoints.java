@@ -50,9 +50,10 @@ public final class AdminEndpoints {
                         path, TrafficClass.OPERATIONS, MAX_BODY_BYTES, Handler.ofBlocking(executor, handler)));
     }
 
-    private Response getOverview(Request request) {
+    private Response getOverview(Request request) throws InterruptedException {
         boolean isOperator =
                 state.authenticate(request, Credential.Role.MODERATOR).role() == Credential.Role.OPERATOR;
+        state.awaitCurrentState();
         ControlState control = state.requireControl();
         return JsonBodies.createResponse(new AdminApi.Overview(
                 control.keyEpochs().stream().map(KeyEpoch::trustRoot).toList(),

@@ -61,8 +61,9 @@ public final class BackupEndpoints {
         }
     }
 
-    private Response createBackup(Request request) throws IOException {
+    private Response createBackup(Request request) throws IOException, InterruptedException {
         state.authenticate(request, Credential.Role.OPERATOR);
+        state.awaitCurrentState();
         String id = UUID.randomUUID().toString();
         state.machine().commitThrough(Long.MAX_VALUE);
         state.requireStore().createCheckpoint(directory.resolve(id));

@@ -10,6 +10,7 @@ import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
+import java.io.IOException;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,15 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
             throw new HttpException(503, "this origin node is catching up");
         }
         return machine.getControl();
+    }
+
+    /** Blocks until the state has everything that any node has acknowledged, or throws status 503. */
+    public void awaitCurrentState() throws InterruptedException {
+        try {
+            log.awaitCommittedEntries();
+        } catch (IOException e) {
+            throw new HttpException(503, "this origin node may be behind: " + e.getMessage());
+        }
     }
 
     public StateStore requireStore() {
