@@ -8,7 +8,7 @@ public final class Breakpoint {
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
     private volatile boolean reached;
 
-    /** Methods of Ratis and the JDK. None but {@code FSYNC} is entered with the Raft server's lock. */
+    /** None but {@code FSYNC} is entered with the Raft server's lock. */
     public enum Location {
         PROPOSAL("org.apache.ratis.server.impl.RaftServerProxy", "submitClientRequestAsync"),
         /** A stalled leader sends heartbeats, but neither commits nor resigns. */
@@ -19,6 +19,7 @@ public final class Breakpoint {
         /** After a follower has checked the leader's term, and before its log changes. */
         LOG_APPEND("org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog", "appendImpl"),
         LOG_APPLY("org.apache.ratis.server.impl.RaftServerImpl", "applyLogToStateMachine"),
+        SEAL("com.finchpost.origin.OriginNode", "proposeSeal"),
         FSYNC("sun.nio.ch.FileChannelImpl", "force");
 
         final String className;

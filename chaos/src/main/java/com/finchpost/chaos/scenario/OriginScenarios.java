@@ -1,5 +1,6 @@
 package com.finchpost.chaos.scenario;
 
+import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.fault.Behavior;
@@ -78,6 +79,14 @@ final class OriginScenarios {
             run.sleepSeconds(1, 4);
         }
         run.injector.getLinks().healLinks(false);
+    }
+
+    /** Transactions still commit, but none may be acknowledged until its version is signed. */
+    static void stallSigning(ScenarioRun run) throws IOException, InterruptedException {
+        Breakpoint seal = run.setBreakpoint(run.selectOrigins(1, true).getFirst(), Breakpoint.Location.SEAL);
+        run.awaitBreakpoint(seal);
+        run.sleepSeconds(6, 8);
+        seal.releaseThreads();
     }
 
     static void loseMajorityBriefly(ScenarioRun run) throws IOException, InterruptedException {

@@ -19,6 +19,7 @@ public enum Scenario {
     CLUSTER_CRASH(OriginScenarios::crashAllNodes),
     MAJORITY_RESTART(OriginScenarios::restartOnlyMajority),
     ISOLATED_RESTART(OriginScenarios::restartWithoutMajority),
+    STALLED_SIGNING(OriginScenarios::stallSigning, Trait.BREAKPOINTS),
     LEADER_CLOCK(OriginScenarios::skewLeaderClock),
     KEY_ROTATION(KeyScenarios::rotateUnderLoad),
     MISSED_ROTATIONS(KeyScenarios::rotateWhileClientIsOffline, Trait.CONTROLS_MIRRORS),

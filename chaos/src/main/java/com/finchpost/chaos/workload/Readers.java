@@ -36,7 +36,7 @@ public final class Readers {
     private final String language;
     private final ClientDriver.Factory factory;
     private final Path stateDirectory;
-    private final TimeProofReplay timeProofReplay = new TimeProofReplay();
+    private final TimeProofReplay timeProofReplay;
     /** Keeps client names unique among the recorders of one network. */
     private final String nameSuffix;
 
@@ -46,6 +46,7 @@ public final class Readers {
         this.context = context;
         this.language = language;
         this.factory = factory;
+        timeProofReplay = new TimeProofReplay(context.sleepMillis()::get);
         this.stateDirectory = stateDirectory;
         nameSuffix = "@" + language + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
     }
