@@ -38,7 +38,7 @@ was left out because a stalled device blocks every `sync` on the machine if the 
 
 ## Faults found
 
-None gave a wrong answer or lost an acknowledged write. All five were failures to recover or to answer.
+None gave a wrong answer or lost an acknowledged write. All six were failures to recover or to answer.
 
 | Scenario | Fault | Fix |
 |---|---|---|
@@ -46,6 +46,7 @@ None gave a wrong answer or lost an acknowledged write. All five were failures t
 | `mirror-file-size-limit` | RocksDB keeps a write error for ever. The mirror stayed up and forwarded, but never stored another version | The store reopens after a failed commit |
 | `mirror-corruption` | A flipped bit in `monthly-traffic` stopped the mirror from starting, even without a cap | It warns and estimates the count |
 | `mirror-corruption` | A flipped bit in `CURRENT` named a missing manifest, which was not classed as corruption. The mirror served nothing | A missing file is corruption, so the store is replaced |
+| `missed-rotations` | A follower answered the admin overview before it had applied the previous rotation, so the next one was refused. A backup could likewise lack acknowledged writes | Both first wait for a barrier entry |
 | Power loss on real machines | A client with a fast clock kept its time fallback for 30 s after the origin had returned, and rejected 3-second-old roots from all five nodes | A newly signed root ends the fallback |
 
 The first four scenarios pass since their fixes. The last was found by reading the failed lookups of a history that
@@ -66,3 +67,68 @@ is documented, not fixed.
 - No faulty mirror sent an in-range leaf without its value, so a client without that check passed every schedule. `omit` now does.
 - Three consensus mutants survived the schedules and the module's tests as well: the unsafe flush, the gate's rule on
   terms and the recount of votes. Each now has a test.
+
+## Directed schedules
+
+Random schedules exposed 26 of 37 mutants. The other 11 needed a root that only the origin's key can sign, or a thread
+that stops between two particular lines.
+
+| Way to stall a thread | Verdict |
+|---|---|
+| Hooks in the product | Production classes have no fault switches |
+| Ratis's own injection points | They miss the gap between a won election and the promotion |
+| A stalled block device | Covers only fsync, and can block every `sync` on the machine |
+| Breakpoints through the JDK's debug agent | Chosen. They suspend one thread, and leave the tested code unchanged |
+
+Two more things make an election repeatable. Stalled proposals leave all logs equal, so any node can win. Opening only
+one node's outgoing connections then decides which one does.
+
+Three guards are redundant: each passes its schedule when disabled alone, and so does its second guard, while the pair fails.
+
+| Guard | Second guard | Why |
+|---|---|---|
+| `stored-term` | The restart marker | The marker has the term that the disk lacks. Three nodes cannot show it, because the voters that stored the term leave no majority to the old leader |
+| `flush-before-reply` | The lock around appends | A batch that is sent again waits behind the first, which waits for its fsync |
+| Java's `future-root` | The time bound | A root beyond the proven bound is never judged at all. TypeScript has only the one guard |
+
+First attempts that exposed nothing:
+
+- The stalled winner was deposed by an append. That append waits for the stalled thread and suspends the election timer,
+  so the node never became a candidate again. A vote request deposes it without that effect.
+- The pair around `flush-before-reply` survived while writers ran, probably because each repeated batch had a new entry,
+  for whose fsync the follower waited. Without writers it fails.
+- `stolen-key` passed three times without any mirror following the attacker. It signed from 2^62, and the feed refuses
+  higher numbers. Only the count of directed steps that timed out showed this.
+
+Three mutants that had been reported earlier survived at a load average of 200, because their schedules relied on timing:
+
+| Mutant | Cause | Change |
+|---|---|---|
+| `state-fsync` | Probably the store's periodic sync, when the log retains more than its 10 s | The mutant disables both syncs |
+| `wait-for-signature` | Flapping links must separate a transaction from its seal | `stalled-signing`. Its first breakpoint came after the timestamp was read, which hid the delay |
+| `ts-time-nonce` | The replayed proof was the run's first, so the frozen root probably looked future-dated | The last proof before the sleep is replayed |
+
+## Two limits of the origin
+
+**A restarted node served nothing without a majority.** That was a fault: a lookup must succeed while one origin node
+is reachable, and only a node that cannot prove its disk current may wait. Signing the stored state again was the
+smallest fix, but a damaged store would then sign a second root. Each version's root is stored with it instead. In a
+write burst the store lags the acknowledgements, so a file on tmpfs keeps the last applied position, and the node
+applies its log that far alone. The stored version's manifest and deltas are not kept, so mirrors that missed them
+cannot get that version until a majority returns. That remains open.
+
+**The last 2 s of writes are unreadable while every node that signed them is down.** This follows from two rules: a write
+is acknowledged once it is signed, and its root is withheld while its data spreads. Acknowledging after the release
+would add 2 s to every write, against a target of 2 s in all. Releasing at once would let liars lock clients out. Neither
+closes the window, since the origin cannot know that an honest mirror has a version. The fix above ends it as soon as one
+such node restarts.
+
+## Earlier totals
+
+| Runs | History | Answers | Acknowledged writes | Violations |
+|---|--:|--:|--:|---|
+| 16, at successive commits, Java client only | 2.3 h | 291,753 | 91,737 | 5 of availability: the disk faults above |
+| 6 at `7f5f401`, first seed 100 | 0.9 h | 104,391 | 31,819 | None |
+| 2 at `2bea663` | 8 min | 18,456 | | None |
+| 3 with both clients, seeds 201 to 203; two ran every scenario but the long one, on 3 and on 5 nodes | 1.1 h | 182,027 | 38,759 | None |
+| `chaos record` on separate machines: 56 mirrors with power losses, and 1,400 mirrors | 12 min | 9,226 | 5,515 | None |
