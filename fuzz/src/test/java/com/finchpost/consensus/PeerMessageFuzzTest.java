@@ -3,6 +3,11 @@ package com.finchpost.consensus;
 import static com.finchpost.fuzz.Oracles.assertJsonRoundTrip;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.finchpost.consensus.checkpoint.CheckpointExports;
+import com.finchpost.consensus.gate.LogReport;
+import com.finchpost.consensus.gate.Watermark;
+import com.finchpost.consensus.node.Proposer;
+import com.finchpost.consensus.peer.PeerRaftSender;
 import com.finchpost.protocol.codec.Json;
 import java.util.List;
 import java.util.UUID;

@@ -26,8 +26,8 @@ public final class CheckpointExports {
     static final int CHUNK_BYTES = 1 << 20;
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
-    /** @param name relative to the checkpoint directory */
-    record FileEntry(String name, long size) {}
+    /** A file whose {@code name} is relative to the checkpoint directory. */
+    public record FileEntry(String name, long size) {}
 
     /** Describes a checkpoint. {@code membership} is the membership file in base64, or null before the first election. */
     public record Manifest(

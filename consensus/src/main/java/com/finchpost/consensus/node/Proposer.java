@@ -21,11 +21,11 @@ import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
 /** Routes proposals to the leader, at most one hop, and classifies their failures. Thread-safe. */
-final class Proposer {
+public final class Proposer {
     /** Includes the time that added nodes need to replay the log after their checkpoint. */
     private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
 
-    record Membership(List<Member> members) {}
+    public record Membership(List<Member> members) {}
 
     private record ForwardedCall(String leaderId, CompletableFuture<byte[]> reply) {}
 
