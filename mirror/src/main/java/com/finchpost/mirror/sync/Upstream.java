@@ -1,5 +1,6 @@
 package com.finchpost.mirror.sync;
 
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.trust.TrustChain;
@@ -293,7 +294,7 @@ final class Upstream {
         TrustRoot newestTrustRoot =
                 candidateTrustRoots.isEmpty() ? trustStore.getNewestRoot() : candidateTrustRoots.getLast();
         if (received.keyEpoch() > newestTrustRoot.getKeyEpoch()) {
-            String target = "/v1/trust?after=" + newestTrustRoot.getKeyEpoch();
+            String target = ReadPaths.TRUST + "?after=" + newestTrustRoot.getKeyEpoch();
             var _ = sendRequest(target, RESPONSE_TIMEOUT_MILLIS, TrustChain.MAX_ENCODED_BYTES, body -> {
                 TrustChain page = TrustChain.decode(body);
                 page.verifyFrom(newestTrustRoot);

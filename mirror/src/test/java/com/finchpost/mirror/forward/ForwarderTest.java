@@ -50,16 +50,16 @@ class ForwarderTest extends FleetTestBase {
     }
 
     @Test
-    void requestsSpreadOverRegionalHoldersAndAvoidALiar() throws Exception {
+    void requestsSpreadOverRegionalHoldersAndAvoidAFaultyOne() throws Exception {
         List<TestMirror> honest = List.of(startHolder("first", "europe"), startHolder("second", "europe"));
-        TestMirror liar = startHolder("liar", "europe");
+        TestMirror faulty = startHolder("faulty", "europe");
         TestMirror mirror = startMirror("partial", "europe", List.of());
-        liar.server().setFault(TestServer.Fault.TAMPER);
+        faulty.server().setFault(TestServer.Fault.TAMPER);
 
         checkAllCompanies(mirror);
 
         assertThat(honest).allMatch(holder -> holder.server().countRequests(SectionHandler.PATH) > 0);
-        assertThat(liar.server().countRequests(SectionHandler.PATH)).isLessThan(COMPANY_COUNT / 5);
+        assertThat(faulty.server().countRequests(SectionHandler.PATH)).isLessThan(COMPANY_COUNT / 5);
     }
 
     @Test
