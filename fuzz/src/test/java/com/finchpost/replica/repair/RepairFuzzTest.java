@@ -11,6 +11,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.testing.TestNetwork;
@@ -31,6 +32,7 @@ import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,6 +170,25 @@ class RepairFuzzTest {
         }
         assertThat(differing).map(TopTreeDiff.Node::index).contains(0, 7);
         differing.forEach(node -> assertEquals(TARGET_TOP_TREE.getNodeHash(STEP_BITS, node.index()), node.hash()));
+    }
+
+    static Stream<byte[]> listMissingBucketsResponses() {
+        return Stream.of(new byte[] {5}, new byte[1024]).map(CompressedBlock::encode);
+    }
+
+    @MethodSource("listMissingBucketsResponses")
+    @FuzzTest
+    void fuzzMissingBucketsResponse(byte[] input) throws RepairException, InterruptedException {
+        int fromBucket = 8192;
+        int toBucket = 2 * fromBucket;
+        var client = new RepairClient(new FixedTransport(Bytes.wrap(input)), Seeds.MIRROR.url());
+        BitSet missing;
+        try {
+            missing = MissingBuckets.fetchIndexes(client, fromBucket, toBucket);
+        } catch (VerificationException _) {
+            return;
+        }
+        assertEquals(missing.cardinality(), missing.get(fromBucket, toBucket).cardinality());
     }
 
     /** Inside the proven interval {@code records} become the target's; outside it they do not change. */
