@@ -29,9 +29,19 @@ public final class TopTree implements TopTreeView {
         Hash hash();
     }
 
-    private record Inner(Hash hash, Node left, Node right) implements Node {
+    /** Holds the words of its hash, because a separate {@link Hash} costs a CPU cache miss per level of a proof. */
+    private record Inner(long word0, long word1, long word2, long word3, Node left, Node right) implements Node {
         Inner(Node left, Node right) {
             this(TreeHashes.hashTopNode(left.hash(), right.hash()), left, right);
+        }
+
+        private Inner(Hash hash, Node left, Node right) {
+            this(hash.word0(), hash.word1(), hash.word2(), hash.word3(), left, right);
+        }
+
+        @Override
+        public Hash hash() {
+            return new Hash(word0, word1, word2, word3);
         }
     }
 
@@ -124,6 +134,13 @@ public final class TopTree implements TopTreeView {
             node = ((index >>> bit) & 1) == 0 ? inner.left() : inner.right();
         }
         return node.hash();
+    }
+
+    @Override
+    public TopTreeView getSubtree(int childIndex) {
+        return root instanceof Inner inner
+                ? new TopTree(bucketBits - 1, childIndex == 0 ? inner.left() : inner.right())
+                : TopTreeView.super.getSubtree(childIndex);
     }
 
     /** Returns this tree with the given hashes, by bucket index. */

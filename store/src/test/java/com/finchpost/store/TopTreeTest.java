@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TopTreeView;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,6 +36,7 @@ class TopTreeTest {
 
         assertSameNodes(before, expectedBefore);
         assertSameNodes(after, expectedAfter);
+        assertSameSubtrees(after, expectedAfter, 0, 0);
         assertThat(before.findDifferingBuckets(after, 0, bucketCount))
                 .containsExactly(changes.keySet().toArray(Integer[]::new));
         assertThat(before.findDifferingBuckets(after, bucketCount / 3, 2 * bucketCount / 3))
@@ -57,6 +59,14 @@ class TopTreeTest {
             for (int index = 0; index < (1 << depth); index++) {
                 assertThat(actual.getNodeHash(depth, index)).isEqualTo(expected.getNodeHash(depth, index));
             }
+        }
+    }
+
+    private static void assertSameSubtrees(TopTreeView subtree, ReferenceTree expected, int depth, int index) {
+        assertThat(subtree.getNodeHash(0, 0)).isEqualTo(expected.getNodeHash(depth, index));
+        if (depth < expected.getBucketBits()) {
+            assertSameSubtrees(subtree.getSubtree(0), expected, depth + 1, 2 * index);
+            assertSameSubtrees(subtree.getSubtree(1), expected, depth + 1, 2 * index + 1);
         }
     }
 

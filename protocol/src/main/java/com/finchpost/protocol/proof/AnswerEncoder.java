@@ -13,16 +13,14 @@ public final class AnswerEncoder {
     private static final int MIN_SHARED_BUFFER_BYTES = 1024;
 
     private final int bucketBits;
-    private final TopTreeView topTree;
     private final List<BucketQuery> buckets;
     private final List<List<byte[]>> sections;
     private final List<byte[]> parts = new ArrayList<>(3);
     private final ByteWriter pending = new ByteWriter(1536);
     private int sectionIndex;
 
-    private AnswerEncoder(int bucketBits, TopTreeView topTree, List<BucketQuery> buckets, List<List<byte[]>> sections) {
+    private AnswerEncoder(int bucketBits, List<BucketQuery> buckets, List<List<byte[]>> sections) {
         this.bucketBits = bucketBits;
-        this.topTree = topTree;
         this.buckets = buckets;
         this.sections = sections;
     }
@@ -35,9 +33,9 @@ public final class AnswerEncoder {
      */
     public static List<byte[]> encodeParts(
             SignedRoot root, TreeId tree, TopTreeView topTree, List<BucketQuery> buckets, List<List<byte[]>> sections) {
-        AnswerEncoder encoder = new AnswerEncoder(root.header().getBucketBits(tree), topTree, buckets, sections);
+        AnswerEncoder encoder = new AnswerEncoder(root.header().getBucketBits(tree), buckets, sections);
         encoder.pending.writeU8(Answer.FORMAT).writeU16Prefixed(root.getEncoded());
-        encoder.writeNode(0, 0);
+        encoder.writeNode(topTree, 0, 0);
         encoder.flushPending();
         return encoder.parts;
     }
@@ -56,15 +54,15 @@ public final class AnswerEncoder {
         return writer.toByteArray();
     }
 
-    private void writeNode(int depth, int index) {
+    private void writeNode(TopTreeView subtree, int depth, int index) {
         if (sectionIndex == buckets.size()
                 || buckets.get(sectionIndex).bucketIndex() >>> (bucketBits - depth) != index) {
-            pending.writeHash(topTree.getNodeHash(depth, index));
+            pending.writeHash(subtree.getNodeHash(0, 0));
         } else if (depth == bucketBits) {
             sections.get(sectionIndex++).forEach(this::writeBuffer);
         } else {
-            writeNode(depth + 1, 2 * index);
-            writeNode(depth + 1, 2 * index + 1);
+            writeNode(subtree.getSubtree(0), depth + 1, 2 * index);
+            writeNode(subtree.getSubtree(1), depth + 1, 2 * index + 1);
         }
     }
 

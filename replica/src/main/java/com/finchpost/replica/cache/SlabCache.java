@@ -9,6 +9,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -140,11 +141,22 @@ final class SlabCache {
         }
         var entry = new CacheEntry(
                 stored.sourceHash(),
-                new byte[stored.headerLength()],
-                new byte[stored.bodyLength()],
+                copyBytes(bytes, 0, stored.headerLength()),
+                copyBytes(bytes, stored.headerLength(), stored.bodyLength()),
                 stored.createdNanos());
-        bytes.get(entry.header()).get(entry.body());
         return entry.computeChecksum() == stored.checksum() ? entry : null;
+    }
+
+    /** Copies {@code length} bytes that start {@code offset} bytes after the position of {@code source}. */
+    private static byte[] copyBytes(ByteBuffer source, int offset, int length) {
+        if (source.hasArray()) {
+            // Unlike an allocation followed by ByteBuffer.get, this does not zero the new array first.
+            int start = source.arrayOffset() + source.position() + offset;
+            return Arrays.copyOfRange(source.array(), start, start + length);
+        }
+        byte[] copy = new byte[length];
+        source.get(source.position() + offset, copy);
+        return copy;
     }
 
     private int computeWeight(IndexEntry indexed) {
