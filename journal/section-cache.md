@@ -38,6 +38,8 @@ Pages stay at 1.00x zstd, and the 0.1.0 client verifies them.
 
 ## Costs
 
+These figures and those above predate [the shorter hit path](#shortening-the-hit-path).
+
 - **A hit is slower.** It copies and checksums two entries, and no longer has a cached top-tree path or answer.
   `experiments/lookup-cost` went from 3.6 to 16 µs with a full-size top tree, of which the tree is about 5 µs. Part of the
   rest is reading the page from memory, which TLS paid for before. `popular` fell from 0.73x to 0.57x Netty and
@@ -45,6 +47,31 @@ Pages stay at 1.00x zstd, and the 0.1.0 client verifies them.
 - **Forwarding gains nothing,** because forwarded sections are cached whole. Holding 1/16, `zipf` gave 7,200 lookups/s
   against 9,700 on another day. That was not repeated in alternation, and may be a loss.
 - **The first miss in a bucket** also builds the outline, which adds about a tenth to all time in misses.
+- **Disk reaches 0.85x the raw values.** The file may take a fifth of the store's size, which assumes a store of 0.66x;
+  0.85x implies at least 0.71x. An eighth would give about 0.80x, by calculation, but more misses. That was not tried.
+
+## Shortening the hit path
+
+In a profile of `experiments/lookup-cost`, finding, copying and checksumming the two entries took 42%, the top tree 30%,
+and writing its hashes 8%. Wrong guess: encoding the section from the outline and hashing the key took only 3% each.
+
+The timings use the mirror's `-XX:+UseTransparentHugePages` and shorter rounds, on two cores of a busy machine, so they
+are not comparable with the 16 µs above. Four JVMs alternated for 15 rounds of 100,000 lookups each.
+
+| Change, each on top of the last | µs per hit: minimum / **median** / maximum | Rounds faster than the row above |
+|---|---|---|
+| None | 7.7 / **12.8** / 15.1 | |
+| Copy an entry without zeroing its array first | 7.6 / **12.1** / 13.8 | 10 |
+| Descend the top tree once per answer, not once per sibling | 6.8 / **11.9** / 13.4 | 7 |
+| Keep a hash's words inside its top-tree node | 7.2 / **10.8** / 13.0 | 11 |
+
+Three alternating invocations, each the median of three rounds of 150,000 lookups, gave 13.3, 12.2 and 10.6 µs before and
+10.5, 11.8 and 10.0 µs after. Together the changes save about a tenth. Each own gain is within the noise, and the single
+descent shows none. `bench mirror` was not repeated; 1 to 2 µs would be 2 to 4% of a `popular` lookup.
+
+The forwarded path was read, not measured. Slabs add two copies and a checksum per insertion, and their reserve and
+rounding take about an eighth of the 64 MiB. An absence weighs at least 896 B. A store with 1/16 of 1M records is too
+small for the 16 MiB minimum of a cache file. Whether the lost capacity explains 7,200 against 9,700 lookups/s is open.
 
 ## Wrong guesses
 
@@ -59,6 +86,8 @@ Pages stay at 1.00x zstd, and the 0.1.0 client verifies them.
 
 - **A work-stealing disk pool, fed after the event loop's iteration,** to run misses back to back. Parking and waking
   fell from 2.6% to 1.4% of a profile; throughput did not change measurably.
+- **Keeping the most requested answers whole for one version,** as the first cache did. Not rebuilt: such arrays would reach
+  the old generation, which the slabs exist to avoid, so it needs a measurement of pauses as well as of throughput.
 - **A mapped file.** Not built: a page fault would block the event loop, and a full disk would be a signal.
 - **Conditional forwarding,** in which a holder omits compressed values that the requester has. Not built; calculated
   to save about 5% of a small mirror's uplink.
