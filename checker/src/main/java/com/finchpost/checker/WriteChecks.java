@@ -63,6 +63,7 @@ record WriteChecks(History history, RootRegistry roots, Replay replay, Freshness
         }
         findings.addChecks(auditedIds.size());
         checkSigningTimes(findings);
+        checkSubmissionTimes(findings);
         for (Event.Write write : replay.listWrites(Event.Outcome.ACKNOWLEDGED)) {
             findings.addCount("acknowledged writes", 1);
             if (!auditedIds.contains(write.id()) && !missingIds.contains(write.id())) {
@@ -173,6 +174,26 @@ record WriteChecks(History history, RootRegistry roots, Replay replay, Freshness
                     findings.addViolation("version %d was signed %d ms after %s was acknowledged in it"
                             .formatted(root.version(), delayMicros / 1000, reply.id()));
                 }
+            }
+        }
+    }
+
+    /** An acknowledged version is signed, so it cannot gain a later write. This needs no observation of its root. */
+    private void checkSubmissionTimes(Findings findings) {
+        Map<Long, Long> acknowledgementTimeByVersion = new HashMap<>();
+        Map<String, Long> versionById = new HashMap<>();
+        for (Event.Reply reply : history.listEvents(Event.Reply.class)) {
+            if (reply.outcome() == Event.Outcome.ACKNOWLEDGED) {
+                acknowledgementTimeByVersion.merge(reply.version(), reply.end(), Math::min);
+                versionById.put(reply.id(), reply.version());
+            }
+        }
+        for (Event.Write write : history.listEvents(Event.Write.class)) {
+            Long version = versionById.get(write.id());
+            Long acknowledgementTime = acknowledgementTimeByVersion.get(version);
+            if (acknowledgementTime != null && write.time() > acknowledgementTime + freshness.getToleranceMicros()) {
+                findings.addViolation("%s is in version %d, which was acknowledged before that write was sent"
+                        .formatted(write.id(), version));
             }
         }
     }

@@ -108,6 +108,14 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void writeAddedToAcknowledgedVersionViolatesDurability() {
+        history.addWrite("early", 30, Event.Outcome.ACKNOWLEDGED, 3, "x=3");
+        history.addWrite("late", 35, Event.Outcome.ACKNOWLEDGED, 3, "y=3");
+        history.addLookup("audit", 50, history.signRoot(4, 40), "a=2 b=2 first=1 second=2 x=3 y=3");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.SAVED);
+    }
+
+    @Test
     void secondVersionOfWriteViolatesAtMostOnce() {
         history.addReply("first", 30, Event.Outcome.ACKNOWLEDGED, 3);
         assertThat(history.listViolatedPromises()).containsExactly(Promise.AT_MOST_ONCE);
