@@ -111,3 +111,24 @@ With a 250 MB quota against 533 MB of data, a limit of 80% for shards let a comp
 directory to 232 MB. The reserve is now 400 MB, within a tenth and a half of the quota. With a 500 MB
 quota, the peak was 300 MB. The mirror then kept 3 shards in 136 MB, fewer than fit, because the
 store's size estimates are high during a download. Shards return at one in 10 minutes.
+
+## Open: a fleet with 90% silent mirrors
+
+`bench honest-mirror`, with edits and lookups added, exposed two weaknesses. Neither is fixed.
+
+**A new mirror whose seed peers are nearly all silent starts slowly while nothing is edited.** After three minutes, 20 of 141
+had not synced, and about one more did every 10 s. Those we inspected had no version, and the origin's feed answered them
+with 429. We suspect its fallback budget, which an idle stream barely refills. The scenario now takes its seed peers from the
+running mirrors, and its fleet forms in 30 s.
+
+**The honest, full mirror refused 1,344 requests in 105 s with "no source for a queried bucket",** and 39 of the 10,154 measured lookups
+failed. It served each root on time. We suspect late shard deltas in the sparse meshes, with only liars to forward to, but
+have not traced it. An earlier run had no failed lookup and a p99 of 3.9 s.
+
+## Runs without enough processor time
+
+| Mirrors | Beside | Visibility | Alone |
+|---|---|---|---|
+| 400 | Load average 130 to 190 | 14.5 s | 2.5 s |
+| 400 | Load average 140 to 370 | Invalid: the generator stalled for 5 s | |
+| 1,400 | The start of another fleet | 13.2 s | 4.3 s |

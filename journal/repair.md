@@ -151,3 +151,14 @@ sequential round trips per step would have been no faster. So the origin pays, o
 **Wrong guess: compaction.** It is half of the CPU time when one mirror fills 1M records, but with one shard of 2M records
 all native threads outside the JVM took under 4%. The JIT compilers took 30%, serving others 17% (zstd 11%), the event loops 20%, and verifying and storing 11%.
 We left compaction alone, apart from its [lower priority](small-mirror.md).
+
+## A day offline with 1M records
+
+| Run | Load average at the end | Slowest first answer | Slowest repair | Origin's share | p99 of lookups |
+|---|---|---|---|---|---|
+| 30 s warm-up | 132 | 40.5 s | 83 s | 1.3% | 5.5 s |
+| 90 s warm-up, with the change below | 11 | 3.9 s | 18 s | 0 | 149 ms |
+
+After the first run we found by reading that a returning mirror could take the seeding role: one moment without a usable
+holder sufficed, and the role lasted for the whole repair. A mirror with an older copy of the shard no longer
+takes it. The two runs differ too much in load to show that this caused the 1.3%.
