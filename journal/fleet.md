@@ -17,6 +17,27 @@ Current figures are in `docs/performance/fleet.md`.
 | 140 | 15,000 to 30,000/s | All answered | |
 | 1,400, 2M records | 150,000/s | p99 288 ms | One shard never finished seeding |
 | 350, 2M records, after the seeding fix | 37,500/s | p99 154 ms | |
+| 24 on one-core hosts | 3,200/s | p99 774 ms; 159 ms four minutes later | Young JVMs saturated their cores, and shedding added handshakes |
+| 64, one per core | 8,600/s | 69% answered | Three of nine load hosts, at 357 lookups/s per core, never recovered from saturation |
+| 704 on one-core hosts | 94,300/s | p99 258 ms | |
+
+The first ten rows ran release 0.1.0 or earlier commits.
+
+## 1,400 mirrors with release 0.1.0
+
+| 256 machines, 150,000 lookups/s | Steady, 40 s | Leader and one region lost, 30 s |
+|---|---|---|
+| Answered within 10 s | 100% | 99.71%; 12,882 failed |
+| p99; of the worst 10 s | 288 ms; 451 ms | 1.9 s; 4.6 s |
+| p99 of warm, cold and new clients | 226, 493, 534 ms | |
+
+The origin sent 7.7 copies of the edit stream, the leader's death paused writes for 3.6 s, and the history
+checker passed. Resident memory reached 541 MiB. 1.8% of lookups were forwarded to the origin, for the shard
+that had not seeded. The lost region's load hosts were 94 to 98% busy, so later runs give that region twice
+the load hosts. The fall from 4.6 s to 723 ms therefore mixes that change with the client's.
+
+140 mirrors with 6/16 of the data each, on multi-core hosts, had a p99 of 168, 248 and 256 ms at 1, 1.5 and
+2 times their share of peak, and a warm p99 of 83, 142 and 160 ms. Their uplinks were then 80% full.
 
 ## What we learned
 
@@ -51,3 +72,10 @@ when the measurement began. We did not run that size without the fix.
 **Our power-loss test first tested itself.** After the power was cut, no mirror came back: their
 configuration files had been copied without fsync, and were empty. With those files restored, all 56
 restarted from their unsynced stores within 33 s, and the history checker passed.
+
+**Sharing cores had hidden the small mirror's tail.** Six mirrors on six cores lend each other idle time;
+one mirror on one core queues behind its own compiler. See `journal/small-mirror.md`.
+
+**We planned 1,000 machines and ran 766.** Starting them took longer than estimated, and the last 208 mirror
+hosts would have left no machine time for the measurement. Their 416 mirrors stayed in the directory as
+offline ones. The first 248 mirrors seeded from the origin in about 100 s.
