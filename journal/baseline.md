@@ -1,8 +1,8 @@
 # The baseline
 
 The baseline is `cd4a068f82599c1097274534b991cb06b0cb569d` (tag `baseline`). Its figures were measured
-afterwards, in three runs that alternated with the candidate `a074a616086ce5e7e86ace1f9e2f0682e4df1e8c`, on a
-quiet 32-vCPU AMD EPYC virtual machine.
+afterwards, in two series of three runs that alternated with a candidate, on a 32-vCPU AMD EPYC virtual machine
+that ran nothing else.
 
 ```sh
 # Baseline
@@ -12,7 +12,32 @@ quiet 32-vCPU AMD EPYC virtual machine.
 ./finchpost bench network --json --warmup 50 --duration 20
 ```
 
-Every run, in execution order:
+## The second series
+
+The candidate is `5b9bc0bf081adb655e876218eedfb1a00e3c8c62`. Every run, in execution order; the last column is the
+time that the vCPUs waited for the host's CPUs during the whole command:
+
+| Run | Seed | p50, ms | p99, ms | Warm p99, ms | Success ratio | Lookups per mirror CPU-second | Bytes per lookup | vCPU wait, s |
+|---|---|---|---|---|---|---|---|---|
+| Baseline 1 | 610195 | 182.3 | 521.5 | 515.1 | 100% | 122.8 | 12,360 | 3.6 |
+| Candidate 1 | 555272 | 63.5 | 150.3 | 85.9 | 100% | 192.7 | 10,390 | 3.4 |
+| Baseline 2 | 831187 | 93.5 | 547.1 | 527.9 | 100% | 121.5 | 12,950 | 2.5 |
+| Candidate 2 | 457329 | 63.9 | 157.5 | 89.5 | 100% | 176.2 | 10,070 | 9.1 |
+| Baseline 3, **failed** | 545914 | null | null | null | **0%** | null | 48,280 | 317.9 |
+| Candidate 3 | 56678 | 64.3 | 158.3 | 96.7 | 100% | 170.4 | 9,741 | 166.2 |
+
+No run had a wrong answer. In each of the first two pairs the candidate's p99 is 0.29 of the baseline's; the load
+generators differ, as in the first series.
+
+The host had CPU contention during the third pair. The baseline made 164 attempts per lookup and received
+1,182,261 unavailable responses. The candidate's vCPU wait was about half as long, in a command of twice the
+duration, so this pair does not compare them under equal conditions.
+
+**The cold p50 is higher than in the first series:** 126 to 127 ms, against 110 to 113 ms. We have not isolated the cause.
+
+## The first series
+
+The candidate is `a074a616086ce5e7e86ace1f9e2f0682e4df1e8c`. Every run, in execution order:
 
 | Run | Seed | p50, ms | p99, ms | Warm p99, ms | Success ratio | Lookups per mirror CPU-second | Bytes per lookup |
 |---|---|---|---|---|---|---|---|
@@ -27,7 +52,7 @@ No run had a wrong answer. In the first two pairs the candidate's p99 is 0.36 an
 The baseline's load generator had another ramp, with more new clients (see [fleet.md](fleet.md) and
 [failover.md](failover.md)), so the difference is not the product's alone.
 
-## The failed runs
+### The failed runs
 
 The third run of each commit failed. The baseline made 71 attempts per lookup and received 252,472
 unavailable responses. The candidate recorded no attempts, connections or bytes, and a write p99 of 10.6 s.
