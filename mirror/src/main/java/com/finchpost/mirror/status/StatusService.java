@@ -93,7 +93,9 @@ public final class StatusService {
     }
 
     public boolean isSynced() {
-        if (!isFresh() || !ownership.isAssigned()) {
+        // A new mirror can start from a version that predates its enrolment, and so assigns it no shards.
+        boolean awaitsListing = config.url() != null && !ownership.isListed();
+        if (!isFresh() || awaitsListing || !ownership.isAssigned()) {
             return false;
         }
         RepairProgress progress = ownership.getProgress();

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.finchpost.files.DiskUsage;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.mirror.repair.RepairService;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -26,6 +27,7 @@ public final class ShardOwnership {
     private Map<Integer, Long> bytesByShard = Map.of();
     private int shardLimit = Integer.MAX_VALUE;
     private volatile int shardCount;
+    private volatile boolean listed;
     private volatile Set<Integer> ownedShards = Set.of();
 
     public ShardOwnership(Path dataDirectory, @Nullable Long quotaBytes, RepairService repair) {
@@ -37,6 +39,11 @@ public final class ShardOwnership {
     /** Returns whether a directory has assigned shards, possibly none, since the start. Thread-safe. */
     public boolean isAssigned() {
         return shardCount > 0;
+    }
+
+    /** Returns whether that directory has an entry for this mirror. Thread-safe. */
+    public boolean isListed() {
+        return listed;
     }
 
     /** Returns the state of the owned shards. Thread-safe. */
@@ -54,7 +61,8 @@ public final class ShardOwnership {
     }
 
     /** Called by one thread, after each version. Over the quota, the shards with the least stored data go first. */
-    void updateShards(int newShardCount, List<Integer> assignedShards) {
+    void updateShards(int newShardCount, @Nullable DirectoryEntry ownEntry) {
+        List<Integer> assignedShards = ownEntry == null ? List.of() : ownEntry.shards();
         long now = System.nanoTime();
         if (quotaPolicy != null && isAssigned() && now - nextQuotaCheckNanos >= 0) {
             nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
@@ -76,5 +84,6 @@ public final class ShardOwnership {
             ownedShards = selected;
             shardCount = newShardCount;
         }
+        listed = ownEntry != null;
     }
 }

@@ -97,6 +97,6 @@ public final class StoreSink implements VersionSink {
     private void finishVersion(VersionManifest manifest) {
         appliedManifest = manifest;
         DirectoryEntry ownEntry = directory.getPeerTable().getOwnEntry();
-        ownership.updateShards(manifest.shardDeltas().size(), ownEntry == null ? List.of() : ownEntry.shards());
+        ownership.updateShards(manifest.shardDeltas().size(), ownEntry);
     }
 }
