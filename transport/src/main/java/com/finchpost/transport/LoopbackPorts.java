@@ -40,7 +40,8 @@ public final class LoopbackPorts {
     }
 
     private static synchronized void reservePort(int port) throws IOException {
-        RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        // On a second loopback address, so that the caller can still bind UDP on 127.0.0.1.
+        RESERVATIONS.add(new DatagramSocket(port, InetAddress.ofLiteral("127.0.0.2")));
         if (RESERVATIONS.size() > MAX_RESERVATION_COUNT) {
             RESERVATIONS.remove().close();
         }
