@@ -125,6 +125,14 @@ running mirrors, and its fleet forms in 30 s.
 failed. It served each root on time. We suspect late shard deltas in the sparse meshes, with only liars to forward to, but
 have not traced it. An earlier run had no failed lookup and a p99 of 3.9 s.
 
+We guessed that the mirror raises its clients' floors to versions whose deltas it lacks, and let a full mirror wait 15 s for
+each delta (`experiments/complete-versions`). That made it worse, so it is not applied. On 8-core machines:
+
+| | "No source" responses | Lookups answered | p99 |
+|---|---|---|---|
+| Unchanged, two runs | 1,437; 1,241 | 100%; 100% | 5.1; 3.6 s |
+| Waiting, four runs | 71; 697; 732; 8,324 | 100%; 99.7%; 99.7%; 90% | 2.5; 5.2; 5.2 s; infinite |
+
 ## Runs without enough processor time
 
 | Mirrors | Beside | Visibility | Alone |

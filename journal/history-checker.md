@@ -123,6 +123,24 @@ would add 2 s to every write, against a target of 2 s in all. Releasing at once 
 closes the window, since the origin cannot know that an honest mirror has a version. The fix above ends it as soon as one
 such node restarts.
 
+## Open: one honest full mirror
+
+```sh
+./finchpost chaos --seed 420 --web-directory web \
+  --scenarios every-behavior,all-mirrors-lie,mirror-kill,mirror-corruption,mirror-pause,withheld-version
+```
+
+In this order `withheld-version` directly follows `mirror-corruption`, and 13 lookups failed while the only honest
+mirror served a fresh root. It is not fixed. A second run on another machine failed 7 lookups. That mirror had restarted
+seconds earlier, and its flipped bit was outside the store. We suspect that it had not yet repaired the edits that it missed
+when it lost its last honest source; the checker does not know whether a serving mirror has every bucket.
+
+Seeds 400 to 407, 413 and 415 passed. Seeds 405 and 413 first failed because a node could not bind its port: those hosts'
+ephemeral range overlapped the harness's ports. We moved the range and repeated both seeds; the totals omit the first attempts.
+
+`wait-for-signature` had survived because the check of signing times needs the version's root, and no client had seen that
+one. The checker now also reports a write that was first sent after its version had been acknowledged.
+
 ## Earlier totals
 
 | Runs | History | Answers | Acknowledged writes | Violations |
@@ -132,3 +150,4 @@ such node restarts.
 | 2 at `2bea663` | 8 min | 18,456 | | None |
 | 3 with both clients, seeds 201 to 203; two ran every scenario but the long one, on 3 and on 5 nodes | 1.1 h | 182,027 | 38,759 | None |
 | `chaos record` on separate machines: 56 mirrors with power losses, and 1,400 mirrors | 12 min | 9,226 | 5,515 | None |
+| 8 at `2c0361f`, first seed 300 | 1.4 h | 169,771 | 34,307 | 1 of availability: the refused key rotation |
