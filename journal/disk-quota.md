@@ -15,7 +15,9 @@ more space before it frees any. A mirror near its quota could therefore exceed i
 
 `SpaceReservations` admits a commit if these fit in the quota: all files, three copies of the commit, two of the memtables, level 0
 with the base level, and 16 table files per background job. The last term follows from how RocksDB limits compactions; the file
-system does not enforce it. Table files are 1/512 of a quota below 8 GiB, which keeps that term at 6%.
+system does not enforce it. Table files are 1/512 of a quota below 8 GiB, which keeps that term at 6%. `DiskQuotaTest` once
+measured 1.8% above the quota on a busy machine. We suspect compaction inputs that awaited deletion, and now reserve one
+more job's share, 9% in all. The cause is not confirmed.
 
 Clearing buckets and directory changes are never refused. Otherwise a mirror above its quota could neither learn its shards nor
 drop one.

@@ -65,9 +65,12 @@ final class EngineOptions implements AutoCloseable {
         }
     }
 
-    /** Bounds the output of all concurrent compactions below level 0. The flush job's share covers a purge. */
+    /**
+     * Bounds the output of all concurrent compactions below level 0. The flush job's share covers a purge, and one more
+     * share covers a finished compaction whose input is not yet deleted.
+     */
     long getMaxCompactionOutputBytes() {
-        return tableFileBytes * (MAX_COMPACTION_FILES + EXCESS_COMPACTION_FILES) * backgroundJobCount;
+        return tableFileBytes * (MAX_COMPACTION_FILES + EXCESS_COMPACTION_FILES) * (backgroundJobCount + 1);
     }
 
     DBOptions getDatabaseOptions() {
