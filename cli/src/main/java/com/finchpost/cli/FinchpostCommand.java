@@ -38,7 +38,7 @@ import picocli.CommandLine.Model.CommandSpec;
 @Command(
         name = "finchpost",
         description = "Verified company-review lookups through untrusted mirrors.",
-        version = "finchpost 0.2.0",
+        version = "finchpost 0.3.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = CommandLine.ScopeType.INHERIT)
