@@ -42,10 +42,10 @@ public record ClosedLoopWrites(int writerCount, int transactionCount, int transa
             throws IOException, InterruptedException, ExecutionException {
         List<Operation> measured = edits.subList(edits.size() / 4, edits.size());
         writeAll(target, edits.subList(0, edits.size() / 4));
-        ResourceUsage start = ResourceUsage.read();
+        ResourceUsage start = ResourceUsage.read(target.listProcesses());
         List<Long> endNanos = writeAll(target, measured);
         target.waitForFollowers();
-        ResourceUsage.read().recordFigures(start, measured.size(), recorder);
+        ResourceUsage.read(target.listProcesses()).recordFigures(start, measured.size(), recorder);
         int lastCount = endNanos.size() / 3;
         if (lastCount > 0) {
             double lastEditCount = (double) measured.size() * lastCount / endNanos.size();

@@ -54,6 +54,11 @@ final class EtcdTarget implements WriteTarget {
     }
 
     @Override
+    public List<ProcessHandle> listProcesses() {
+        return Lists.transform(processes, Process::toHandle);
+    }
+
+    @Override
     public void close() {
         connections.forEach(EtcdClient::close);
         killProcesses();

@@ -7,12 +7,9 @@ import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.QueryResult;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.harness.cluster.ClusterNode;
-import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.cluster.Polling;
-import com.finchpost.harness.data.Dataset;
 import com.finchpost.origin.OriginStatus;
-import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyKeys;
@@ -27,7 +24,6 @@ import com.finchpost.transport.EventLoops;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,7 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
-/** Three origin processes. Reads are verified. */
+/** The origin nodes of a running cluster. Reads are verified. */
 final class OriginTarget implements WriteTarget {
     private static final int CONNECTION_COUNT = 4;
 
@@ -46,16 +42,8 @@ final class OriginTarget implements WriteTarget {
     private final FinchpostClient reader;
     private final AtomicLong acknowledgedVersion = new AtomicLong();
 
-    OriginTarget(Path directory, Dataset dataset, OriginSettings settings, List<String> jvmOptions) throws IOException {
-        cluster = LocalCluster.create(
-                directory,
-                new ClusterSpec()
-                        .origins(3)
-                        .mirrors(0)
-                        .dataset(dataset)
-                        .originSettings(settings)
-                        .originJvmOptions(jvmOptions));
-        cluster.startAll();
+    OriginTarget(LocalCluster cluster) throws IOException {
+        this.cluster = cluster;
         AdminConfig config = cluster.getAdminConfig();
         List<String> leaderUrl =
                 cluster.findLeader().map(leader -> List.of(leader.url())).orElse(config.origins());
@@ -120,9 +108,14 @@ final class OriginTarget implements WriteTarget {
     }
 
     @Override
+    public List<ProcessHandle> listProcesses() {
+        return Lists.transform(
+                cluster.getOrigins(), node -> cluster.findProcess(node.id()).orElseThrow());
+    }
+
+    @Override
     public void close() throws IOException {
-        try (cluster;
-                eventLoops) {
+        try (eventLoops) {
             writers.forEach(WriteClient::close);
             reader.close();
         }

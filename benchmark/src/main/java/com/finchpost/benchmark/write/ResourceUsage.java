@@ -3,16 +3,17 @@ package com.finchpost.benchmark.write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BiConsumer;
 
-/** What the cluster, which is this process's children, and the load generator have used so far. */
+/** What the cluster and the load generator have used so far. */
 record ResourceUsage(long wallNanos, long clusterCpuNanos, long generatorCpuNanos, long diskBytes) {
     private static final String DISK_FIELD = "write_bytes: ";
 
-    static ResourceUsage read() throws IOException {
+    static ResourceUsage read(List<ProcessHandle> nodes) throws IOException {
         long cpuNanos = 0;
         long diskBytes = 0;
-        for (ProcessHandle node : ProcessHandle.current().children().toList()) {
+        for (ProcessHandle node : nodes) {
             cpuNanos += readCpuNanos(node);
             for (String line : Files.readAllLines(Path.of("/proc/" + node.pid() + "/io"))) {
                 diskBytes += line.startsWith(DISK_FIELD) ? Long.parseLong(line.substring(DISK_FIELD.length())) : 0;

@@ -3,6 +3,8 @@ package com.finchpost.benchmark.write;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.DurableFiles;
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadResult;
@@ -25,16 +27,19 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the acknowledgement latency at the reference edit rate, and the highest edit rate of the origin and of etcd.
  * The systems alternate, and each run gets a new cluster with the same records and the same edits.
  *
+ * @param runningCluster replaces the new origin clusters; it must hold {@code dataset}
  * @param etcdEditCount etcd gets at most this many of the edits, because it keeps its whole log in memory
  * @param latencySeconds 0 skips the latency measurement
  */
 public record WriteBenchmark(
         Path directory,
+        @Nullable LocalCluster runningCluster,
         Dataset dataset,
         int editCount,
         int etcdEditCount,
@@ -83,8 +88,28 @@ public record WriteBenchmark(
 
     private void measureOrigin(List<Operation> edits, BiConsumer<String, Double> recorder)
             throws IOException, InterruptedException, ExecutionException {
+        if (runningCluster != null) {
+            measureCluster(runningCluster, edits, recorder);
+            return;
+        }
         Path clusterDirectory = directory.resolve("origin");
-        try (OriginTarget origin = new OriginTarget(clusterDirectory, dataset, settings, originJvmOptions)) {
+        ClusterSpec spec = new ClusterSpec()
+                .origins(3)
+                .mirrors(0)
+                .dataset(dataset)
+                .originSettings(settings)
+                .originJvmOptions(originJvmOptions);
+        try (LocalCluster cluster = LocalCluster.create(clusterDirectory, spec)) {
+            cluster.startAll();
+            measureCluster(cluster, edits, recorder);
+        } finally {
+            DurableFiles.deleteRecursively(clusterDirectory);
+        }
+    }
+
+    private void measureCluster(LocalCluster cluster, List<Operation> edits, BiConsumer<String, Double> recorder)
+            throws IOException, InterruptedException, ExecutionException {
+        try (OriginTarget origin = new OriginTarget(cluster)) {
             if (latencySeconds > 0) {
                 LoadResult result = WriteLoad.run(
                         dataset,
@@ -102,8 +127,6 @@ public record WriteBenchmark(
                 recorder.accept("ack_p99_ms", Quantiles.percentiles().index(99).compute(waits));
             }
             originLoad.measureWrites(origin, edits, recorder);
-        } finally {
-            DurableFiles.deleteRecursively(clusterDirectory);
         }
     }
 

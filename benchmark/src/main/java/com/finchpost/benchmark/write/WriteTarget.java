@@ -16,6 +16,8 @@ interface WriteTarget extends AutoCloseable {
     /** Returns the current value of the record of each of at most 128 {@code edits}. */
     List<Optional<String>> readValues(List<Operation> edits);
 
+    List<ProcessHandle> listProcesses();
+
     @Override
     void close() throws IOException;
 }

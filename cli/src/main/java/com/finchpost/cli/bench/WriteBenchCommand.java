@@ -6,6 +6,7 @@ import com.finchpost.benchmark.write.ClosedLoopWrites;
 import com.finchpost.benchmark.write.WriteBenchmark;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.DurableFiles;
+import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.origin.config.OriginSettings;
 import com.google.common.collect.Lists;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -22,6 +24,12 @@ import picocli.CommandLine.Option;
 public final class WriteBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Option(names = "--records", paramLabel = "COUNT", description = "Records that each cluster starts with.")
     private long recordCount = 200_000;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "DIR",
+            description = "Measure this running cluster of generated records instead of new ones. Needs --runs 1.")
+    private @Nullable Path clusterDirectory;
 
     @Option(
             names = "--edits",
@@ -78,10 +86,14 @@ public final class WriteBenchCommand extends PrintingCommand implements Callable
         checkArgument(
                 editCount > 0 && etcdEditCount > 0 && runCount > 0,
                 "--edits, --etcd-edits and --runs must be at least 1");
+        checkArgument(
+                clusterDirectory == null || runCount == 1,
+                "--cluster needs --runs 1, because a second run would repeat the same edits");
         Path directory = Files.createTempDirectory("finchpost-bench-write");
         try {
             WriteBenchmark benchmark = new WriteBenchmark(
                     directory,
+                    clusterDirectory == null ? null : LocalCluster.open(clusterDirectory),
                     new Dataset(seed, recordCount),
                     editCount,
                     etcdEditCount,
