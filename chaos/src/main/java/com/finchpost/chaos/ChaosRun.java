@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.chaos.fault.FaultInjector;
 import com.finchpost.chaos.scenario.Scenario;
-import com.finchpost.chaos.scenario.ScenarioRun;
+import com.finchpost.chaos.scenario.ScenarioRunner;
 import com.finchpost.chaos.workload.BurstWriter;
 import com.finchpost.chaos.workload.Workload;
 import com.finchpost.checker.Event;
@@ -107,6 +107,7 @@ public final class ChaosRun implements Closeable {
         Stopwatch stopwatch = Stopwatch.createStarted();
         Duration duration = options.duration();
         List<Scenario> round = new ArrayList<>();
+        var runner = new ScenarioRunner(injector, workload, history);
         boolean recovered;
         do {
             if (round.isEmpty()) {
@@ -116,7 +117,7 @@ public final class ChaosRun implements Closeable {
             Scenario scenario = round.removeLast();
             progressListener.accept(scenario);
             try (var _ = options.bursts() ? new BurstWriter(cluster.getAdminConfig(), random.split()) : null) {
-                recovered = new ScenarioRun(injector, workload, history, random.split()).runScenario(scenario);
+                recovered = runner.runScenario(scenario, random.split());
             }
         } while (recovered
                 && (duration == null ? !round.isEmpty() : stopwatch.elapsed().compareTo(duration) < 0));

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = Event.Start.class, name = "start"),
     @JsonSubTypes.Type(value = Event.Trust.class, name = "trust"),
+    @JsonSubTypes.Type(value = Event.Origins.class, name = "origins"),
     @JsonSubTypes.Type(value = Event.Import.class, name = "import"),
     @JsonSubTypes.Type(value = Event.Write.class, name = "write"),
     @JsonSubTypes.Type(value = Event.Reply.class, name = "reply"),
@@ -24,14 +25,18 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Probe.class, name = "probe"),
     @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
     @JsonSubTypes.Type(value = Event.Expectation.class, name = "expectation"),
+    @JsonSubTypes.Type(value = Event.StepTimeout.class, name = "step_timeout"),
     @JsonSubTypes.Type(value = Event.TimeJump.class, name = "time_jump"),
     @JsonSubTypes.Type(value = Event.WrongClock.class, name = "wrong_clock"),
     @JsonSubTypes.Type(value = Event.Measurement.class, name = "measurement"),
     @JsonSubTypes.Type(value = Event.End.class, name = "end")
 })
 public sealed interface Event {
-    /** Format 1 lacks the directory events and {@link StolenKey}. */
-    int FORMAT = 2;
+    /**
+     * Format 2 lacks {@link Origins}, {@link StepTimeout}, a probe's shards and the size of a clock error. Format 1 also
+     * lacks the directory events and {@link StolenKey}.
+     */
+    int FORMAT = 3;
 
     /**
      * The first line of a file.
@@ -43,6 +48,9 @@ public sealed interface Event {
 
     /** A later trust root, as a node served it. */
     record Trust(String note) implements Event {}
+
+    /** The ids of the origin nodes. */
+    record Origins(List<String> nodes) implements Event {}
 
     /** A record that exists before the first version. */
     record Import(String company, String key, Value value) implements Event {}
@@ -89,12 +97,21 @@ public sealed interface Event {
     /** From {@code time}, an attacker has the online key of {@code epoch}, and signs versions from {@code firstVersion}. */
     record StolenKey(long epoch, long time, long firstVersion) implements Event {}
 
-    /** A lookup without an answer. {@code sources} are the nodes known to the client that hold all data. */
+    /** A lookup without an answer. {@code sources} are the nodes known to the client, or empty if it may fail. */
     record FailedLookup(String client, long start, long end, List<String> sources, String error) implements Event {}
 
-    /** A request for a node's signed root. {@code root} is null if the node served none. */
+    /**
+     * A request for a node's signed root.
+     *
+     * @param root null if the node served none
+     * @param missingShards the shards that the node did not report as ready; null if it must hold all data
+     */
     record Probe(
-            String node, long start, long end, @Nullable String root) implements Event {}
+            String node,
+            long start,
+            long end,
+            @Nullable String root,
+            @Nullable List<Integer> missingShards) implements Event {}
 
     /** An injected fault on {@code nodes}. {@code quorumLost} means that the origin may be unable to sign. */
     record Fault(String name, long start, long end, List<String> nodes, boolean quorumLost) implements Event {
@@ -107,11 +124,14 @@ public sealed interface Event {
     record Expectation(
             String name, long start, long end, @Nullable String failure) implements Event {}
 
+    /** A fault that did not take effect, so that its scenario tested less than it should. */
+    record StepTimeout(long time, String problem) implements Event {}
+
     /** From {@code time}, the true time is {@code micros} further ahead of the recorder's clock. */
     record TimeJump(long time, long micros) implements Event {}
 
-    /** Declares that the device clock of {@code client} differs from the true time. */
-    record WrongClock(String client) implements Event {}
+    /** From {@code time}, the device clock of {@code client} is {@code errorMillis} ahead; 0 if the error is unknown. */
+    record WrongClock(String client, long time, long errorMillis) implements Event {}
 
     /** An increase of a named counter. No verdict depends on it. */
     record Measurement(String name, long time, long amount) implements Event {}

@@ -1,5 +1,7 @@
 package com.finchpost.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.checker.RootRegistry.Answer;
 import com.finchpost.checker.RootRegistry.Observation;
 import com.finchpost.checker.RootRegistry.Root;
@@ -9,12 +11,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /** Checks the age of accepted roots on the true clock, and that no timestamp makes a root look younger than it is. */
 final class FreshnessCheck {
     private static final long MAX_AGE_MICROS = 300_000_000;
     private static final long MAX_PROPAGATION_MICROS = 60_000_000;
     private static final long FALLBACK_LIFETIME_MICROS = 30_000_000;
+    /** A root that was signed this long after a fallback began ends the fallback. */
+    private static final long FALLBACK_END_MICROS = 5_000_000;
     /** Signed timestamps and client clocks are rounded to milliseconds. */
     private static final long ROUNDING_MICROS = 2_000;
 
@@ -45,13 +50,9 @@ final class FreshnessCheck {
         for (Answer answer : roots.getAnswers()) {
             long ageMicros = computeAgeMicros(answer.root(), answer.lookup().received());
             boolean stale = ageMicros > MAX_AGE_MICROS + toleranceMicros;
-            if (stale
-                    && reliesOnWrongClock(
-                            answer.lookup().client(),
-                            answer.lookup().start(),
-                            answer.lookup().end())) {
+            if (stale && reliesOnSlowClock(answer.lookup())) {
                 findings.addCount(
-                        "stale answers on a wrong device clock without an origin majority (documented limit)", 1);
+                        "stale answers on a slow device clock without an origin majority (documented limit)", 1);
                 continue;
             }
             findings.addChecks(1);
@@ -68,11 +69,18 @@ final class FreshnessCheck {
         return findings;
     }
 
-    /** Requires an honest node's answer to include every write that was acknowledged 60 s before the lookup. */
+    /**
+     * Requires an honest node's answer to include every write that was acknowledged 60 s before the lookup. During a
+     * quorum loss every node that signed the write may be down, so the 60 s start when any node first serves it.
+     */
     private void checkPropagation(Findings findings) {
         NavigableMap<Long, Long> acknowledgementTimeByVersion = new TreeMap<>();
         history.listEvents(Event.Reply.class)
                 .forEach(reply -> acknowledgementTimeByVersion.merge(reply.version(), reply.end(), Math::min));
+        NavigableMap<Long, Long> releaseTimeByVersion = new TreeMap<>(Map.of(Long.MAX_VALUE, history.getEndTime()));
+        roots.getObservations()
+                .forEach(observation ->
+                        releaseTimeByVersion.merge(observation.root().version(), observation.time(), Math::min));
         List<Event.Fault> faults = history.listEvents(Event.Fault.class);
         for (Answer answer : roots.getAnswers()) {
             Event.Lookup lookup = answer.lookup();
@@ -81,10 +89,14 @@ final class FreshnessCheck {
             if (missed == null
                     || faults.stream()
                             .anyMatch(fault -> fault.overlaps(missed.getValue(), lookup.end())
-                                    && (fault.quorumLost() || fault.nodes().contains(lookup.node())))) {
+                                    && fault.nodes().contains(lookup.node()))) {
                 continue;
             }
-            long delayMicros = lookup.start() - missed.getValue();
+            long delayMicros = lookup.start()
+                    - (isQuorumLost(missed.getValue(), lookup.end())
+                            ? requireNonNull(releaseTimeByVersion.ceilingEntry(missed.getKey()))
+                                    .getValue()
+                            : missed.getValue());
             findings.recordMaximum(
                     "ms, the longest that an honest node lacked an acknowledged write", delayMicros / 1000);
             if (delayMicros > MAX_PROPAGATION_MICROS) {
@@ -110,10 +122,27 @@ final class FreshnessCheck {
         return MAX_AGE_MICROS - toleranceMicros - computeAgeMicros(root, time);
     }
 
-    /** Returns whether {@code client} has a wrong clock, and may have had no time proof to correct it. */
-    boolean reliesOnWrongClock(String client, long start, long end) {
-        return quorumLosses.stream().anyMatch(fault -> fault.overlaps(start - FALLBACK_LIFETIME_MICROS, end))
-                && wrongClocks.contains(new Event.WrongClock(client));
+    /** Returns whether {@code lookup} may have had no time proof, and a device clock by which fresh roots had expired. */
+    boolean reliesOnFastClock(Event.FailedLookup lookup) {
+        return isQuorumLost(lookup.start() - FALLBACK_END_MICROS, lookup.end())
+                && hasClockError(lookup.client(), lookup.start(), errorMillis -> errorMillis >= 0);
+    }
+
+    /** Returns whether {@code lookup} may have had no time proof, and a device clock by which expired roots were fresh. */
+    private boolean reliesOnSlowClock(Event.Lookup lookup) {
+        return isQuorumLost(lookup.start() - FALLBACK_LIFETIME_MICROS, lookup.end())
+                && hasClockError(lookup.client(), lookup.start(), errorMillis -> errorMillis <= 0);
+    }
+
+    private boolean isQuorumLost(long start, long end) {
+        return quorumLosses.stream().anyMatch(fault -> fault.overlaps(start, end));
+    }
+
+    private boolean hasClockError(String client, long time, LongPredicate errorMillisTest) {
+        return wrongClocks.reversed().stream()
+                .filter(clock -> clock.client().equals(client) && clock.time() <= time)
+                .limit(1)
+                .anyMatch(clock -> errorMillisTest.test(clock.errorMillis()));
     }
 
     long getToleranceMicros() {

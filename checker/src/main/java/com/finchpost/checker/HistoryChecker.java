@@ -33,11 +33,15 @@ public final class HistoryChecker {
                         new AvailabilityCheck(history, roots, floors, freshness).checkAvailability())
                 .map(Findings::toResult)
                 .toList();
+        List<String> stepTimeouts = history.listEvents(Event.StepTimeout.class).stream()
+                .map(timeout -> history.formatTime(timeout.time()) + ": " + timeout.problem())
+                .toList();
         return new Report(
                 Report.FORMAT,
-                results.stream().allMatch(result -> result.verdict() == Report.Verdict.HELD),
+                stepTimeouts.isEmpty() && results.stream().allMatch(result -> result.verdict() == Report.Verdict.HELD),
                 (history.getEndTime() - history.getStartTime()) / 1_000_000,
                 results,
+                stepTimeouts,
                 history.listEvents(Event.Fault.class).stream()
                         .collect(groupingBy(Event.Fault::name, TreeMap::new, counting())),
                 history.listEvents(Event.Measurement.class).stream()

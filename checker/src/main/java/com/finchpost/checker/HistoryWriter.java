@@ -36,6 +36,11 @@ public final class HistoryWriter implements Closeable {
         }
     }
 
+    /** Adds 1 to the {@link Event.Measurement} called {@code name}. */
+    public void countEvent(String name) {
+        appendEvent(new Event.Measurement(name, readTime(), 1));
+    }
+
     @Override
     public synchronized void close() throws IOException {
         try (output) {

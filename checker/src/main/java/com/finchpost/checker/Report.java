@@ -4,12 +4,17 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** The verdict on each promise, with the number of faults by name and the totals of the measurements. */
+/**
+ * The verdict on each promise, with the number of faults by name and the totals of the measurements.
+ *
+ * @param stepTimeouts the faults that did not take effect; the report passes only without any
+ */
 public record Report(
         int format,
         boolean passed,
         long durationSeconds,
         List<PromiseResult> promises,
+        List<String> stepTimeouts,
         Map<String, Long> faults,
         Map<String, Long> measurements) {
     static final int FORMAT = 1;
@@ -43,6 +48,7 @@ public record Report(
             // An example can quote an untrusted node.
             result.examples().forEach(example -> text.append("  ! " + example.replaceAll("\\p{Cc}", " ") + "\n"));
         }
+        stepTimeouts.forEach(timeout -> text.append("a directed step timed out at " + timeout + "\n"));
         text.append("faults and measurements:\n");
         appendNumbers(text, faults);
         appendNumbers(text, measurements);

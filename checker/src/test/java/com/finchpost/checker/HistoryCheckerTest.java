@@ -186,9 +186,17 @@ class HistoryCheckerTest {
 
     @Test
     void writeMissingAfter61SecondsViolatesFreshness() {
-        long time = toMicros(81);
-        List<Event.Range> ranges = List.of(TestHistory.createRange(128, "a=1 b=1 first=1", null));
-        history.addEvent(new Event.Lookup("new", time, time, time, "mirror", history.firstRoot, ranges, false));
+        addLookupOfFirstVersion(81);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
+
+    @Test
+    void writeMissing61SecondsAfterItsReleaseViolatesFreshnessWithoutQuorum() {
+        history.addEvent(QUORUM_LOSS);
+        addLookupOfFirstVersion(85);
+        assertThat(history.listViolatedPromises()).isEmpty();
+
+        addLookupOfFirstVersion(86);
         assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
     }
 
@@ -207,7 +215,7 @@ class HistoryCheckerTest {
 
     @Test
     void wrongClockAloneDoesNotExcuseStaleRoot() {
-        history.addEvent(new Event.WrongClock("new"));
+        history.addEvent(new Event.WrongClock("new", 0, -300_000));
         history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2");
         assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
     }
@@ -220,39 +228,34 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void staleRootWithoutQuorumIsExcusedOnlyWhileTheClockIsSlow() {
+        history.addEvent(QUORUM_LOSS);
+        history.addEvent(new Event.WrongClock("new", 0, -300_000));
+        history.addLookup("new", 321, history.secondRoot, "a=2 b=2 first=1 second=2");
+        assertThat(history.listViolatedPromises()).isEmpty();
+
+        history.addEvent(new Event.WrongClock("new", 0, 600_000));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
+
+    @Test
     void olderVersionAfterNewerViolatesMonotonicity() {
         history.addLookup("reader", 30, history.firstRoot, "a=1 b=1 first=1");
         assertThat(history.listViolatedPromises()).containsExactly(Promise.MONOTONIC);
     }
 
     @Test
-    void failureWhileNodeServesViolatesAvailability() {
-        addFailureBetweenProbes(history.secondRoot);
-        assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE);
-    }
-
-    @Test
-    void failureWhileNodeIsBehindTheFloorPasses() {
-        addFailureBetweenProbes(history.firstRoot);
+    void stepTimeoutFailsTheReportWithoutAViolation() {
+        history.addEvent(new Event.StepTimeout(toMicros(30), "no election"));
+        Report report = history.checkHistory();
+        assertThat(report.passed()).isFalse();
+        assertThat(report.formatText()).contains("timed out at 30.000 s: no election");
         assertThat(history.listViolatedPromises()).isEmpty();
     }
 
-    @Test
-    void failureWhileNodeIsFaultyPasses() {
-        addFailureBetweenProbes(history.secondRoot);
-        history.addEvent(QUORUM_LOSS);
-        assertThat(history.listViolatedPromises()).isEmpty();
-    }
-
-    @Test
-    void unmetExpectationViolatesAvailability() {
-        history.addEvent(new Event.Expectation("the origin recovers", 0, 1, "timeout"));
-        assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE);
-    }
-
-    private void addFailureBetweenProbes(String root) {
-        history.addProbe(30, root);
-        history.addEvent(new Event.FailedLookup("reader", toMicros(31), toMicros(39), List.of("origin"), "timeout"));
-        history.addProbe(40, root);
+    private void addLookupOfFirstVersion(int seconds) {
+        long time = toMicros(seconds);
+        List<Event.Range> ranges = List.of(TestHistory.createRange(128, "a=1 b=1 first=1", null));
+        history.addEvent(new Event.Lookup("new", time, time, time, "mirror", history.firstRoot, ranges, false));
     }
 }

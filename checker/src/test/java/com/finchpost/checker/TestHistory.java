@@ -90,7 +90,7 @@ final class TestHistory {
     }
 
     void addProbe(int time, String root) {
-        addEvent(new Event.Probe("origin", toMicros(time), toMicros(time), root));
+        addEvent(new Event.Probe("origin", toMicros(time), toMicros(time), root, null));
     }
 
     void addDirectoryLookup(int time, String root, String records) {

@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.io.Closer;
 import java.io.Closeable;
@@ -20,6 +22,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Owns a local cluster, and injects single faults into it. One thread uses it; another may close it. */
 public final class FaultInjector implements Closeable {
@@ -86,6 +89,13 @@ public final class FaultInjector implements Closeable {
 
     public List<String> listMirrors() {
         return ClusterNode.listIds(cluster.getMirrors());
+    }
+
+    public Optional<OriginStatus> fetchStatus(String originId) {
+        return cluster.getProbe()
+                .fetchPath(cluster.getNode(originId), OriginStatus.PATH)
+                .join()
+                .map(body -> Json.decode(body, OriginStatus.class));
     }
 
     public synchronized void startNodes(List<String> ids) throws IOException {

@@ -32,10 +32,10 @@ final class DiskScenarios {
             run.killNodes(List.of(damaged));
             disk.saveCopy();
             run.injector.startNodes(List.of(damaged));
-            run.awaitReadyOrigins();
+            run.waiter.awaitReadyOrigins();
         }
         run.injector.getLinks().partitionNodes(lagging, majority);
-        run.awaitWrite();
+        run.waiter.awaitWrite();
         run.sleepSeconds(3, 5);
         run.killNodes(majority);
         if (loss == DiskLoss.TORN_TAIL) {
@@ -53,7 +53,7 @@ final class DiskScenarios {
         }
         run.injector.getLinks().healLinks(true);
         run.injector.startNodes(List.of(damaged));
-        run.awaitStart(damaged);
+        run.waiter.awaitStart(damaged);
         // Longer than a survey's wait for an absent peer, plus an election.
         run.sleepSeconds(11, 13);
         run.injector.startNodes(majority);
@@ -68,7 +68,7 @@ final class DiskScenarios {
         run.cluster.wipeNode(receiver.getFirst());
         run.injector.getLinks().setMode(receiver, senders, LinkMode.THROTTLED);
         run.injector.startNodes(receiver);
-        run.awaitCondition(
+        run.waiter.awaitCondition(
                 "a checkpoint transfer starts", () -> disk.isTransferringCheckpoint() ? null : "no file has arrived");
         run.sleepSeconds(1, 3);
         List<String> killed = run.random.nextBoolean() ? receiver : senders;
@@ -87,7 +87,7 @@ final class DiskScenarios {
         for (String node : nodes) {
             run.injector.limitFileSize(node, "unlimited");
         }
-        run.superviseNodes(nodes);
+        run.waiter.superviseNodes(nodes);
     }
 
     /** Stops all log traffic first, so that the first write to fail, part of the way through, is that of the term file. */
@@ -103,7 +103,7 @@ final class DiskScenarios {
         for (String origin : origins) {
             run.injector.limitFileSize(origin, "unlimited");
         }
-        run.superviseNodes(origins);
+        run.waiter.superviseNodes(origins);
     }
 
     /** Makes writes fail with ENOSPC. Nodes that exit are restarted once while the disk is still full. */
@@ -118,7 +118,7 @@ final class DiskScenarios {
         for (String node : nodes) {
             run.injector.getLoopDisk(node).releaseSpace();
         }
-        run.superviseNodes(nodes);
+        run.waiter.superviseNodes(nodes);
     }
 
     static void cutPower(ScenarioRun run) throws IOException, InterruptedException {
@@ -138,7 +138,7 @@ final class DiskScenarios {
     /** A majority's fsyncs stall before the power fails, first without the leader and then with it. Only that majority returns. */
     static void cutPowerDuringFsync(ScenarioRun run) throws IOException, InterruptedException {
         for (boolean includesLeader : List.of(false, true)) {
-            run.awaitReadyOrigins();
+            run.waiter.awaitReadyOrigins();
             List<String> majority = run.declareFaulty(run.selectOrigins(run.getMinoritySize() + 1, includesLeader));
             Writers writers = run.workload.getWriters();
             // Without writes, a batch that the leader sends again has no new entry.
@@ -158,20 +158,20 @@ final class DiskScenarios {
             throws IOException, InterruptedException {
         run.injector.startNodes(majority);
         for (String node : majority) {
-            run.awaitStart(node);
+            run.waiter.awaitStart(node);
         }
         try (AdminClient admin = run.openAdminClient()) {
             for (String node : majority) {
                 admin.overrideGate(run.cluster.getNode(node).url());
             }
         }
-        run.awaitWrite();
+        run.waiter.awaitWrite();
         run.injector.startNodes(run.injector.listOrigins());
     }
 
     private static void awaitRecentWrite(ScenarioRun run) throws IOException, InterruptedException {
         run.sleepSeconds(0, 3);
-        run.awaitWrite();
+        run.waiter.awaitWrite();
     }
 
     private static void stopWithoutPower(ScenarioRun run) throws IOException {
@@ -190,7 +190,7 @@ final class DiskScenarios {
     private static void holdDiskFault(ScenarioRun run, List<String> nodes) throws IOException, InterruptedException {
         run.sleepSeconds(6, 12);
         if (nodes.size() <= run.getMinoritySize()) {
-            run.awaitWrite();
+            run.waiter.awaitWrite();
         }
     }
 }

@@ -4,6 +4,7 @@ import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.Breakpoint.Location;
 import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.chaos.fault.PeerLinks;
+import com.finchpost.consensus.LogStatus;
 import com.finchpost.origin.OriginStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,7 +39,7 @@ final class ElectionScenarios {
         leaderMajority = origins.subList(0, run.getMinoritySize() + 1);
         challengerMajority = origins.subList(run.getMinoritySize(), origins.size());
         proposals = run.setBreakpoint(leader, Location.PROPOSAL);
-        run.awaitBreakpoint(proposals);
+        run.waiter.awaitBreakpoint(proposals);
         run.sleepSeconds(1, 2);
     }
 
@@ -76,7 +77,7 @@ final class ElectionScenarios {
         reconnectLeader();
         staleWinner.releaseThreads();
         finishScenario();
-        run.superviseNodes(List.of(leader));
+        run.waiter.superviseNodes(List.of(leader));
     }
 
     /** The voter's disk forgets a whole term, and the leader of the term before has not resigned. */
@@ -122,19 +123,49 @@ final class ElectionScenarios {
         finishScenario();
     }
 
+    /**
+     * Only the voter acknowledges the leader's entries. Its disk forgets them, and it passes the vote gate without a report
+     * from the leader. After the challenger's election, a second node acknowledges those entries. Needs five nodes.
+     */
+    void forgetAcknowledgement() throws IOException, InterruptedException {
+        Breakpoint resignation = stallResignation();
+        copyVoterDisk();
+        links.connectOnly(leader, List.of(voter));
+        proposals.releaseThreads();
+        run.sleepSeconds(4, 5);
+        stopVoter();
+        run.injector.getDisk(voter).deleteRuntimeDirectory();
+        restoreVoterDisk();
+        // As a candidate, the voter would raise the term of the leader's minority.
+        Breakpoint candidacy = run.setBreakpoint(voter, Location.ELECTION_START);
+        links.connectOnly(voter, run.listOtherOrigins(List.of(leader)));
+        run.waiter.awaitStep(() -> run.injector
+                        .fetchStatus(voter)
+                        .filter(status -> status.log().gateState() != LogStatus.GateState.AWAITING_PEERS)
+                        .isPresent()
+                ? null
+                : "the voter does not complete its survey");
+        links.blockAllLinks();
+        candidacy.releaseThreads();
+        electChallenger(challengerMajority);
+        reconnectLeader();
+        resignation.releaseThreads();
+        finishScenario();
+    }
+
     private void interleaveVoteAndAppend() throws IOException, InterruptedException {
         Breakpoint election = run.setBreakpoint(challenger, Location.ELECTION_START);
         Breakpoint winner = run.setBreakpoint(challenger, Location.ELECTION_WON);
         Breakpoint append = run.setBreakpoint(voter, Location.LOG_APPEND);
         links.connectOnly(leader, leaderMajority);
         links.setMode(List.of(challenger), challengerMajority, LinkMode.OPEN);
-        run.awaitBreakpoint(election);
+        run.waiter.awaitBreakpoint(election);
         proposals.releaseThreads();
-        run.awaitBreakpoint(append);
+        run.waiter.awaitBreakpoint(append);
         links.setMode(List.of(leader), List.of(voter), LinkMode.REQUESTS_BLOCKED);
         Thread.sleep(MIN_ELECTION_TIMEOUT);
         election.releaseThreads();
-        run.awaitBreakpoint(winner);
+        run.waiter.awaitBreakpoint(winner);
         append.releaseThreads();
         run.sleepSeconds(1, 1);
         winner.releaseThreads();
@@ -144,13 +175,13 @@ final class ElectionScenarios {
     private Breakpoint stallWinner(String candidate, List<String> voters) throws IOException, InterruptedException {
         Breakpoint winner = run.setBreakpoint(candidate, Location.ELECTION_WON);
         links.connectOnly(candidate, voters);
-        run.awaitBreakpoint(winner);
+        run.waiter.awaitBreakpoint(winner);
         return winner;
     }
 
     private Breakpoint stallResignation() throws IOException, InterruptedException {
         Breakpoint resignation = run.setBreakpoint(leader, Location.LEADER_EVENT);
-        run.awaitBreakpoint(resignation);
+        run.waiter.awaitBreakpoint(resignation);
         return resignation;
     }
 
@@ -163,10 +194,12 @@ final class ElectionScenarios {
     /** Returns when the challenger has had time to release roots. */
     private void electChallenger(List<String> voters) throws IOException, InterruptedException {
         links.connectOnly(challenger, voters);
-        run.awaitStep(
-                () -> run.fetchStatus(challenger).filter(OriginStatus::leader).isPresent()
-                        ? null
-                        : "the challenger is not elected");
+        run.waiter.awaitStep(() -> run.injector
+                        .fetchStatus(challenger)
+                        .filter(OriginStatus::leader)
+                        .isPresent()
+                ? null
+                : "the challenger is not elected");
         run.sleepSeconds(4, 5);
     }
 
@@ -201,7 +234,7 @@ final class ElectionScenarios {
 
     private void startVoter() throws IOException, InterruptedException {
         run.injector.startNodes(List.of(voter));
-        run.awaitStart(voter);
+        run.waiter.awaitStart(voter);
     }
 
     /** First lets an illegitimate leader release roots. */

@@ -56,7 +56,7 @@ final class KeyScenarios {
     static void misissueRoots(ScenarioRun run) throws IOException, InterruptedException {
         SigningKey retiredKey = rotateKey(run, false).onlineKey();
         SigningKey currentKey = rotateKey(run, false).onlineKey();
-        long version = run.awaitWrite();
+        long version = run.waiter.awaitWrite();
         offerRoot(run, MisissuedRoot.Defect.PREVIOUS_EPOCH, retiredKey, version);
         for (MisissuedRoot.Defect defect : MisissuedRoot.Defect.values()) {
             offerRoot(run, defect, currentKey, version);
@@ -75,28 +75,29 @@ final class KeyScenarios {
         run.killNodes(run.injector.listOrigins());
         try (var _ = run.injector.startExtraOrigin(attacker)) {
             for (Readers readers : run.workload.getReaders()) {
-                run.awaitStep(() -> readers.lookupAsReturningClient() >= ScenarioRun.FIRST_FORGED_VERSION
+                run.waiter.awaitStep(() -> readers.lookupAsReturningClient() >= NetworkWaiter.FIRST_FORGED_VERSION
                         ? null
                         : "no mirror serves a forged version");
             }
             run.injector.startNodes(run.listOtherOrigins(List.of(victim)));
-            run.awaitWrite();
+            run.waiter.awaitWrite();
             run.sleepSeconds(2, 6);
             rotateKey(run, true);
-            long version = run.awaitWrite();
-            run.awaitVersion("honest mirrors discard the forged versions", run.listHonestMirrors(), version);
-            run.awaitClients("a client discards its forged floor", Readers::lookupAsReturningClient, version);
+            long version = run.waiter.awaitWrite();
+            run.waiter.awaitVersion("honest mirrors discard the forged versions", run.listHonestMirrors(), version);
+            run.waiter.awaitClients("a client discards its forged floor", Readers::lookupAsReturningClient, version);
             run.sleepSeconds(3, 5);
         }
         run.injector.startNodes(List.of(victim));
-        run.awaitClients("a client discards its forged floor", Readers::lookupAsBrowser, run.awaitWrite());
+        run.waiter.awaitClients(
+                "a client discards its forged floor", Readers::lookupAsBrowser, run.waiter.awaitWrite());
     }
 
     static void awaitReturningClient(ScenarioRun run) throws IOException, InterruptedException {
-        run.awaitClients(
+        run.waiter.awaitClients(
                 "a client that was offline catches up through mirrors",
                 Readers::lookupAsReturningClient,
-                run.awaitWrite());
+                run.waiter.awaitWrite());
     }
 
     static List<SigningKey> readOfflineKeys(ScenarioRun run) throws IOException {
@@ -120,7 +121,7 @@ final class KeyScenarios {
     private static void offerRoot(ScenarioRun run, MisissuedRoot.Defect defect, SigningKey key, long minVersion)
             throws IOException, InterruptedException {
         for (Readers readers : run.workload.getReaders()) {
-            run.awaitCondition(
+            run.waiter.awaitCondition(
                     "a client adopts the new key epoch",
                     () -> readers.offerMisissuedRoot(defect, key, minVersion) ? null : "its lookups fail");
         }
@@ -145,12 +146,12 @@ final class KeyScenarios {
             // Without credentials, the attacker acknowledges no write.
             store.writeInitialState(
                     new ControlState(control.keyEpochs(), Map.of(), Map.of(), control.mirrors(), control.origins()),
-                    ScenarioRun.FIRST_FORGED_VERSION,
+                    NetworkWaiter.FIRST_FORGED_VERSION,
                     store.readHead().timestampMillis());
             run.history.appendEvent(new Event.StolenKey(
                     control.listTrustRoots().getLast().getKeyEpoch(),
                     HistoryWriter.readTime(),
-                    ScenarioRun.FIRST_FORGED_VERSION));
+                    NetworkWaiter.FIRST_FORGED_VERSION));
         }
         ReplicatedLog.format(config.toLogConfig());
         return config;

@@ -57,7 +57,7 @@ final class MembershipScenarios {
             run.cluster.wipeNode(original.id());
             disk.deleteRuntimeDirectory();
             run.injector.startNodes(run.injector.listOrigins());
-            changeMembers(run, reversal, substitute, () -> run.fetchStatus(original.id()));
+            changeMembers(run, reversal, substitute, () -> run.injector.fetchStatus(original.id()));
         }
     }
 
@@ -85,7 +85,7 @@ final class MembershipScenarios {
             NodeSpec oldNode,
             Supplier<Optional<OriginStatus>> newNodeStatus)
             throws IOException, InterruptedException {
-        run.awaitCondition(
+        run.waiter.awaitCondition(
                 "a new origin node copies the data",
                 () -> newNodeStatus
                                 .get()

@@ -15,7 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Faults of mirrors and clients. {@link ScenarioRun} makes the mirrors honest again afterwards. */
+/** Faults of mirrors and clients. {@link ScenarioRunner} makes the mirrors honest again afterwards. */
 final class MirrorScenarios {
     static final List<Behavior> FORGING_BEHAVIORS = List.of(
             Behavior.TAMPER,
@@ -31,13 +31,13 @@ final class MirrorScenarios {
     static void applyEveryBehavior(ScenarioRun run) throws IOException, InterruptedException {
         run.assignBehaviors(run.injector.listMirrors(), List.copyOf(EnumSet.complementOf(EnumSet.of(Behavior.HONEST))));
         run.sleepSeconds(25, 30);
-        run.awaitLookup();
+        run.waiter.awaitLookup();
     }
 
     static void makeAllMirrorsLie(ScenarioRun run) throws IOException, InterruptedException {
         run.assignBehaviors(run.injector.listMirrors(), FORGING_BEHAVIORS);
         run.sleepSeconds(10, 12);
-        run.awaitLookup();
+        run.waiter.awaitLookup();
     }
 
     /** Sends SIGKILL to one process of mirrors twice, the second time during its repair, and wipes some of them. */
@@ -100,7 +100,7 @@ final class MirrorScenarios {
         run.cluster.setBehavior(faultyMirrorIds, Behavior.TAMPER);
         // A lock-out is a documented limit, because the honest mirror may never have received the client's version.
         for (Readers readers : run.workload.getReaders()) {
-            run.countEvent("times a client with the newest version was "
+            run.history.countEvent("times a client with the newest version was "
                     + (readers.lookupAsBrowser() > 0 ? "served" : "locked out"));
         }
         run.sleepSeconds(3, 6);
@@ -118,17 +118,18 @@ final class MirrorScenarios {
             run.history.appendEvent(new Event.TimeJump(HistoryWriter.readTime(), SLEEP_DURATION.toMillis() * 1000));
             run.injector.advanceAllClocks(SLEEP_DURATION);
             for (ClusterNode origin : run.cluster.getOrigins()) {
-                run.awaitCondition(
+                run.waiter.awaitCondition(
                         "cluster time follows the clocks",
                         () -> hasTrueClusterTime(run, origin) ? null : origin.id() + " is behind");
             }
         }
-        run.awaitLookup();
+        run.waiter.awaitLookup();
         run.sleepSeconds(8, 10);
     }
 
     private static boolean hasTrueClusterTime(ScenarioRun run, ClusterNode origin) {
-        return run.fetchStatus(origin.id())
+        return run.injector
+                .fetchStatus(origin.id())
                 .map(OriginStatus::clockOffsetMillis)
                 .filter(offsetMillis -> Math.abs(offsetMillis) < 10_000)
                 .isPresent();

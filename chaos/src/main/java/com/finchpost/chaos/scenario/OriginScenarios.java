@@ -57,11 +57,11 @@ final class OriginScenarios {
 
     /** The last acknowledged write must reach the honest mirrors although nothing more is signed. */
     static void isolateEveryNode(ScenarioRun run) throws IOException, InterruptedException {
-        run.awaitWrite();
+        run.waiter.awaitWrite();
         run.declareFaulty(run.injector.listOrigins());
         run.injector.getLinks().blockAllLinks();
         run.sleepSeconds(3, 8);
-        run.awaitVersion(
+        run.waiter.awaitVersion(
                 "honest mirrors serve the last write without a majority",
                 run.listHonestMirrors(),
                 run.workload.getWriters().findVersionWrittenAfter(0).orElseThrow());
@@ -84,7 +84,7 @@ final class OriginScenarios {
     /** Transactions still commit, but none may be acknowledged until its version is signed. */
     static void stallSigning(ScenarioRun run) throws IOException, InterruptedException {
         Breakpoint seal = run.setBreakpoint(run.selectOrigins(1, true).getFirst(), Breakpoint.Location.SEAL);
-        run.awaitBreakpoint(seal);
+        run.waiter.awaitBreakpoint(seal);
         run.sleepSeconds(6, 8);
         seal.releaseThreads();
     }
@@ -121,12 +121,12 @@ final class OriginScenarios {
 
     /** Every node dies before it releases the root of an acknowledged write, and restarts without any peer. */
     static void restartWithoutMajority(ScenarioRun run) throws IOException, InterruptedException {
-        long version = run.awaitWrite();
+        long version = run.waiter.awaitWrite();
         run.killNodes(run.injector.listOrigins());
         run.injector.getLinks().blockAllLinks();
         run.injector.startNodes(run.injector.listOrigins());
-        run.awaitVersion("a restarted origin node serves reads alone", run.cluster.getOrigins(), 1);
-        run.awaitClients(
+        run.waiter.awaitVersion("a restarted origin node serves reads alone", run.cluster.getOrigins(), 1);
+        run.waiter.awaitClients(
                 "the last write is readable without a majority",
                 readers -> {
                     long newestVersion = 0;
@@ -136,14 +136,8 @@ final class OriginScenarios {
                     return newestVersion;
                 },
                 version);
-        run.awaitStep(() -> run.workload
-                                .getReaders()
-                                .getFirst()
-                                .lookupFromNode(
-                                        run.listHonestMirrors().getFirst().toAddress())
-                        >= version
-                ? null
-                : "no mirror had received the newest version");
+        run.waiter.awaitVersion(
+                "honest mirrors serve the last write without a majority", run.listHonestMirrors(), version);
         run.injector.getLinks().healLinks(true);
     }
 
@@ -164,8 +158,8 @@ final class OriginScenarios {
 
     /** Requires writes and lookups to work while the fault lasts. */
     static void holdMinorityFault(ScenarioRun run) throws IOException, InterruptedException {
-        run.awaitWrite();
-        run.awaitLookup();
+        run.waiter.awaitWrite();
+        run.waiter.awaitLookup();
         run.sleepSeconds(1, 6);
     }
 
@@ -174,7 +168,7 @@ final class OriginScenarios {
         List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, run.random.nextBoolean());
         run.killNodes(majority);
         Thread.sleep(Duration.ofSeconds(secondsBeforeLookup));
-        run.awaitLookup();
+        run.waiter.awaitLookup();
         Thread.sleep(Duration.ofSeconds(secondsAfterLookup));
         run.injector.startNodes(majority);
     }

@@ -70,18 +70,18 @@ final class RestoreScenarios {
         var restored = new NetworkFiles(backupDirectory.resolveSibling("restored"));
         List<SigningKey> offlineKeys = KeyScenarios.readOfflineKeys(run);
         try (var _ = writers.pauseAllWriters()) {
-            run.awaitCondition(
+            run.waiter.awaitCondition(
                     "every unknown write is resolved",
                     () -> writers.resolveUnknownOutcomes() ? null : "a write is still unknown");
             if (recovery) {
                 downloadBackup(run, backupDirectory);
             } else {
                 long signedVersion = run.injector.listOrigins().stream()
-                        .flatMap(id -> run.fetchStatus(id).stream())
+                        .flatMap(id -> run.injector.fetchStatus(id).stream())
                         .mapToLong(OriginStatus::signedVersion)
                         .max()
                         .orElseThrow();
-                run.awaitVersion("honest mirrors serve the last write", run.listHonestMirrors(), signedVersion);
+                run.waiter.awaitVersion("honest mirrors serve the last write", run.listHonestMirrors(), signedVersion);
             }
             run.killNodes(run.injector.listOrigins());
             long nextVersion = new NetworkRestorer(backupDirectory, createSpec(run), List.of(), !recovery)
@@ -92,7 +92,7 @@ final class RestoreScenarios {
             run.injector.startNodes(run.injector.listOrigins());
             writers.reconnectToOrigin(run.cluster.getAdminConfig());
             // Clients read the restored records before any is overwritten.
-            run.awaitVersion("honest mirrors follow the restored origin", run.listHonestMirrors(), nextVersion);
+            run.waiter.awaitVersion("honest mirrors follow the restored origin", run.listHonestMirrors(), nextVersion);
             run.sleepSeconds(2, 3);
         }
         KeyScenarios.awaitReturningClient(run);
@@ -114,7 +114,7 @@ final class RestoreScenarios {
                     origin.url() + EnrolmentRequest.PATH,
                     EnrolmentRequest.sign(statement, getNetworkId(run), key, secret)
                             .encode());
-            run.awaitCondition(
+            run.waiter.awaitCondition(
                     "a mirror enrols",
                     () -> transport
                                     .send(request)

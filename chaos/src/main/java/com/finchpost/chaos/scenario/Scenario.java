@@ -34,6 +34,8 @@ public enum Scenario {
     DEPOSED_LEADER(run -> new ElectionScenarios(run).resumeDeposedLeader(), Trait.BREAKPOINTS),
     OLD_DISK_CANDIDATE(run -> new ElectionScenarios(run).nominateOldDisk(), Trait.BREAKPOINTS),
     UNSTORED_TERM(run -> new ElectionScenarios(run).failTermWrite(), Trait.BREAKPOINTS, Trait.FIVE_ORIGINS),
+    FORGOTTEN_ACKNOWLEDGEMENT(
+            run -> new ElectionScenarios(run).forgetAcknowledgement(), Trait.BREAKPOINTS, Trait.FIVE_ORIGINS),
     EMPTY_DISK(run -> DiskScenarios.loseDisk(run, DiskScenarios.DiskLoss.EMPTY, run.random.nextBoolean())),
     OLD_DISK(run -> DiskScenarios.loseDisk(run, DiskScenarios.DiskLoss.OLD_COPY, false)),
     OLD_DISK_REBOOT(run -> DiskScenarios.loseDisk(run, DiskScenarios.DiskLoss.OLD_COPY, true)),

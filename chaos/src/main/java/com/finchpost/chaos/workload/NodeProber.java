@@ -7,19 +7,25 @@ import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
 import com.finchpost.harness.cluster.ClusterProbe;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.replica.ReadyShards;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import java.io.Closeable;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Records the roots that nodes serve, the trust chain and the origin's request counters. Thread-safe. */
@@ -28,19 +34,22 @@ final class NodeProber implements Closeable {
 
     private final HistoryWriter history;
     private final HttpTransport transport;
+    private final Set<String> completeNodeIds;
     private final AtomicLong recordedEpoch;
     private final Map<String, Long> lookupCountByOrigin = new ConcurrentHashMap<>();
 
     NodeProber(WorkloadContext context) {
         history = context.history();
         transport = context.createTransport();
+        completeNodeIds = context.completeNodeIds();
         recordedEpoch = new AtomicLong(context.network().trustRoot().getKeyEpoch());
     }
 
     void recordRoot(NodeAddress node) throws InterruptedException {
         long start = HistoryWriter.readTime();
         String root = fetchPath(node, "/v1/root").map(HttpResponse::getBodyText).orElse(null);
-        history.appendEvent(new Event.Probe(node.id(), start, HistoryWriter.readTime(), root));
+        List<Integer> missingShards = completeNodeIds.contains(node.id()) ? null : fetchMissingShards(node);
+        history.appendEvent(new Event.Probe(node.id(), start, HistoryWriter.readTime(), root, missingShards));
     }
 
     void recordTrustChain(NodeAddress origin) throws InterruptedException, VerificationException {
@@ -71,6 +80,25 @@ final class NodeProber implements Closeable {
     @Override
     public void close() {
         transport.close();
+    }
+
+    private List<Integer> fetchMissingShards(NodeAddress node) throws InterruptedException {
+        ReadyShards ready = fetchPath(node, ReadyShards.PATH)
+                .flatMap(NodeProber::decodeShards)
+                .orElseGet(() -> ReadyShards.of(-1, 1, Set.of()));
+        return IntStream.range(0, TreeLayout.DEFAULT_SHARD_COUNT)
+                .filter(shard -> !ready.containsShard(shard, TreeLayout.DEFAULT_SHARD_COUNT))
+                .boxed()
+                .toList();
+    }
+
+    private static Optional<ReadyShards> decodeShards(HttpResponse response) {
+        try {
+            return Optional.of(Json.decode(response.body(), ReadyShards.class));
+        } catch (IllegalArgumentException _) {
+            // A faulty mirror may send any body.
+            return Optional.empty();
+        }
     }
 
     private Optional<HttpResponse> fetchPath(NodeAddress node, String path) throws InterruptedException {

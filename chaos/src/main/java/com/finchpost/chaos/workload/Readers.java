@@ -32,6 +32,8 @@ public final class Readers {
     private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofMinutes(-5), Duration.ofMinutes(10), Duration.ofDays(-400), Duration.ofDays(400));
 
+    private static final String SINGLE_NODE_KIND = "single-node";
+
     private final WorkloadContext context;
     private final String language;
     private final ClientDriver.Factory factory;
@@ -125,6 +127,17 @@ public final class Readers {
         }
     }
 
+    /** Knows one mirror or one origin node. Unlike a confined client, it must succeed if that node is a witness. */
+    void runSingleNodeClient(RandomGenerator random, BooleanSupplier running) throws IOException, InterruptedException {
+        List<NodeAddress> origins = context.network().config().origins();
+        NetworkProfile network = random.nextInt(4) == 0
+                ? context.restrictNetwork(List.of(origins.get(random.nextInt(origins.size()))), List.of())
+                : selectMirror(random, false);
+        try (RecordingClient client = openNewClient(SINGLE_NODE_KIND, network, ResponseFault.NONE)) {
+            runLookups(client, random.nextInt(1, 10), random, running);
+        }
+    }
+
     /** Shares the floor of the roaming clients, so that an older directory is a rollback. */
     void runDirectoryReader(RandomGenerator random) throws IOException, InterruptedException {
         Thread.sleep(random.nextInt(400));
@@ -152,26 +165,20 @@ public final class Readers {
     }
 
     RecordingClient openNewClient(String kind, NetworkProfile network, ResponseFault fault) throws IOException {
-        return new RecordingClient(
-                context,
-                language,
-                factory,
-                kind + "-" + clientCount.incrementAndGet() + nameSuffix,
-                network,
-                null,
-                fault);
+        String name = kind + "-" + clientCount.incrementAndGet() + nameSuffix;
+        boolean confined = hasSingleNode(network) && !kind.equals(SINGLE_NODE_KIND);
+        return new RecordingClient(context, language, factory, name, network, null, fault, confined);
     }
 
     private RecordingClient openPersistentClient(String name, NetworkProfile network, ResponseFault fault)
             throws IOException {
+        Path stateFile = stateDirectory.resolve(name + nameSuffix + ".json");
         return new RecordingClient(
-                context,
-                language,
-                factory,
-                name + nameSuffix,
-                network,
-                stateDirectory.resolve(name + nameSuffix + ".json"),
-                fault);
+                context, language, factory, name + nameSuffix, network, stateFile, fault, hasSingleNode(network));
+    }
+
+    private static boolean hasSingleNode(NetworkProfile network) {
+        return network.config().origins().size() + network.config().mirrors().size() == 1;
     }
 
     private long lookupOnce(RecordingClient client) throws IOException, InterruptedException {

@@ -45,7 +45,8 @@ final class RecordingClient implements Closeable {
 
     /**
      * @param name identifies the version floor: the same for all clients of one {@code stateFile}, and otherwise unique
-     * @param network the nodes that the client knows. With only one it is <i>confined</i>, and may fail
+     * @param network the nodes that the client knows
+     * @param confined whether lookups have a short timeout, and may fail
      */
     RecordingClient(
             WorkloadContext context,
@@ -54,18 +55,19 @@ final class RecordingClient implements Closeable {
             String name,
             NetworkProfile network,
             @Nullable Path stateFile,
-            ResponseFault fault)
+            ResponseFault fault,
+            boolean confined)
             throws IOException {
         this.context = context;
         this.name = name;
         ClientConfig config = network.config();
         this.language = language;
-        boolean confined = config.origins().size() + config.mirrors().size() == 1;
         timeout = confined ? CONFINED_TIMEOUT : TIMEOUT;
-        sources = Stream.concat(config.origins().stream(), config.mirrors().stream())
-                .map(NodeAddress::id)
-                .filter(id -> !confined && context.completeNodeIds().contains(id))
-                .toList();
+        sources = confined
+                ? List.of()
+                : Stream.concat(config.origins().stream(), config.mirrors().stream())
+                        .map(NodeAddress::id)
+                        .toList();
         client = factory.openClient(new ClientDriver.Setup(
                 network,
                 stateFile,
@@ -76,7 +78,7 @@ final class RecordingClient implements Closeable {
     }
 
     void setClockError(Duration error) {
-        context.history().appendEvent(new Event.WrongClock(name));
+        context.history().appendEvent(new Event.WrongClock(name, HistoryWriter.readTime(), error.toMillis()));
         clockErrorMillis = error.toMillis();
     }
 
@@ -129,7 +131,6 @@ final class RecordingClient implements Closeable {
 
     /** Shows in the report which of each client's checks the faults reached. */
     private void countEvent(String description) {
-        context.history()
-                .appendEvent(new Event.Measurement(language + ": " + description, HistoryWriter.readTime(), 1));
+        context.history().countEvent(language + ": " + description);
     }
 }

@@ -81,7 +81,7 @@ public final class Workload implements Closeable {
     /**
      * Creates a workload without starting it.
      *
-     * @param fullMirrors whether every mirror holds all data, and so must be able to serve a client alone
+     * @param fullMirrors whether every mirror must hold all data; otherwise the probes record their shards
      * @param webDirectory the checkout's {@code web} directory, or null to run no TypeScript clients
      */
     public Workload(
@@ -136,6 +136,10 @@ public final class Workload implements Closeable {
     }
 
     public void startLoad() {
+        context.history()
+                .appendEvent(new Event.Origins(context.network().config().origins().stream()
+                        .map(NodeAddress::id)
+                        .toList()));
         startProbes();
         IntStream.range(0, writers.getWriterCount())
                 .forEach(index -> loadTasks.add(repeatStep(loading, () -> writers.writeNextBatch(index))));
@@ -147,6 +151,7 @@ public final class Workload implements Closeable {
             startClients(3, clients::runConfinedClient);
             startClients(1, clients::runReplayTarget);
             startClients(1, clients::runForgeryTarget);
+            startClients(3, clients::runSingleNodeClient);
         }
     }
 
