@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-mirror</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
       <artifactId>finchpost-client</artifactId>
       <scope>test</scope>
     </dependency>

@@ -12,11 +12,13 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
+import com.finchpost.store.TopTree;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -61,6 +63,11 @@ public final class Seeds {
                     Operation.ofDeleteCompany("shop.example")));
 
     private Seeds() {}
+
+    public static VersionHeader createHeader(TopTree topTree, Hash directoryRoot) {
+        return new VersionHeader(
+                TestNetwork.NETWORK_ID, 1, 1, 0, topTree.getBucketBits(), topTree.getRootHash(), directoryRoot);
+    }
 
     public static Stream<byte[]> encodeTexts(String... texts) {
         return Stream.of(texts).map(text -> text.getBytes(UTF_8));

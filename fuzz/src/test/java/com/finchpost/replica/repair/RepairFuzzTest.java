@@ -14,7 +14,6 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.testing.ReferenceTree;
-import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
@@ -155,8 +154,7 @@ class RepairFuzzTest {
     void fuzzTopTreeResponse(byte[] input) throws RepairException, InterruptedException {
         Hash rootHash = TARGET_TOP_TREE.getRootHash();
         var client = new RepairClient(new FixedTransport(Bytes.wrap(input)), Seeds.MIRROR.url());
-        var header = new VersionHeader(
-                TestNetwork.NETWORK_ID, 1, 1, 0, TARGET_TOP_TREE.getBucketBits(), rootHash, Seeds.HASH);
+        VersionHeader header = Seeds.createHeader(TARGET_TOP_TREE, Seeds.HASH);
         List<TopTreeDiff.Node> differing;
         try {
             differing = TopTreeDiff.fetchDifferences(
