@@ -119,6 +119,9 @@ final class VersionPublisher implements AutoCloseable {
             publishControl(stored.control());
             replica.publish(stored.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
             replica.activate(stored.root());
+            if (stored.checkpoint() != null) {
+                feed.offerCheckpoint(stored.checkpoint());
+            }
             feed.offerRoot(stored.root());
         }
     }

@@ -115,10 +115,11 @@ final class VersionBuilder {
                 store.layout().bucketBits(),
                 topTree.getRootHash(),
                 transaction.computeTopTree(TreeId.DIRECTORY).getRootHash());
+        byte[] encodedSummary = summary.encode();
         VersionManifest manifest = VersionManifest.sign(
                 header,
                 head.manifestHash(),
-                PayloadDigest.of(summary.encode()),
+                PayloadDigest.of(encodedSummary),
                 deltas.parallelStream()
                         .map(delta -> PayloadDigest.of(delta.encode()))
                         .toList(),
@@ -134,7 +135,7 @@ final class VersionBuilder {
                 head.outcomes().expireOutcomes(transaction, timestampMillis));
         head.write(transaction);
         SignedRoot root = SignedRoot.sign(header, signer.key());
-        StoredVersion.writeRoot(transaction, root);
+        StoredVersion.write(transaction, root, manifest, encodedSummary);
 
         sealedTopTree = topTree;
         mutationsByShard.forEach(List::clear);

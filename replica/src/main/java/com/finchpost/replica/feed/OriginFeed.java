@@ -1,5 +1,6 @@
 package com.finchpost.replica.feed;
 
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
@@ -63,17 +64,35 @@ public final class OriginFeed {
             log.removeAllTopics();
             payloads.forEach(payload -> log.resetTopic(payload.topic(), version));
         }
-        newestManifest = manifest;
-        server.setKeyEpoch(manifest.header().keyEpoch());
-        payloads.forEach(log::appendPayload);
         editBytes.add(
                 manifest.shardDeltas().stream().mapToLong(PayloadDigest::length).sum());
-        policy.recordVersion(manifest.header(), Payload.sumLengths(payloads));
-        server.announceState();
+        announcePayloads(manifest, payloads);
+    }
+
+    /** Restarts the feed at a version whose deltas are lost. Mirrors then obtain its records by repair. */
+    public synchronized void offerCheckpoint(Payload checkpoint) throws VerificationException {
+        VersionManifest manifest = checkpoint.decodeManifest();
+        if (newestManifest != null && newestManifest.getVersion() >= manifest.getVersion()) {
+            return;
+        }
+        log.removeAllTopics();
+        log.resetTopic(Topics.GLOBAL, manifest.getVersion());
+        for (int shard = 0; shard < manifest.shardDeltas().size(); shard++) {
+            log.resetTopic(Topics.ofShard(shard), manifest.getVersion() + 1);
+        }
+        announcePayloads(manifest, List.of(checkpoint));
     }
 
     /** Releases a root. It shares its announcement with a version that is offered directly afterwards. */
     public void offerRoot(SignedRoot root) {
         server.offerRoot(root);
+    }
+
+    private void announcePayloads(VersionManifest manifest, List<Payload> payloads) {
+        newestManifest = manifest;
+        server.setKeyEpoch(manifest.header().keyEpoch());
+        payloads.forEach(log::appendPayload);
+        policy.recordVersion(manifest.header(), Payload.sumLengths(payloads));
+        server.announceState();
     }
 }
