@@ -103,7 +103,6 @@ public final class HonestMirrorBenchmark {
         int processCount = Math.ceilDiv(runningCount, FleetSettings.MAX_MIRRORS_PER_PROCESS);
         try (Fleet fleet = Fleet.start(settings.createClusterSpec()
                 .fullHonestMirrors()
-                .onlineSeedPeers()
                 .mirrorsPerProcess(Math.ceilDiv(mirrorCount, processCount))
                 .faulty(counts))) {
             return new HonestMirrorBenchmark(fleet).measureUnderLoad(settings, clientCount);

@@ -36,9 +36,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,13 +163,7 @@ public final class ClusterCreator {
 
     private void writeMirrorFiles(ClusterNode mirror, SigningKey key, ClientConfig client, TrustRoot trustRoot) {
         List<NodeAddress> seedPeers = new ArrayList<>(client.mirrors());
-        if (spec.seedPeersAreOnline) {
-            Set<String> offlineIds = mirrors.stream()
-                    .filter(peer -> peer.behavior() == Behavior.OFFLINE)
-                    .map(ClusterNode::id)
-                    .collect(Collectors.toSet());
-            seedPeers.removeIf(peer -> offlineIds.contains(peer.id()));
-        }
+
         Collections.shuffle(seedPeers, new Random(mirror.id().hashCode()));
         NodeDirectory files = new NodeDirectory(directory, mirror.id());
         MirrorConfig.Builder config = MirrorConfig.builder(

@@ -24,7 +24,7 @@ public final class ClusterSpec {
     int mirrorsPerProcess = 1;
     double mirrorCoverage = 1;
     boolean honestMirrorsAreFull;
-    boolean seedPeersAreOnline;
+
     boolean tls;
     boolean referenceFaults;
     long seed = 1;
@@ -85,12 +85,6 @@ public final class ClusterSpec {
     /** Gives the honest mirrors every shard, so that the coverage applies only to the faulty ones. */
     public ClusterSpec fullHonestMirrors() {
         honestMirrorsAreFull = true;
-        return this;
-    }
-
-    /** Leaves offline mirrors out of each mirror's seed peers, as in a fleet that formed before they failed. */
-    public ClusterSpec onlineSeedPeers() {
-        seedPeersAreOnline = true;
         return this;
     }
 

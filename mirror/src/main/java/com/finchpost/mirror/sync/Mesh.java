@@ -55,6 +55,9 @@ final class Mesh {
     /** Overload makes peers time out, and each replacement costs a TLS handshake, so replacements have a budget. */
     private static final double SUBSCRIPTIONS_PER_SECOND = 0.5;
 
+    /** Applies while a starved topic has at most one upstream that answers. Its peers are then absent, not slow. */
+    private static final double DISCONNECTED_SUBSCRIPTIONS_PER_SECOND = 4;
+
     private static final int SUBSCRIPTION_BURST = 16;
 
     /** Why an upstream was selected. */
@@ -92,8 +95,10 @@ final class Mesh {
 
     /** Replaces closed upstreams, widens the search for starved topics, and drops links that no topic needs. */
     void updateUpstreams(Set<Integer> shards, Set<Integer> starvedTopics, long now) {
-        spentSubscriptions =
-                Math.max(0, spentSubscriptions - SUBSCRIPTIONS_PER_SECOND * (now - lastUpdateMillis) / 1000);
+        double rate = starvedTopics.stream().anyMatch(this::isDisconnected)
+                ? DISCONNECTED_SUBSCRIPTIONS_PER_SECOND
+                : SUBSCRIPTIONS_PER_SECOND;
+        spentSubscriptions = Math.max(0, spentSubscriptions - rate * (now - lastUpdateMillis) / 1000);
         subscriptionBudget = SUBSCRIPTION_BURST + MIN_SHARD_DEGREE * shards.size();
         lastUpdateMillis = now;
         boolean changed = refreshEntries();
@@ -154,12 +159,9 @@ final class Mesh {
             }
             String id = upstream.getEntry().id();
             upstreamIds.remove(id);
-            if (upstream.hasAnswered()) {
-                unansweredCounts.setCount(id, 0);
-            }
-            int doublings = upstream.hasAnswered() || starved
-                    ? 0
-                    : Math.min(unansweredCounts.add(id, 1), MAX_BACKOFF_DOUBLINGS);
+            int earlierCount =
+                    unansweredCounts.setCount(id, upstream.hasAnswered() ? 0 : unansweredCounts.count(id) + 1);
+            int doublings = upstream.hasAnswered() || starved ? 0 : Math.min(earlierCount, MAX_BACKOFF_DOUBLINGS);
             backoffDeadlines.put(id, now + (reason.backoffMillis << doublings));
             metrics.registerCounter(
                             Synchronizer.DROPPED_UPSTREAMS_METRIC,
@@ -175,6 +177,10 @@ final class Mesh {
                     upstream.getDropDetail());
             return true;
         });
+    }
+
+    private boolean isDisconnected(int topic) {
+        return listMembers(topic).stream().filter(Upstream::hasAnswered).count() <= 1;
     }
 
     private void fillMeshes(List<Integer> shardTopics) {
@@ -212,10 +218,12 @@ final class Mesh {
         return Math.min(REMOTE_DEGREE, (degree + 1) / 3);
     }
 
+    /** Prefers untried peers to silent ones, whose retries would otherwise use the whole subscription budget. */
     private @Nullable DirectoryEntry selectCandidate(int topic, boolean remote) {
         return streamCandidates(topic)
                 .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE && isRemote(entry) == remote)
-                .min(Comparator.comparingDouble(entry -> SubscriberTable.computeLinkRank(peers.getOwnId(), entry.id())))
+                .min(Comparator.<DirectoryEntry>comparingInt(entry -> unansweredCounts.count(entry.id()))
+                        .thenComparingDouble(entry -> SubscriberTable.computeLinkRank(peers.getOwnId(), entry.id())))
                 .orElse(null);
     }
 

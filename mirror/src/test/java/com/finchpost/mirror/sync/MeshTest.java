@@ -83,6 +83,21 @@ class MeshTest {
         assertThat(subscriptions).hasSizeBetween(40, 50);
     }
 
+    @Test
+    void starvedMirrorTriesEverySilentHolderWithinTwoMinutes() {
+        setPartialFleet();
+
+        for (int round = 0; round < 40; round++) {
+            runSeconds(3, Set.of(5), Set.of(Topics.ofShard(5)));
+            mesh.getUpstreams().forEach(upstream -> upstream.close(DropReason.UNREACHABLE, "timeout"));
+        }
+
+        assertThat(subscriptions)
+                .containsAll(peers.getMirrors().stream()
+                        .filter(entry -> entry.shards().contains(5))
+                        .toList());
+    }
+
     private static boolean isRemote(DirectoryEntry entry) {
         return !entry.region().equals("region-0");
     }

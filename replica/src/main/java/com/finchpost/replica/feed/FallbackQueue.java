@@ -2,6 +2,7 @@ package com.finchpost.replica.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.server.HttpException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,7 +16,8 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Shares an origin node's spare feed budget among mirrors that hold no slot. The mirror that has recently received the
- * fewest bytes goes first, so one that asks constantly yields to one that asks rarely. Thread-safe.
+ * fewest bytes per topic goes first, so one that asks constantly yields to one that asks rarely. Delisted mirrors go
+ * last. Thread-safe.
  */
 final class FallbackQueue {
     /** Small batches keep one download from using the budget of several versions. */
@@ -23,23 +25,34 @@ final class FallbackQueue {
 
     private static final long MAX_WAIT_MILLIS = 3_000;
 
+    /** The budget grows at least this fast, because mirrors must also catch up while nothing is edited or signed. */
+    private static final double MIN_BYTES_PER_SECOND = 8 * 1024;
+
     /** Halves a mirror's recorded usage in about 700 versions. */
     private static final double USAGE_DECAY_PER_VERSION = 0.999;
 
     private record Waiter(
-            String mirrorId,
+            DirectoryEntry mirror,
             double usage,
             int tieBreaker,
             Map<Integer, Long> firstVersions,
             CompletableFuture<List<Payload>> batch) {}
+
+    private static final Comparator<Waiter> SERVICE_ORDER = Comparator.comparing(
+                    (Waiter waiter) -> waiter.mirror().status() == DirectoryEntry.Status.DELISTED)
+            .thenComparingDouble(Waiter::usage)
+            .thenComparingInt(Waiter::tieBreaker);
 
     private final FeedLog log;
     private final ScheduledExecutorService scheduler;
     private final Map<String, Double> usageByMirror = new HashMap<>();
     private final Map<String, Waiter> waitersByMirror = new HashMap<>();
 
-    /** Negative after a batch that exceeded the remaining budget. */
+    /** Negative after a payload that exceeded the remaining budget. */
     private double budgetBytes;
+
+    /** The time up to which the budget has grown at the minimum rate or faster. */
+    private long creditedNanos = System.nanoTime();
 
     FallbackQueue(FeedLog log, ScheduledExecutorService scheduler) {
         this.log = log;
@@ -49,25 +62,31 @@ final class FallbackQueue {
     /** Adds one version's budget. Unused budget accumulates up to {@code maxBudgetBytes}. */
     void addBudget(double byteCount, double maxBudgetBytes) {
         synchronized (this) {
-            budgetBytes = Math.min(budgetBytes + byteCount, maxBudgetBytes);
+            budgetBytes = Math.min(budgetBytes + Math.max(byteCount, takeMinimumBudget()), maxBudgetBytes);
             usageByMirror.replaceAll((_, usage) -> usage * USAGE_DECAY_PER_VERSION);
             usageByMirror.values().removeIf(usage -> usage < 1);
         }
         serveWaiters();
     }
 
-    CompletableFuture<List<Payload>> enqueueRequest(String mirrorId, Map<Integer, Long> firstVersions) {
+    /** Replaces an earlier request of the same mirror, which has usually been cancelled. */
+    CompletableFuture<List<Payload>> enqueueRequest(DirectoryEntry mirror, Map<Integer, Long> firstVersions) {
         Waiter waiter;
+        Waiter replaced;
         synchronized (this) {
             waiter = new Waiter(
-                    mirrorId,
-                    usageByMirror.getOrDefault(mirrorId, 0.0),
+                    mirror,
+                    usageByMirror.getOrDefault(mirror.id(), 0.0),
                     ThreadLocalRandom.current().nextInt(),
                     firstVersions,
                     new CompletableFuture<>());
-            if (waitersByMirror.putIfAbsent(mirrorId, waiter) != null) {
-                throw new HttpException(429, "mirror " + mirrorId + " already has a queued feed request");
+            replaced = waitersByMirror.put(mirror.id(), waiter);
+            if (budgetBytes <= 0 && System.nanoTime() - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
+                budgetBytes += takeMinimumBudget();
             }
+        }
+        if (replaced != null) {
+            refuseWaiter(replaced);
         }
         serveWaiters();
         if (!waiter.batch().isDone()) {
@@ -78,11 +97,21 @@ final class FallbackQueue {
 
     private void expireWaiter(Waiter waiter) {
         synchronized (this) {
-            if (!waitersByMirror.remove(waiter.mirrorId(), waiter)) {
+            if (!waitersByMirror.remove(waiter.mirror().id(), waiter)) {
                 return;
             }
         }
+        refuseWaiter(waiter);
+    }
+
+    private static void refuseWaiter(Waiter waiter) {
         waiter.batch().completeExceptionally(new HttpException(429, "the origin's feed budget is exhausted"));
+    }
+
+    private double takeMinimumBudget() {
+        long elapsedNanos = System.nanoTime() - creditedNanos;
+        creditedNanos += elapsedNanos;
+        return MIN_BYTES_PER_SECOND * elapsedNanos / 1e9;
     }
 
     private void serveWaiters() {
@@ -91,16 +120,19 @@ final class FallbackQueue {
             if (budgetBytes <= 0) {
                 return;
             }
-            var queue = new PriorityQueue<>(
-                    Comparator.comparingDouble(Waiter::usage).thenComparingInt(Waiter::tieBreaker));
+            var queue = new PriorityQueue<>(SERVICE_ORDER);
             queue.addAll(waitersByMirror.values());
             while (budgetBytes > 0 && !queue.isEmpty()) {
                 Waiter waiter = queue.remove();
-                waitersByMirror.remove(waiter.mirrorId());
-                List<Payload> batch = log.readBatch(waiter.firstVersions(), MAX_BATCH_BYTES);
+                waitersByMirror.remove(waiter.mirror().id());
+                List<Payload> batch =
+                        log.readBatch(waiter.firstVersions(), (int) Math.min(MAX_BATCH_BYTES, budgetBytes));
                 double byteCount = (double) Payload.sumLengths(batch);
                 budgetBytes -= byteCount;
-                usageByMirror.merge(waiter.mirrorId(), byteCount, Double::sum);
+                usageByMirror.merge(
+                        waiter.mirror().id(),
+                        byteCount / (1 + waiter.mirror().shards().size()),
+                        Double::sum);
                 completions.add(() -> waiter.batch().complete(batch));
             }
         }

@@ -20,6 +20,12 @@ final class OriginPolicy implements FeedPolicy {
     /** Copies of the stream that the fallback queues of all origin nodes may send together. */
     static final double FALLBACK_COPIES = 2.5;
 
+    /**
+     * If the slots use less than this share of their budget, the fallback queue gets the difference. That happens when
+     * most listed mirrors are silent, and the meshes are disconnected.
+     */
+    private static final double GUARANTEED_SLOT_SHARE = 0.75;
+
     /** How many versions before the newest a slot's new holder gets without queueing. */
     private static final int SLOT_BACKLOG_VERSIONS = 2;
 
@@ -44,6 +50,9 @@ final class OriginPolicy implements FeedPolicy {
     private long newestTimestampMillis;
     private long newestOfferNanos;
 
+    /** The guaranteed share of the slots' budget, less what they have sent. */
+    private double unusedSlotBytes;
+
     OriginPolicy(String networkId, String ownNodeId, FeedLog log, ScheduledExecutorService scheduler) {
         this.ownNodeId = ownNodeId;
         this.log = log;
@@ -53,6 +62,7 @@ final class OriginPolicy implements FeedPolicy {
 
     void setDirectory(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {
         authenticator.setMirrors(mirrors);
+
         SlotSchedule newSchedule = new SlotSchedule(mirrors, origins);
         synchronized (this) {
             schedule = newSchedule;
@@ -62,30 +72,41 @@ final class OriginPolicy implements FeedPolicy {
 
     void recordVersion(VersionHeader header, long byteCount) {
         double copies;
+        double releasedBytes;
         synchronized (this) {
             newestVersion = header.version();
             newestTimestampMillis = header.timestampMillis();
             newestOfferNanos = System.nanoTime();
             nextVersions.keySet().removeIf(grant -> !isScheduled(grant));
             copies = FALLBACK_COPIES / originCount;
+            releasedBytes = Math.max(0, unusedSlotBytes);
+            double guaranteedBytes = GUARANTEED_SLOT_SHARE * schedule.countSlots(ownNodeId) * byteCount;
+            // A deficit is carried for one version, because a holder may download late.
+            unusedSlotBytes = Math.clamp(unusedSlotBytes + guaranteedBytes, 0, guaranteedBytes);
         }
-        fallbackQueue.addBudget(copies * byteCount, copies * log.getRetainedBytes());
+        fallbackQueue.addBudget(copies * byteCount + releasedBytes, copies * log.getRetainedBytes() + releasedBytes);
     }
 
     @Override
     public void admitSubscriber(FeedCredential credential) {
-        if (authenticator.findSigner(credential) == null) {
-            throw new HttpException(
-                    403, "the directory does not list mirror " + credential.mirrorId() + " with this key");
-        }
+        var _ = requireSigner(credential);
     }
 
     @Override
     public CompletableFuture<List<Payload>> readBatch(FeedCredential credential, Map<Integer, Long> firstVersions) {
         List<Payload> batch = readGrantedBatch(credential.mirrorId(), firstVersions);
         return batch.isEmpty()
-                ? fallbackQueue.enqueueRequest(credential.mirrorId(), firstVersions)
+                ? fallbackQueue.enqueueRequest(requireSigner(credential), firstVersions)
                 : CompletableFuture.completedFuture(batch);
+    }
+
+    private DirectoryEntry requireSigner(FeedCredential credential) {
+        DirectoryEntry mirror = authenticator.findSigner(credential);
+        if (mirror == null) {
+            throw new HttpException(
+                    403, "the directory does not list mirror " + credential.mirrorId() + " with this key");
+        }
+        return mirror;
     }
 
     private synchronized List<Payload> readGrantedBatch(String mirrorId, Map<Integer, Long> firstVersions) {
@@ -98,6 +119,7 @@ final class OriginPolicy implements FeedPolicy {
             }
         });
         List<Payload> batch = log.readBatch(granted, Payload.MAX_BATCH_BYTES);
+        unusedSlotBytes -= (double) Payload.sumLengths(batch);
         batch.forEach(payload -> nextVersions.put(new Grant(mirrorId, payload.topic()), payload.version() + 1));
         return batch;
     }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Names the mirrors that the origin feeds. It is a function of the signed directory and the time, so the origin and the
@@ -26,12 +27,13 @@ public final class SlotSchedule {
     private static final Comparator<DirectoryEntry> DIRECTORY_ORDER =
             Comparator.comparing(DirectoryEntry::region).thenComparing(DirectoryEntry::id);
 
-    /** With 20% of the holders offline, all probes fail for one slot in 10^11. */
+    /** After this many offline holders, the substitute is drawn from the online ones, so any change of status moves it. */
     private static final int MAX_PROBES = 16;
 
     /** Includes offline mirrors, so that a change of status moves no other mirror's slot. */
     private final Map<Integer, List<DirectoryEntry>> holdersByTopic = new HashMap<>();
 
+    private final Map<Integer, List<DirectoryEntry>> onlineHoldersByTopic = new HashMap<>();
     private final List<DirectoryEntry> origins;
 
     public SlotSchedule(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {
@@ -46,10 +48,20 @@ public final class SlotSchedule {
         return holdersByTopic.getOrDefault(topic, List.of()).size();
     }
 
+    /** Returns how many of each topic's slots the origin node {@code originId} serves. */
+    long countSlots(String originId) {
+        return origins.isEmpty()
+                ? 0
+                : IntStream.range(0, SLOTS_PER_TOPIC)
+                        .filter(index -> getOrigin(index).id().equals(originId))
+                        .count();
+    }
+
     /** Returns the slots of {@code topic} at cluster time {@code timeMillis}. */
     public List<Slot> getSlots(int topic, long timeMillis) {
         List<DirectoryEntry> holders = holdersByTopic.get(topic);
-        if (holders == null || origins.isEmpty()) {
+        List<DirectoryEntry> onlineHolders = onlineHoldersByTopic.get(topic);
+        if (holders == null || onlineHolders == null || origins.isEmpty()) {
             return List.of();
         }
         List<Slot> slots = new ArrayList<>(SLOTS_PER_TOPIC);
@@ -58,20 +70,26 @@ public final class SlotSchedule {
             int holderIndex = Math.floorMod(term + (long) index * holders.size() / SLOTS_PER_TOPIC, holders.size());
             DirectoryEntry holder = holders.get(holderIndex);
             // Pseudorandom, because the next online mirror would inherit every term of a lost region.
-            for (int probe = 1; probe < MAX_PROBES && !isOnline(holder); probe++) {
+            for (int probe = 1; !isOnline(holder); probe++) {
+                List<DirectoryEntry> candidates = probe < MAX_PROBES ? holders : onlineHolders;
                 long probeNumber = (term * SLOTS_PER_TOPIC + index) * MAX_PROBES + probe;
-                holder = holders.get(Math.floorMod(
-                        Hashing.farmHashFingerprint64().hashLong(probeNumber).asLong(), holders.size()));
+                holder = candidates.get(Math.floorMod(
+                        Hashing.farmHashFingerprint64().hashLong(probeNumber).asLong(), candidates.size()));
             }
-            if (isOnline(holder)) {
-                slots.add(new Slot(holder.id(), origins.get(index % origins.size())));
-            }
+            slots.add(new Slot(holder.id(), getOrigin(index)));
         }
         return slots;
     }
 
+    private DirectoryEntry getOrigin(int slotIndex) {
+        return origins.get(slotIndex % origins.size());
+    }
+
     private void addHolder(int topic, DirectoryEntry mirror) {
         holdersByTopic.computeIfAbsent(topic, _ -> new ArrayList<>()).add(mirror);
+        if (isOnline(mirror)) {
+            onlineHoldersByTopic.computeIfAbsent(topic, _ -> new ArrayList<>()).add(mirror);
+        }
     }
 
     private static boolean isOnline(DirectoryEntry mirror) {

@@ -4,6 +4,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.testing.TestNetwork;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Directories, credentials and logs for the feed's tests. */
@@ -27,6 +28,25 @@ final class FeedFixtures {
                             16,
                             List.of(index / 8 % 16));
                 })
+                .toList();
+    }
+
+    /** Returns {@code entries} with {@code status} for those that pass {@code filter}. */
+    static List<DirectoryEntry> setStatus(
+            List<DirectoryEntry> entries, DirectoryEntry.Status status, Predicate<DirectoryEntry> filter) {
+        return entries.stream()
+                .map(entry -> filter.test(entry)
+                        ? new DirectoryEntry(
+                                entry.id(),
+                                entry.region(),
+                                entry.url(),
+                                entry.weight(),
+                                status,
+                                entry.key(),
+                                entry.operator(),
+                                entry.shardCount(),
+                                entry.shards())
+                        : entry)
                 .toList();
     }
 

@@ -97,6 +97,42 @@ class OriginPolicyTest {
     }
 
     @Test
+    void fallbackQueueGetsTheBudgetOfSilentSlotHolders() {
+        for (int index = 0; index < 100; index++) {
+            // No slot grants a version this old.
+            requestFromAll(CREDENTIALS, Math.max(1, sealVersion() - 50));
+        }
+
+        assertThat(sentBytes.doubleValue() / log.getAppendedBytes()).isBetween(6.5, 7.5);
+    }
+
+    @Test
+    void delistedMirrorsDoNotDelayAListedOne() {
+        // An offline mirror has no slot.
+        List<DirectoryEntry> offline = FeedFixtures.setStatus(MIRRORS, DirectoryEntry.Status.OFFLINE, _ -> true);
+        policy.setDirectory(
+                FeedFixtures.setStatus(
+                        offline, DirectoryEntry.Status.DELISTED, mirror -> !mirror.equals(offline.getLast())),
+                ORIGINS);
+        for (int index = 0; index < 30; index++) {
+            requestFromAll(CREDENTIALS, sealVersion());
+            sealVersion();
+
+            assertThat(requests.get(CREDENTIALS.getLast())).isCompleted();
+        }
+    }
+
+    @Test
+    void newRequestReplacesTheQueuedOneOfTheSameMirror() {
+        long version = sealVersion();
+        requestFromAll(CREDENTIALS, version);
+
+        assertThat(policy.readBatch(CREDENTIALS.getLast(), Map.of(Topics.GLOBAL, version)))
+                .isNotDone();
+        assertThat(requests.get(CREDENTIALS.getLast())).isCompletedExceptionally();
+    }
+
+    @Test
     void credentialOfAnotherKeyAudienceNetworkOrMirrorIsRefused() {
         policy.admitSubscriber(CREDENTIALS.getFirst());
         for (FeedCredential credential : List.of(

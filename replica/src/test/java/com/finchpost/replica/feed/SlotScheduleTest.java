@@ -34,20 +34,10 @@ class SlotScheduleTest {
     @Test
     void lostRegionMovesOnlyItsOwnSlotsAndSpreadsThem() {
         var degraded = new SlotSchedule(
-                MIRRORS.stream()
-                        .map(mirror -> !mirror.region().equals("region-0")
-                                ? mirror
-                                : new DirectoryEntry(
-                                        mirror.id(),
-                                        mirror.region(),
-                                        mirror.url(),
-                                        1,
-                                        DirectoryEntry.Status.OFFLINE,
-                                        "",
-                                        "",
-                                        16,
-                                        mirror.shards()))
-                        .toList(),
+                FeedFixtures.setStatus(
+                        MIRRORS,
+                        DirectoryEntry.Status.OFFLINE,
+                        mirror -> mirror.region().equals("region-0")),
                 ORIGINS);
         Map<String, DirectoryEntry> mirrorsById = Maps.uniqueIndex(MIRRORS, DirectoryEntry::id);
         Multiset<String> substitutes = HashMultiset.create();
@@ -65,6 +55,22 @@ class SlotScheduleTest {
 
         assertThat(substitutes).hasSize(64);
         assertThat(substitutes.elementSet()).hasSizeGreaterThan(50);
+    }
+
+    @Test
+    void onlyOnlineHolderGetsEverySlot() {
+        var degraded = new SlotSchedule(
+                FeedFixtures.setStatus(
+                        MIRRORS,
+                        DirectoryEntry.Status.OFFLINE,
+                        mirror -> !mirror.id().equals("mirror-7")),
+                ORIGINS);
+
+        assertThat(degraded.getSlots(Topics.GLOBAL, 1_234_567))
+                .extracting(SlotSchedule.Slot::mirrorId)
+                .hasSize(6)
+                .containsOnly("mirror-7");
+        assertThat(degraded.getSlots(Topics.ofShard(3), 1_234_567)).isEmpty();
     }
 
     @Test
