@@ -149,7 +149,7 @@ public final class MirrorNode implements AutoCloseable {
 
     /** Returns the version that clients get, or -1 if there is none. */
     public long getServedVersion() {
-        SignedRoot root = replica.getActiveRoot();
+        SignedRoot root = replica.getServedRoot();
         return root == null ? -1 : root.getVersion();
     }
 

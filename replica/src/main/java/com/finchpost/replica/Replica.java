@@ -41,6 +41,7 @@ public final class Replica implements AutoCloseable {
     public static final int WINDOW_SIZE = 32;
 
     private final InstantSource clock;
+    private final SnapshotWindow snapshots = new SnapshotWindow();
 
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
 
@@ -51,10 +52,13 @@ public final class Replica implements AutoCloseable {
     @GuardedBy("this")
     private boolean closed;
 
-    // Written under the lock. Both lists are ordered from newest to oldest.
+    @GuardedBy("this")
+    private boolean holdsAllShards;
+
+    // Written under the lock. The versions are ordered from newest to oldest.
     private volatile List<PublishedVersion> versions = List.of();
-    private volatile List<StoreSnapshot> snapshots = List.of();
     private volatile @Nullable PublishedVersion active;
+    private volatile @Nullable PublishedVersion newestComplete;
     private volatile TrustHistory trustHistory;
     private volatile CorruptionListener corruptionListener = (_, _) -> {};
 
@@ -114,19 +118,31 @@ public final class Replica implements AutoCloseable {
                     hasRoot |= version.root() != null;
                 }
             }
-            addSnapshot(snapshot, Math.min(snapshots.size(), windowSize - 1), snapshots.size());
+            snapshots.addSnapshot(snapshot, windowSize);
             setVersions(window);
         }
         notifyWaiters();
     }
 
-    /** Replaces the newest snapshot after a store write between versions, and takes ownership of {@code snapshot}. */
+    /**
+     * Takes ownership of the {@code snapshot} after a store write between versions. It replaces the newest one, unless
+     * that holds a whole version.
+     */
     public synchronized void replaceLatestSnapshot(StoreSnapshot snapshot) {
-        if (snapshots.isEmpty()) {
-            snapshot.close();
+        if (versions.stream()
+                .anyMatch(
+                        version -> snapshots.hasLatestDataRoot(version.header().dataRoot()))) {
+            snapshots.addSnapshot(snapshot, WINDOW_SIZE);
         } else {
-            addSnapshot(snapshot, 0, 1);
+            snapshots.replaceLatest(snapshot);
         }
+        setVersions(versions);
+    }
+
+    /** Sets whether the store is meant to hold whole versions, which {@link #selectVersion} then prefers. */
+    public synchronized void setHoldsAllShards(boolean holdsAllShards) {
+        this.holdsAllShards = holdsAllShards;
+        setVersions(versions);
     }
 
     /**
@@ -214,6 +230,21 @@ public final class Replica implements AutoCloseable {
         return active;
     }
 
+    /**
+     * Returns the version at which to answer a client. A full mirror prefers the newest one that it holds whole, because
+     * an answer at a later one would raise the client's floor above every version that needs no other node.
+     */
+    public @Nullable PublishedVersion selectVersion(long minVersion) {
+        PublishedVersion complete = newestComplete;
+        return complete != null && complete.getVersion() >= minVersion && isFresh(complete) ? complete : active;
+    }
+
+    /** Returns the root that a client without a version floor gets. */
+    public @Nullable SignedRoot getServedRoot() {
+        PublishedVersion version = selectVersion(0);
+        return version == null ? null : version.root();
+    }
+
     public @Nullable SignedRoot getActiveRoot() {
         PublishedVersion version = active;
         return version == null ? null : version.root();
@@ -242,13 +273,13 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the newest snapshot in which a bucket has {@code bucketHash}. The caller closes it. */
     public @Nullable StoreSnapshot acquireSnapshot(TreeId tree, int bucketIndex, Hash bucketHash) {
-        return acquireFirstSnapshot(
+        return snapshots.acquireFirst(
                 snapshot -> snapshot.getBucketHash(tree, bucketIndex).equals(bucketHash));
     }
 
     /** Returns the newest snapshot, or null before the first version. The caller closes it. */
     public @Nullable StoreSnapshot acquireLatestSnapshot() {
-        return acquireFirstSnapshot(_ -> true);
+        return snapshots.acquireFirst(_ -> true);
     }
 
     /** Completes with true once a publication or activation makes {@code condition} hold, or false on timeout. */
@@ -275,38 +306,26 @@ public final class Replica implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         setVersions(List.of());
-        List<StoreSnapshot> released = snapshots;
-        snapshots = List.of();
-        released.forEach(StoreSnapshot::close);
-    }
-
-    private @Nullable StoreSnapshot acquireFirstSnapshot(Predicate<StoreSnapshot> filter) {
-        for (StoreSnapshot snapshot : snapshots) {
-            if (filter.test(snapshot)) {
-                // A snapshot is closed only after it left the list, so the retry reads a newer list.
-                return snapshot.tryRetain() ? snapshot : acquireFirstSnapshot(filter);
-            }
-        }
-        return null;
-    }
-
-    /** Prepends {@code snapshot} and closes those at the indexes {@code [fromEvicted, toEvicted)}. */
-    @GuardedBy("this")
-    private void addSnapshot(StoreSnapshot snapshot, int fromEvicted, int toEvicted) {
-        List<StoreSnapshot> retained = new ArrayList<>(snapshots);
-        List<StoreSnapshot> evicted = snapshots.subList(fromEvicted, toEvicted);
-        retained.subList(fromEvicted, toEvicted).clear();
-        retained.addFirst(snapshot);
-        snapshots = List.copyOf(retained);
-        evicted.forEach(StoreSnapshot::close);
+        snapshots.closeAll();
     }
 
     @GuardedBy("this")
     private void setVersions(List<PublishedVersion> window) {
 
         versions = List.copyOf(window);
-        active = window.stream()
-                .filter(version -> version.root() != null)
+        List<PublishedVersion> released =
+                window.stream().filter(version -> version.root() != null).toList();
+        newestComplete = holdsAllShards ? findNewestComplete(released) : null;
+        active = released.isEmpty() ? null : released.getFirst();
+    }
+
+    /** Ignores the versions before a gap or a new key epoch. */
+    private @Nullable PublishedVersion findNewestComplete(List<PublishedVersion> released) {
+        return released.stream()
+                .takeWhile(version -> version.getVersion() > released.getFirst().getVersion() - WINDOW_SIZE
+                        && version.header().keyEpoch()
+                                == released.getFirst().header().keyEpoch())
+                .filter(version -> snapshots.containsDataRoot(version.header().dataRoot()))
                 .findFirst()
                 .orElse(null);
     }

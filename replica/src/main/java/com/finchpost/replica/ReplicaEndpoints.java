@@ -99,7 +99,7 @@ public final class ReplicaEndpoints {
     }
 
     private static Response serveRoot(Replica replica) {
-        SignedRoot root = replica.getActiveRoot();
+        SignedRoot root = replica.getServedRoot();
         if (root == null) {
             throw new HttpException(503, "node has no signed root yet");
         }

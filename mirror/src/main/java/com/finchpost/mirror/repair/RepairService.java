@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.finchpost.mirror.holder.HolderTable;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
@@ -76,12 +77,15 @@ public final class RepairService implements AutoCloseable {
     private volatile @Nullable ShardRepairer directoryRepairer;
 
     private volatile List<ShardRepairer> shardRepairers = List.of();
-    private volatile Set<Integer> lateShards = Set.of();
 
     @GuardedBy("this")
     private boolean closed;
 
-    private record Ownership(int shardCount, Set<Integer> shards) {}
+    private record Ownership(int shardCount, Set<Integer> shards) {
+        boolean hasAllShards() {
+            return shards.size() == shardCount;
+        }
+    }
 
     public RepairService(
             Replica replica,
@@ -140,25 +144,38 @@ public final class RepairService implements AutoCloseable {
     }
 
     /**
-     * Stores and publishes the version after the last one. The mutations may omit a late delta and include earlier ones,
-     * in order. The published top tree may be another instance with the same contents.
+     * Stores and publishes the version after the last one. The published top tree may be another instance with the same
+     * contents.
      */
     public void applyVersion(
-            VersionHeader header, TopTree topTree, List<Mutation> dataMutations, List<Mutation> directoryMutations) {
+            VersionHeader header, TopTree topTree, DeltaBatch deltas, List<Mutation> directoryMutations) {
         requireNonNull(writer, "resynchronize must precede applyVersion")
-                .applyVersion(header, topTree, dataMutations, directoryMutations);
+                .applyVersion(header, topTree, deltas, directoryMutations);
+    }
+
+    /** Stores deltas of versions that are already published. */
+    public void applyLateDeltas(DeltaBatch deltas) {
+        requireNonNull(writer).applyLateDeltas(deltas);
+    }
+
+    /** Returns whether every shard is owned and the stored records have {@code dataRoot}. */
+    public boolean holdsCompleteTree(Hash dataRoot) {
+        Ownership owned = ownership;
+        return owned != null
+                && owned.hasAllShards()
+                && requireNonNull(writer)
+                        .getStoredTree(TreeId.DATA)
+                        .getRootHash()
+                        .equals(dataRoot);
     }
 
     /** Sets the shards to keep complete. The records of all others are deleted. */
     public synchronized void setOwnedShards(int shardCount, BitSet shards) {
         Ownership previous = ownership;
-        ownership = new Ownership(shardCount, shards.stream().boxed().collect(Collectors.toUnmodifiableSet()));
+        var updated = new Ownership(shardCount, shards.stream().boxed().collect(Collectors.toUnmodifiableSet()));
+        ownership = updated;
+        replica.setHoldsAllShards(updated.hasAllShards());
         updateRepairers(previous != null && previous.shardCount() == shardCount ? shardRepairers : List.of());
-    }
-
-    /** Sets the shards whose deltas are late but still expected. Repairing a ready one would fetch its records twice. */
-    public void setLateShards(Set<Integer> shards) {
-        lateShards = Set.copyOf(shards);
     }
 
     /** Does not block. */
@@ -313,9 +330,7 @@ public final class RepairService implements AutoCloseable {
         }
         boolean awaitingSource = false;
         for (ShardRepairer repairer : shardRepairers) {
-            if (repairer.isReady() && lateShards.contains(repairer.getShard())) {
-                repairer.restartGracePeriod();
-            } else if (repairer.isReady() || !awaitingSource) {
+            if (repairer.isReady() || !awaitingSource) {
                 if (repairer.repairBuckets()) {
                     return Duration.ZERO;
                 }

@@ -16,8 +16,6 @@ import java.util.function.BooleanSupplier;
 
 /** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
 final class ShardRepairer {
-    /** In a ready shard, a bucket usually differs only because a delta is late. */
-    private static final Duration GRACE_PERIOD = Duration.ofSeconds(4);
 
     /** Bounds how long other shards and corruption reports wait. Each slice ends with a wait for its slowest step. */
     private static final Duration TIME_SLICE = Duration.ofSeconds(8);
@@ -35,10 +33,6 @@ final class ShardRepairer {
     private final ShardSources sources;
     private final Map<Integer, RecordKey> cursors = new ConcurrentHashMap<>();
 
-    /** The buckets that have differed in every comparison since {@link #differingSinceNanos}. */
-    private int[] persistentlyDiffering = {};
-
-    private long differingSinceNanos;
     private volatile boolean ready;
     private volatile int remainingBucketCount;
 
@@ -55,7 +49,7 @@ final class ShardRepairer {
         this.shard = shard;
         this.shardCount = shardCount;
         this.context = context;
-        int[] differing = findDifferingBuckets();
+        int[] differing = compareShard().buckets();
         this.sources = new ShardSources(context.holders(), context.lastProgressNanos(), hasOlderCopy(differing));
         remainingBucketCount = differing.length;
         ready = remainingBucketCount == 0;
@@ -83,12 +77,14 @@ final class ShardRepairer {
 
     /** Repairs for at most one time slice, and returns whether it used all of it and should continue at once. */
     boolean repairBuckets() throws InterruptedException {
-        int[] differing = findDifferingBuckets();
+        StoreWriter.Difference difference = compareShard();
+        int[] differing = difference.buckets();
         if (differing.length == 0) {
             markComplete();
             return false;
         }
-        if (ready && !hasGracePeriodEnded(differing)) {
+        // Repair would fetch the records of the late delta a second time.
+        if (ready && difference.awaitsDelta()) {
             return false;
         }
         remainingBucketCount = differing.length;
@@ -109,19 +105,18 @@ final class ShardRepairer {
         BooleanSupplier hasSliceEnded = () -> System.nanoTime() - startNanos >= TIME_SLICE.toNanos()
                 || context.hasOwnershipChanged().getAsBoolean();
         if (context.runner().runJob(job, selector, hasSliceEnded)) {
-            markComplete();
+            // A step may have pinned a version before the shard's first delta.
+            StoreWriter.Difference remaining = compareShard();
+            if (remaining.buckets().length == 0 || remaining.awaitsDelta()) {
+                markComplete();
+            }
             return false;
         }
         return hasSliceEnded.getAsBoolean();
     }
 
-    void restartGracePeriod() {
-        persistentlyDiffering = new int[0];
-    }
-
-    private int[] findDifferingBuckets() {
-        int firstBucket = shard * getBucketCount();
-        return context.writer().findDifferingBuckets(tree, firstBucket, firstBucket + getBucketCount());
+    private StoreWriter.Difference compareShard() {
+        return context.writer().compareShard(tree, shard, shardCount);
     }
 
     /** Requires records in most {@code differing} buckets, because deltas also write to an empty shard. */
@@ -134,19 +129,8 @@ final class ShardRepairer {
         return 2 * emptyCount < differing.length;
     }
 
-    private boolean hasGracePeriodEnded(int[] differing) {
-        persistentlyDiffering = Arrays.stream(persistentlyDiffering)
-                .filter(bucketIndex -> Arrays.binarySearch(differing, bucketIndex) >= 0)
-                .toArray();
-        if (persistentlyDiffering.length == 0) {
-            persistentlyDiffering = differing;
-            differingSinceNanos = System.nanoTime();
-        }
-        return System.nanoTime() - differingSinceNanos >= GRACE_PERIOD.toNanos();
-    }
-
     private void markComplete() {
-        restartGracePeriod();
+
         cursors.clear();
         sources.finishRepair();
         remainingBucketCount = 0;

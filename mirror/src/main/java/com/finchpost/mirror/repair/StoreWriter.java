@@ -61,8 +61,22 @@ final class StoreWriter implements AutoCloseable {
     @GuardedBy("this")
     private boolean recovering;
 
+    @GuardedBy("this")
+    private Set<Integer> lateShards = Set.of();
+
+    /** The buckets of a shard that differ from the newest version, and whether a late delta may be the cause. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Difference(int[] buckets, boolean awaitsDelta) {}
+
     private record AppliedVersion(
             FixedVersionTarget target, long appliedNanos, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
+        void recordMutations(List<Mutation> mutations) {
+            for (Mutation mutation : mutations) {
+                RecordKey key = findKey(mutation);
+                var _ = key == null ? deletedPartitions.add(mutation.partitionHash()) : touchedKeys.add(key);
+            }
+        }
+
         boolean overrides(Mutation patchMutation) {
             return deletedPartitions.contains(patchMutation.partitionHash())
                     || touchedKeys.contains(findKey(patchMutation));
@@ -85,18 +99,24 @@ final class StoreWriter implements AutoCloseable {
         }
     }
 
-    /** Returns the buckets in {@code [fromBucket, toBucket)} whose stored hashes differ from the newest version's. */
-    int[] findDifferingBuckets(TreeId tree, int fromBucket, int toBucket) {
+    Difference compareShard(TreeId tree, int shard, int shardCount) {
         TopTree stored;
         FixedVersionTarget newest;
+        boolean awaitsDelta;
         synchronized (this) {
             stored = getStoredTree(tree);
             newest = history.getLast().target();
+            awaitsDelta = lateShards.contains(shard);
         }
-        if (tree == TreeId.DATA) {
-            return stored.findDifferingBuckets(newest.topTree(), fromBucket, toBucket);
+        if (tree == TreeId.DIRECTORY) {
+            return new Difference(
+                    stored.getRootHash().equals(newest.header().directoryRoot()) ? new int[0] : new int[] {0}, false);
         }
-        return stored.getRootHash().equals(newest.header().directoryRoot()) ? new int[0] : new int[] {0};
+        TreeLayout layout = new TreeLayout(stored.getBucketBits(), shardCount);
+        return new Difference(
+                stored.findDifferingBuckets(
+                        newest.topTree(), layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)),
+                awaitsDelta);
     }
 
     /** Deletes the records of every shard that is not in {@code shards}. */
@@ -115,28 +135,24 @@ final class StoreWriter implements AutoCloseable {
 
     /** Publishes a version that follows a gap. Patches that were pinned before the gap are refused. */
     synchronized void restartAtVersion(VersionHeader header, TopTree topTree) {
-        publishVersion(header, topTree, Stream.empty(), List.of());
+        lateShards = Set.of();
+        publishVersion(header, topTree, List.of());
     }
 
     /** Commits and publishes a version. If the store fails, the version is still published, and served by forwarding. */
     synchronized void applyVersion(
-            VersionHeader header, TopTree topTree, List<Mutation> dataMutations, List<Mutation> directoryMutations) {
-        try {
-            if (!recovering && !(dataMutations.isEmpty() && directoryMutations.isEmpty())) {
-                commitTransaction(transaction -> {
-                    dataMutations.forEach(mutation -> transaction.apply(TreeId.DATA, mutation));
-                    directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
-                });
-            }
-        } catch (StoreException e) {
-            LOG.error("Cannot store version {}: {}", header.version(), e.getMessage());
-            reportStoreFailure();
-        }
-        publishVersion(
-                header,
-                topTree,
-                Stream.concat(dataMutations.stream(), directoryMutations.stream()),
-                history.subList(history.size() < MAX_TRACKED_VERSIONS ? 0 : 1, history.size()));
+            VersionHeader header, TopTree topTree, DeltaBatch deltas, List<Mutation> directoryMutations) {
+        storeDeltas(header, deltas, directoryMutations);
+        publishVersion(header, topTree, history.subList(history.size() < MAX_TRACKED_VERSIONS ? 0 : 1, history.size()));
+        history.getLast().recordMutations(deltas.mutations());
+        history.getLast().recordMutations(directoryMutations);
+    }
+
+    /** Commits deltas as a part of the newest version. */
+    synchronized void applyLateDeltas(DeltaBatch deltas) {
+        storeDeltas(history.getLast().target().header(), deltas, List.of());
+        history.getLast().recordMutations(deltas.mutations());
+        replica.replaceLatestSnapshot(store.openSnapshot());
     }
 
     /** Makes the next {@link #recoverFromCorruption} check the store. Does not block. */
@@ -219,19 +235,29 @@ final class StoreWriter implements AutoCloseable {
         return true;
     }
 
-    private void publishVersion(
-            VersionHeader header, TopTree topTree, Stream<Mutation> mutations, List<AppliedVersion> earlier) {
+    @GuardedBy("this")
+    private void storeDeltas(VersionHeader header, DeltaBatch deltas, List<Mutation> directoryMutations) {
+        lateShards = deltas.lateShards();
+        try {
+            if (!recovering && !(deltas.mutations().isEmpty() && directoryMutations.isEmpty())) {
+                commitTransaction(transaction -> {
+                    deltas.mutations().forEach(mutation -> transaction.apply(TreeId.DATA, mutation));
+                    directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
+                });
+            }
+        } catch (StoreException e) {
+            LOG.error("Cannot store version {}: {}", header.version(), e.getMessage());
+            reportStoreFailure();
+        }
+    }
+
+    private void publishVersion(VersionHeader header, TopTree topTree, List<AppliedVersion> earlier) {
         AppliedVersion applied = new AppliedVersion(
                 new FixedVersionTarget(store, header, shareStoredTree(topTree)),
                 System.nanoTime(),
                 new HashSet<>(),
                 new HashSet<>());
-        mutations.forEach(mutation -> {
-            RecordKey key = findKey(mutation);
-            var _ = key == null
-                    ? applied.deletedPartitions().add(mutation.partitionHash())
-                    : applied.touchedKeys().add(key);
-        });
+
         history = Stream.concat(earlier.stream(), Stream.of(applied)).toList();
         replica.publish(header, applied.target().topTree(), store.openSnapshot());
     }

@@ -13,7 +13,7 @@ import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the active version in a {@link VersionFile}, and serves it again after a restart that finds no peer. */
+/** Keeps the served version in a {@link VersionFile}, and serves it again after a restart that finds no peer. */
 final class VersionSaver implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(VersionSaver.class);
 
@@ -76,15 +76,15 @@ final class VersionSaver implements Runnable {
     private void saveVersions() throws InterruptedException {
         VersionHeader savedHeader = null;
         while (true) {
-            PublishedVersion active = replica.getActive();
+            PublishedVersion served = replica.selectVersion(0);
             try {
-                if (active != null && !active.header().equals(savedHeader)) {
-                    file.writeVersion(requireNonNull(active.root()), active.topTree());
-                    savedHeader = active.header();
+                if (served != null && !served.header().equals(savedHeader)) {
+                    file.writeVersion(requireNonNull(served.root()), served.topTree());
+                    savedHeader = served.header();
                 }
             } catch (IOException e) {
                 LOG.warn(
-                        "Cannot save the active version; retrying in {} s: {}",
+                        "Cannot save the served version; retrying in {} s: {}",
                         FAILURE_INTERVAL.toSeconds(),
                         e.toString());
                 Thread.sleep(FAILURE_INTERVAL);

@@ -85,10 +85,10 @@ public final class StatusService {
                 "Size of the data directory.",
                 () -> diskUsage.get().doubleValue());
         metrics.registerGauge("finchpost_mirror_root_age_seconds", "Age of the served root by the local clock.", () -> {
-            PublishedVersion active = replica.getActive();
-            return active == null
+            PublishedVersion served = replica.selectVersion(0);
+            return served == null
                     ? Double.NaN
-                    : (runtime.getClock().millis() - active.header().timestampMillis()) / 1e3;
+                    : (runtime.getClock().millis() - served.header().timestampMillis()) / 1e3;
         });
     }
 
@@ -103,7 +103,7 @@ public final class StatusService {
     }
 
     public MirrorStatus buildStatus() {
-        PublishedVersion active = replica.getActive();
+        PublishedVersion served = replica.selectVersion(0);
         MirrorStatus.Storage storage = describeStorage();
         MirrorStatus status = new MirrorStatus(
                 MirrorStatus.FORMAT,
@@ -111,10 +111,10 @@ public final class StatusService {
                 key.toString(),
                 runtime.getClock().millis(),
                 NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
-                active == null ? null : active.getVersion(),
-                active == null ? null : active.header().timestampMillis(),
-                active != null && replica.isFresh(active),
-                active != null && isSynced(),
+                served == null ? null : served.getVersion(),
+                served == null ? null : served.header().timestampMillis(),
+                served != null && replica.isFresh(served),
+                served != null && isSynced(),
                 peers.getOwnEntry(),
                 storage,
                 describeTraffic(),
@@ -125,8 +125,8 @@ public final class StatusService {
     }
 
     private boolean isFresh() {
-        PublishedVersion active = replica.getActive();
-        return active != null && replica.isFresh(active);
+        PublishedVersion served = replica.selectVersion(0);
+        return served != null && replica.isFresh(served);
     }
 
     private MirrorStatus.Storage describeStorage() {

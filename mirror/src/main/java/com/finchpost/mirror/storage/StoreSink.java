@@ -3,11 +3,11 @@ package com.finchpost.mirror.storage;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.mirror.peer.DirectoryTracker;
+import com.finchpost.mirror.repair.DeltaBatch;
 import com.finchpost.mirror.repair.RepairService;
 import com.finchpost.mirror.sync.VersionSink;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
-import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
@@ -20,7 +20,6 @@ import com.finchpost.server.Response;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import java.io.IOException;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,19 +49,30 @@ public final class StoreSink implements VersionSink {
     }
 
     @Override
-    public void applyVersion(VersionManifest manifest, VersionSummary summary, List<Mutation> mutations)
+    public void applyVersion(VersionManifest manifest, VersionSummary summary, DeltaBatch deltas)
             throws VerificationException {
         TopTree topTree = requireNonNull(appliedTopTree).withBucketHashes(summary.bucketHashes());
         if (!topTree.getRootHash().equals(manifest.header().dataRoot())) {
             throw VerificationException.badProof(
                     "the summary of version " + manifest.getVersion() + " does not yield its data root");
         }
-        repair.applyVersion(manifest.header(), topTree, mutations, summary.directoryMutations());
+        repair.applyVersion(manifest.header(), topTree, deltas, summary.directoryMutations());
         // The replica's instance may be shared with the store. A key recovery empties the replica at any moment.
         PublishedVersion published = replica.getLatest();
         appliedTopTree = published == null ? topTree : published.topTree();
         directory.applyMutations(summary.directoryMutations());
         finishVersion(manifest);
+    }
+
+    @Override
+    public void applyLateDeltas(DeltaBatch deltas) {
+        repair.applyLateDeltas(deltas);
+    }
+
+    @Override
+    public boolean holdsCompleteVersion(long version) {
+        PublishedVersion published = replica.findVersion(version);
+        return published != null && repair.holdsCompleteTree(published.header().dataRoot());
     }
 
     @Override
@@ -78,11 +88,6 @@ public final class StoreSink implements VersionSink {
     @Override
     public Set<Integer> getOwnedShards() {
         return ownership.getOwnedShards();
-    }
-
-    @Override
-    public void setLateShards(Set<Integer> shards) {
-        repair.setLateShards(shards);
     }
 
     /** Answers {@code GET /v1/manifest}, from which a restored origin learns of versions whose roots were never released. */

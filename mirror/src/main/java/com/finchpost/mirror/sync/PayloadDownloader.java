@@ -79,6 +79,15 @@ final class PayloadDownloader {
     long scheduleDownloads(List<Upstream> upstreams) {
         long now = executor.getNowMillis();
         cancelObsoleteDownloads(now);
+        // An origin node takes the first hedge; each further withholding mirror would cost another hedge delay.
+        for (Upstream upstream : upstreams) {
+            if (upstream.isOrigin()) {
+                startDownload(
+                        upstream,
+                        false,
+                        (topic, version) -> upstream.offersVersion(topic, version) && isOverdue(topic, version, now));
+            }
+        }
         for (Upstream upstream : upstreams.stream().sorted(SOURCE_ORDER).toList()) {
             startDownload(
                     upstream,
@@ -117,6 +126,15 @@ final class PayloadDownloader {
     private boolean isRequested(int topic) {
         return downloads.values().stream()
                 .anyMatch(download -> download.query().firstVersions().containsKey(topic));
+    }
+
+    /** Returns whether a mirror's download of a payload has passed its hedge delay. */
+    private boolean isOverdue(int topic, Long version, long now) {
+        return downloads.entrySet().stream()
+                .anyMatch(entry -> !entry.getKey().isOrigin()
+                        && entry.getValue().hedgeMillis() <= now
+                        && version.equals(
+                                entry.getValue().query().firstVersions().get(topic)));
     }
 
     private void cancelObsoleteDownloads(long now) {

@@ -168,7 +168,7 @@ public final class Synchronizer implements AutoCloseable {
         if (head == null) {
             return;
         }
-        chain.followShards(sink.getOwnedShards(), applier.getBaseVersion() + 1);
+        chain.followShards(applier.getNextDeltaVersions());
         listUpstreams().forEach(upstream -> acceptRoot(upstream, head.header()));
         if (chain.getRevision() == publishedRevision) {
             return;
@@ -218,7 +218,6 @@ public final class Synchronizer implements AutoCloseable {
         upstreams.forEach(Upstream::renewPollBudget);
         gapResolver.resolveGaps(upstreams, now);
         status = buildStatus(upstreams, starvedTopics);
-        sink.setLateShards(Set.copyOf(status.starvedShards()));
     }
 
     private List<Upstream> listUpstreams() {

@@ -3,6 +3,7 @@ package com.finchpost.mirror.sync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.finchpost.mirror.repair.DeltaBatch;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.version.SignedRoot;
@@ -13,11 +14,14 @@ import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -32,7 +36,7 @@ import org.slf4j.LoggerFactory;
 final class VersionApplier implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(VersionApplier.class);
 
-    /** How long a version waits for its deltas. A later delta is applied with a later version. */
+    /** How long a version waits for its deltas. A later delta is stored when it arrives. */
     private static final long DELTA_TIMEOUT_MILLIS = 1_000;
 
     /** Replaces that timeout once the version's root is released, since waiting then delays clients. */
@@ -45,10 +49,12 @@ final class VersionApplier implements Runnable {
     private final Supplier<@Nullable SignedRoot> releasedRoot;
     private final Consumer<VersionHeader> appliedListener;
     private final Semaphore changes = new Semaphore(0);
-    private final Map<Integer, Long> nextDeltaVersions = new HashMap<>();
+
     private @Nullable VersionManifest applied;
-    private long checkpointVersion;
-    private volatile long baseVersion;
+    /** When the version after {@link #applied} was first seen, or null before that. */
+    private @Nullable Long waitStartNanos;
+
+    private volatile Map<Integer, Long> nextDeltaVersions = Map.of();
     private volatile @Nullable String lastFailure;
     private volatile boolean stopped;
 
@@ -70,9 +76,9 @@ final class VersionApplier implements Runnable {
         }
     }
 
-    /** Returns the version that is applied or being resynchronised to. Thread-safe. */
-    long getBaseVersion() {
-        return baseVersion;
+    /** Returns, for each owned shard, the version of the first delta that is not stored. Thread-safe. */
+    Map<Integer, Long> getNextDeltaVersions() {
+        return nextDeltaVersions;
     }
 
     /** Returns why the last step failed, if it did. Thread-safe. */
@@ -99,7 +105,7 @@ final class VersionApplier implements Runnable {
                     }
                 } catch (IOException | VerificationException | RuntimeException e) {
                     if (lastFailure == null && !stopped) {
-                        LOG.warn("Cannot advance from version {}; resynchronising: {}", baseVersion, e.toString());
+                        LOG.warn("Cannot apply the next version; resynchronising: {}", e.toString());
                         LOG.debug("Stack trace", e);
                     }
                     lastFailure = e.toString();
@@ -121,21 +127,30 @@ final class VersionApplier implements Runnable {
         if (applied == null || range.first() > applied.getVersion() + 1 || range.last() < applied.getVersion()) {
             return resynchronize(range);
         }
+        Map<Integer, Long> lateVersions = selectDeltaVersions(applied.getVersion());
+        if (!lateVersions.equals(nextDeltaVersions)) {
+            sink.applyLateDeltas(takeDeltas(lateVersions, applied.getVersion()));
+            return true;
+        }
         Payload payload = log.getPayload(Topics.GLOBAL, applied.getVersion() + 1);
         if (payload == null) {
             return false;
+        }
+        long waitNanos = computeDeltaWaitNanos(payload.version());
+        if (waitNanos > 0) {
+            var _ = changes.tryAcquire(waitNanos, NANOSECONDS);
+            return true;
         }
         VersionManifest manifest = payload.decodeManifest();
         if (!manifest.previousHash().equals(applied.computeHash())) {
             return resynchronize(range);
         }
-        awaitDeltas(manifest.getVersion());
+
         sink.applyVersion(
                 manifest,
                 VersionSummary.decode(payload.verifyContent(manifest.summary())),
-                collectMutations(manifest.getVersion()));
-        applied = manifest;
-        baseVersion = manifest.getVersion();
+                takeDeltas(selectDeltaVersions(manifest.getVersion()), manifest.getVersion()));
+        finishVersion(manifest);
         appliedListener.accept(manifest.header());
         // On one core, a long catch-up would otherwise keep the sync thread from running.
         Thread.sleep(0);
@@ -151,25 +166,32 @@ final class VersionApplier implements Runnable {
             return false;
         }
         VersionManifest manifest = payload.decodeManifest();
-        checkpointVersion = manifest.getVersion();
-        baseVersion = checkpointVersion;
-        nextDeltaVersions.clear();
+        nextDeltaVersions = Maps.toMap(sink.getOwnedShards(), _ -> manifest.getVersion() + 1);
         sink.resynchronize(manifest);
-        applied = manifest;
+        finishVersion(manifest);
         return true;
     }
 
-    private void awaitDeltas(long version) throws InterruptedException {
-        long startNanos = System.nanoTime();
-        while (isDeltaImminent(version)) {
-            SignedRoot root = releasedRoot.get();
-            long timeoutMillis =
-                    root != null && root.getVersion() >= version ? RELEASED_DELTA_TIMEOUT_MILLIS : DELTA_TIMEOUT_MILLIS;
-            long remainingNanos = startNanos + MILLISECONDS.toNanos(timeoutMillis) - System.nanoTime();
-            if (remainingNanos <= 0 || !changes.tryAcquire(remainingNanos, NANOSECONDS)) {
-                return;
-            }
+    /** A version's directory can change the owned shards. A new shard follows the deltas from the next version on. */
+    private void finishVersion(VersionManifest manifest) {
+        applied = manifest;
+        waitStartNanos = null;
+        Map<Integer, Long> previous = nextDeltaVersions;
+        nextDeltaVersions =
+                Maps.toMap(sink.getOwnedShards(), shard -> previous.getOrDefault(shard, manifest.getVersion() + 1));
+    }
+
+    private long computeDeltaWaitNanos(long version) {
+        if (!isDeltaImminent(version)) {
+            return 0;
         }
+        if (waitStartNanos == null) {
+            waitStartNanos = System.nanoTime();
+        }
+        SignedRoot root = releasedRoot.get();
+        long timeoutMillis =
+                root != null && root.getVersion() >= version ? RELEASED_DELTA_TIMEOUT_MILLIS : DELTA_TIMEOUT_MILLIS;
+        return waitStartNanos + MILLISECONDS.toNanos(timeoutMillis) - System.nanoTime();
     }
 
     /** A shard that already missed an earlier version is not waited for. */
@@ -177,23 +199,40 @@ final class VersionApplier implements Runnable {
         return log.getRanges().values().stream().anyMatch(range -> range.last() == version - 1);
     }
 
-    private List<Mutation> collectMutations(long lastVersion) throws VerificationException {
+    /**
+     * Returns {@link #nextDeltaVersions} as it will be after the next commit. A store that holds a whole version advances
+     * all shards together, one version at a time, so that it can answer every query however late a delta is.
+     */
+    private Map<Integer, Long> selectDeltaVersions(long lastVersion) {
+        Map<Integer, Long> current = nextDeltaVersions;
+        Map<Integer, Long> available = new HashMap<>();
+        current.forEach((shard, nextVersion) -> {
+            VersionRange range = log.getRange(Topics.ofShard(shard));
+            available.put(shard, Math.clamp(range == null ? 0 : range.last() + 1, nextVersion, lastVersion + 1));
+        });
+        if (available.equals(current) || !sink.holdsCompleteVersion(Collections.min(current.values()) - 1)) {
+            return available;
+        }
+        long commonVersion = Math.min(Collections.min(available.values()), Collections.min(current.values()) + 1);
+        return Map.copyOf(Maps.transformValues(current, nextVersion -> Math.max(nextVersion, commonVersion)));
+    }
+
+    /** Returns the deltas before {@code endVersions}, except those that the log skipped, and marks them as stored. */
+    private DeltaBatch takeDeltas(Map<Integer, Long> endVersions, long appliedVersion) throws VerificationException {
         List<Mutation> mutations = new ArrayList<>();
-        for (int shard : sink.getOwnedShards()) {
-            int topic = Topics.ofShard(shard);
-            VersionRange range = log.getRange(topic);
-            if (range == null) {
-                continue;
-            }
-            long firstVersion = Math.max(range.first(), nextDeltaVersions.getOrDefault(topic, checkpointVersion + 1));
-            for (long version = firstVersion; version <= Math.min(range.last(), lastVersion); version++) {
-                Payload payload = log.getPayload(topic, version);
+        for (Map.Entry<Integer, Long> next : nextDeltaVersions.entrySet()) {
+            long endVersion = endVersions.getOrDefault(next.getKey(), 0L);
+            for (long version = next.getValue(); version < endVersion; version++) {
+                Payload payload = log.getPayload(Topics.ofShard(next.getKey()), version);
                 if (payload != null) {
                     mutations.addAll(payload.decodeVerifiedDelta().mutations());
                 }
-                nextDeltaVersions.put(topic, version + 1);
             }
         }
-        return mutations;
+        nextDeltaVersions = endVersions;
+        return new DeltaBatch(
+                mutations,
+                Set.copyOf(Maps.filterValues(endVersions, version -> version <= appliedVersion)
+                        .keySet()));
     }
 }

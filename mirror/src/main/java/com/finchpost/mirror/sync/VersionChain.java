@@ -14,7 +14,6 @@ import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -81,13 +80,14 @@ final class VersionChain {
         return manifest == null ? null : manifest.shardDeltas().get(Topics.toShard(topic));
     }
 
-    /** Follows exactly {@code shards}. A new one starts at {@code firstVersion}, as far as the log reaches. */
-    void followShards(Set<Integer> shards, long firstVersion) {
+    /** Follows exactly the given shards. A new one starts at its version, as far as the log reaches. */
+    void followShards(Map<Integer, Long> firstVersionsByShard) {
         for (int shard = 0; head != null && shard < head.shardDeltas().size(); shard++) {
             int topic = Topics.ofShard(shard);
-            if (shards.contains(shard) && !nextVersions.containsKey(topic)) {
+            Long firstVersion = firstVersionsByShard.get(shard);
+            if (firstVersion != null && !nextVersions.containsKey(topic)) {
                 skipToVersion(topic, firstVersion);
-            } else if (!shards.contains(shard) && nextVersions.remove(topic) != null) {
+            } else if (firstVersion == null && nextVersions.remove(topic) != null) {
                 log.removeTopic(topic);
                 revision++;
             }

@@ -3,6 +3,7 @@ package com.finchpost.mirror.forward;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.mirror.repair.DeltaBatch;
 import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.protocol.VerificationException;
@@ -19,6 +20,7 @@ import com.finchpost.replica.testing.TestServer;
 import com.finchpost.transport.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,8 +71,8 @@ class ForwarderTest extends FleetTestBase {
         List<Mutation> delta = List.of(TestOrigin.createPut(SCORE_KEY, "5"));
         SignedRoot root = origin.publishVersion(TreeId.DATA, delta);
         var topTree = origin.getReplica().getLatest().topTree();
-        holder.repair().applyVersion(root.header(), topTree, delta, List.of());
-        mirror.repair().applyVersion(root.header(), topTree, List.of(), List.of());
+        holder.repair().applyVersion(root.header(), topTree, new DeltaBatch(delta, Set.of()), List.of());
+        mirror.repair().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), Set.of()), List.of());
         origin.getServer().close();
 
         mirror.replica().activate(root);

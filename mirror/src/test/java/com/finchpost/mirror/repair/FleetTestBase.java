@@ -84,7 +84,11 @@ public abstract class FleetTestBase extends OriginTestBase {
                             && shards.contains(mutation.partitionHash().getBucketIndex(1)))
                     .toList());
             mirror.repair()
-                    .applyVersion(root.header(), origin.getReplica().getLatest().topTree(), delta, List.of());
+                    .applyVersion(
+                            root.header(),
+                            origin.getReplica().getLatest().topTree(),
+                            new DeltaBatch(delta, Set.of()),
+                            List.of());
             mirror.replica().activate(root);
         }
     }

@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.store.StoreSnapshot;
@@ -18,6 +19,7 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +158,40 @@ class RepairServiceTest extends FleetTestBase {
         waitUntilRepaired(mirror);
         origin.getServer().setFault(TestServer.Fault.WITHHOLD);
         assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("5@4");
+    }
+
+    @Test
+    void fullMirrorWithALateDeltaAnswersAloneAtItsNewestCompleteVersion() throws Exception {
+        TestMirror mirror = startHolder("mirror", "europe");
+        List<Mutation> delta = List.of(TestOrigin.createPut(TestOrigin.createKey(7, 0), "edited"));
+        SignedRoot root = origin.publishVersion(TreeId.DATA, delta);
+        origin.getServer().close();
+
+        mirror.repair()
+                .applyVersion(
+                        root.header(),
+                        origin.getReplica().getLatest().topTree(),
+                        new DeltaBatch(List.of(), Set.copyOf(ALL_SHARDS)),
+                        List.of());
+        mirror.replica().activate(root);
+
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");
+        assertThat(mirror.replica().selectVersion(4).getVersion()).isEqualTo(4);
+
+        mirror.repair().applyLateDeltas(new DeltaBatch(delta, Set.of()));
+
+        assertThat(mirror.server().lookUpValue(TestOrigin.createKey(7, 0))).isEqualTo("edited@4");
+    }
+
+    @Test
+    void shardIsNotReadyWhileItLacksEditsAfterThePinnedVersion() throws Exception {
+        TestMirror mirror = startMirror("mirror", "europe", List.of());
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")), true);
+
+        mirror.setOwnedShards(ALL_SHARDS);
+
+        await().atMost(TIMEOUT).until(() -> mirror.repair().getProgress().isComplete());
+        assertThat(mirror.isRepaired()).isTrue();
     }
 
     @Test

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +60,7 @@ class PayloadDownloaderTest {
         network.stopSealing();
         long version = network.getVersion() + 1;
         runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == version - 1);
-        chain.followShards(Set.of(0), version);
+        chain.followShards(Map.of(0, version));
         runSyncUntil(origin, origin::hasAnswered);
         double initialBytes = metrics.getTotal(Synchronizer.RECEIVED_BYTES_METRIC);
 

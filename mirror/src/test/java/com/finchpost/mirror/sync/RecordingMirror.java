@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.mirror.repair.DeltaBatch;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.testing.TestNetwork;
@@ -40,6 +41,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     final List<Long> resynchronizedVersions = new CopyOnWriteArrayList<>();
     volatile HandlerDecorator fault = HandlerDecorator.NONE;
     volatile long appliedVersion;
+    volatile boolean complete;
     volatile Set<Integer> lateShards = Set.of();
 
     private final List<Mutation> edits = new CopyOnWriteArrayList<>();
@@ -118,9 +120,20 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     }
 
     @Override
-    public void applyVersion(VersionManifest manifest, VersionSummary summary, List<Mutation> mutations) {
-        edits.addAll(mutations);
+    public void applyVersion(VersionManifest manifest, VersionSummary summary, DeltaBatch deltas) {
+        applyLateDeltas(deltas);
         appliedVersion = manifest.getVersion();
+    }
+
+    @Override
+    public void applyLateDeltas(DeltaBatch deltas) {
+        edits.addAll(deltas.mutations());
+        lateShards = deltas.lateShards();
+    }
+
+    @Override
+    public boolean holdsCompleteVersion(long version) {
+        return complete;
     }
 
     @Override
@@ -136,12 +149,8 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
 
     @Override
     public Set<Integer> getOwnedShards() {
-        return Set.copyOf(entry.shards());
-    }
-
-    @Override
-    public void setLateShards(Set<Integer> shards) {
-        lateShards = shards;
+        // As in a real mirror, the first version's directory assigns the shards.
+        return resynchronizedVersions.isEmpty() ? Set.of() : Set.copyOf(entry.shards());
     }
 
     @Override

@@ -132,6 +132,54 @@ class SynchronizerTest {
     }
 
     @Test
+    void lateDeltaIsStoredAlthoughNoVersionFollows() throws IOException {
+        RecordingMirror relay = network.addRelay();
+        RecordingMirror honest = network.addRelay();
+        awaitNewVersions(1, List.of(honest));
+        RecordingMirror subject = addFollower(relay);
+        relay.fault = FeedFault.hideShard(1);
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        subject.appliedVersion > subject.listEditVersions(1).getLast() + 5);
+        network.stopSealing();
+        await().atMost(TIMEOUT).until(() -> subject.appliedVersion == network.getVersion());
+
+        subject.followMirrors(honest);
+
+        await().atMost(TIMEOUT).until(() -> subject.listEditVersions(1).getLast() == network.getVersion());
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void completeStoreTakesNoDeltaOfAVersionUntilItHasAll() throws IOException {
+        RecordingMirror relay = network.addRelay();
+        RecordingMirror subject = network.addMirror();
+        subject.complete = true;
+        subject.followMirrors(relay);
+        awaitNewVersions(1, List.of(subject));
+
+        relay.fault = FeedFault.hideShard(1);
+
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        subject.appliedVersion > subject.listEditVersions(1).getLast() + 5);
+        assertThat(subject.listEditVersions(0)).isEqualTo(subject.listEditVersions(1));
+        relay.fault = HandlerDecorator.NONE;
+        awaitNewVersions(1, List.of(subject));
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void deltasStartDirectlyAfterTheVersionThatAssignsTheShards() throws IOException {
+        RecordingMirror relay = network.addRelay();
+        awaitNewVersions(3, List.of(relay));
+
+        RecordingMirror subject = addFollower(relay);
+
+        assertThat(subject.listEditVersions(0).getFirst()).isEqualTo(subject.resynchronizedVersions.getFirst() + 1);
+    }
+
+    @Test
     void gapWithinRetentionIsFilledFromTheFeed() throws IOException {
         RecordingMirror subject = missVersions(40);
 

@@ -96,7 +96,7 @@ public final class LookupHandler implements Handler {
     }
 
     private CompletableFuture<Response> answerQuery(Request request, String encodedQuery, long minVersion) {
-        PublishedVersion version = replica.getActive();
+        PublishedVersion version = replica.selectVersion(minVersion);
         if (version == null || !replica.isFresh(version)) {
             return NO_FRESH_ROOT.toFuture();
         }
