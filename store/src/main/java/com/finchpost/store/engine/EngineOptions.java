@@ -4,6 +4,7 @@ import com.finchpost.store.DiskQuota;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
@@ -20,6 +21,7 @@ final class EngineOptions implements AutoCloseable {
     private static final int MIN_BLOB_BYTES = 512;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
     private static final int VALUE_BLOCK_BYTES = 8 << 10;
+    private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
     private static final int MAX_COMPACTION_FILES = 12;
 
     /** RocksDB exceeds its limit by the upper level's file and by one file at each end of the key range. */
@@ -82,27 +84,39 @@ final class EngineOptions implements AutoCloseable {
     }
 
     /**
-     * Returns the options that differ during a burst; without one they are those of a newly opened column. A burst
-     * compacts in larger steps. With {@code blobFiles}, values are flushed to files that compaction does not rewrite.
-     * Without, compaction moves the values that it meets back into table files.
+     * Returns the options that change when a burst starts or ends.
+     *
+     * <p>A burst compacts in large steps. Snapshots retain the pages of its latest commits, so a compaction drops
+     * overwritten pages only if it reads many more flushes than that. Values are flushed to blob files, which compaction
+     * does not rewrite. Otherwise, and while {@code purging}, compaction moves them back into table files.
      */
-    static MutableColumnFamilyOptions createModeOptions(boolean burst, boolean blobFiles) {
+    MutableColumnFamilyOptions createModeOptions(Column column, boolean burst, boolean purging) {
+        boolean blobFiles = burst && !purging && column == Column.VALUES;
+        // A seek for values opens every level-0 file, so that column keeps fewer.
+        int burstFileCount = column == Column.VALUES ? 12 : 32;
         return MutableColumnFamilyOptions.builder()
                 .setMaxWriteBufferNumber(burst ? 5 : 2)
-                .setLevel0FileNumCompactionTrigger(burst ? 12 : 4)
-                .setLevel0SlowdownWritesTrigger(burst ? 30 : 20)
+                .setMaxBytesForLevelBase((burst ? 16 : BASE_LEVEL_WRITE_BUFFERS)
+                        * getColumnOptions(column).writeBufferSize())
+                .setLevel0FileNumCompactionTrigger(burst ? burstFileCount : 4)
+                // These stay raised after a burst, whose files would otherwise stall the next writes.
+                .setLevel0SlowdownWritesTrigger(56)
+                .setLevel0StopWritesTrigger(72)
                 .setEnableBlobFiles(blobFiles)
                 .setEnableBlobGarbageCollection(!blobFiles)
                 .build();
     }
 
     private ColumnFamilyOptions createColumnOptions(Column column, long writeBufferBytes) {
-        ColumnFamilyOptions options = new ColumnFamilyOptions()
+        // The Java binding has no setter for this option.
+        Properties properties = new Properties();
+        properties.setProperty("blob_compression_opts", "{level=1}");
+        ColumnFamilyOptions options = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
                 .setWriteBufferSize(writeBufferBytes)
                 .setArenaBlockSize(ARENA_BLOCK_BYTES)
                 .setTargetFileSizeBase(tableFileBytes)
                 .setMaxCompactionBytes(MAX_COMPACTION_FILES * tableFileBytes)
-                .setMaxBytesForLevelBase(4 * writeBufferBytes)
+                .setMaxBytesForLevelBase(BASE_LEVEL_WRITE_BUFFERS * writeBufferBytes)
                 // Pages and values are read only by keys known to exist, so their last level needs no filter.
                 .setOptimizeFiltersForHits(column != Column.METADATA)
                 .setTableFormatConfig(

@@ -114,9 +114,7 @@ public final class EngineWriter {
         inBurst = burst;
         engine.run(database -> {
             for (Column column : Column.values()) {
-                database.setOptions(
-                        engine.getHandle(column),
-                        EngineOptions.createModeOptions(burst, burst && !purge && column == Column.VALUES));
+                database.setOptions(engine.getHandle(column), engine.options.createModeOptions(column, burst, purge));
             }
         });
     }
