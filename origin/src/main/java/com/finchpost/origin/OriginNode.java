@@ -18,6 +18,7 @@ import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.time.ClusterClock;
 import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.origin.write.LogCompression;
 import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -183,7 +184,9 @@ public final class OriginNode implements AutoCloseable {
         Router router = server.getRouter();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        new WriteEndpoint(state, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
+        LogCompression compression = new LogCompression(state.log());
+        tasks.startTask("compression-probe", LogCompression.PROBE_INTERVAL, compression::probeMembers);
+        new WriteEndpoint(state, time, compression, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
                 .registerRoutes(router);
         new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
         new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
@@ -228,7 +231,7 @@ public final class OriginNode implements AutoCloseable {
 
         @Override
         public byte[] handlePeerRequest(byte[] request) {
-            return Json.encode(clock.createReport());
+            return LogCompression.isProbe(request) ? request : Json.encode(clock.createReport());
         }
 
         @Override

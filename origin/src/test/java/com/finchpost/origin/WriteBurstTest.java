@@ -1,6 +1,7 @@
 package com.finchpost.origin;
 
 import static com.finchpost.origin.OriginCluster.COMPANY;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.origin.config.NetworkSpec;
@@ -10,13 +11,35 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
+import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class WriteBurstTest {
+    @Test
+    void bulkRequestsToAFollowerAreSealedBetweenTimedSeals(@TempDir Path directory) throws Exception {
+        int intervalMillis = 10_000;
+        NetworkSpec spec = OriginCluster.createSpec(3, new OriginSettings(intervalMillis, 0, 0, null), true);
+        try (OriginCluster cluster = OriginCluster.start(directory, spec)) {
+            String follower = cluster.findNode(false);
+            Operation largePut = Operation.ofPut("large.example", "score", "x".repeat(Limits.MAX_VALUE_BYTES));
+            Transaction bulk = new Transaction(null, null, Collections.nCopies(33, largePut));
+            Stopwatch stopwatch = Stopwatch.createStarted();
+            List<Long> versions = IntStream.range(0, 6)
+                    .mapToObj(index -> requireNonNull(cluster.writeTransactions(follower, bulk.withId("bulk-" + index))
+                            .getFirst()
+                            .version()))
+                    .toList();
+
+            long maxTimedSealCount = stopwatch.elapsed().toMillis() / intervalMillis + 1;
+            assertThat(versions).doesNotHaveDuplicates().hasSizeGreaterThan((int) maxTimedSealCount);
+        }
+    }
+
     /** The long interval lets the first writes fill a version. No seal follows the last one. */
     @Test
     void writeAcknowledgedDuringABurstBecomesReadableWithoutAQuorum(@TempDir Path directory) throws Exception {

@@ -75,6 +75,12 @@ public record EncodedTransaction(
         return new EncodedTransaction(Bytes.ofUtf8(id), content.digestBytes(), conditions, mutations, content.size());
     }
 
+    public static int sumEncodedBytes(List<EncodedTransaction> transactions) {
+        return transactions.stream()
+                .mapToInt(EncodedTransaction::getEncodedBytes)
+                .sum();
+    }
+
     public int getEncodedBytes() {
         return 1 + id.length() + Hash.BYTES + contentBytes;
     }

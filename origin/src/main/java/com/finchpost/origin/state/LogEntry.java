@@ -1,13 +1,16 @@
 package com.finchpost.origin.state;
 
+import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.google.common.base.Strings;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,21 +29,60 @@ public sealed interface LogEntry {
     /** Transactions that apply in order. The reply is an {@link Outcome} for each. */
     record Transactions(String tokenHash, List<EncodedTransaction> transactions) implements LogEntry {
         private static final int TAG = 0;
+        private static final int COMPRESSED_TAG = 3;
+        private static final int TRANSACTIONS_PER_BLOCK = 200;
 
         @Override
         public byte[] encode() {
-            int capacity = transactions.stream()
-                            .mapToInt(EncodedTransaction::getEncodedBytes)
-                            .sum()
-                    + tokenHash.length()
-                    + Long.BYTES;
-            ByteWriter writer = new ByteWriter(capacity)
-                    .writeU8(FORMAT)
-                    .writeU8(TAG)
-                    .writeU8Prefixed(Bytes.ofUtf8(tokenHash))
+            return writeHeader(TAG).writeBytes(encodeList(transactions)).toByteArray();
+        }
+
+        /** Returns blocks that decode in parallel. Releases up to 0.2.0 cannot apply this form. */
+        public byte[] encodeCompressed() {
+            List<byte[]> blocks = Lists.partition(transactions, TRANSACTIONS_PER_BLOCK).parallelStream()
+                    .map(part -> CompressedBlock.encode(encodeList(part)))
+                    .toList();
+            ByteWriter writer = writeHeader(COMPRESSED_TAG).writeVarint(blocks.size());
+            blocks.forEach(block -> writer.writeVarintPrefixed(Bytes.wrap(block)));
+            return writer.toByteArray();
+        }
+
+        private ByteWriter writeHeader(int tag) {
+            return new ByteWriter().writeU8(FORMAT).writeU8(tag).writeU8Prefixed(Bytes.ofUtf8(tokenHash));
+        }
+
+        private static byte[] encodeList(List<EncodedTransaction> transactions) {
+            ByteWriter writer = new ByteWriter(Long.BYTES + EncodedTransaction.sumEncodedBytes(transactions))
                     .writeVarint(transactions.size());
             transactions.forEach(transaction -> transaction.write(writer));
             return writer.toByteArray();
+        }
+
+        private static List<EncodedTransaction> readList(ByteReader reader) throws VerificationException {
+            List<EncodedTransaction> transactions = new ArrayList<>();
+            for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
+                transactions.add(EncodedTransaction.read(reader));
+            }
+            reader.expectEnd();
+            return transactions;
+        }
+
+        private static List<EncodedTransaction> readBlocks(ByteReader reader) throws VerificationException {
+            List<Bytes> blocks = new ArrayList<>();
+            for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
+                blocks.add(reader.readVarintPrefixed(reader.getRemaining()));
+            }
+            return blocks.parallelStream()
+                    .flatMap(block -> decodeBlock(block).stream())
+                    .toList();
+        }
+
+        private static List<EncodedTransaction> decodeBlock(Bytes block) {
+            try {
+                return readList(new ByteReader(CompressedBlock.decode(block.array(), ReplicatedLog.MAX_ENTRY_BYTES)));
+            } catch (VerificationException e) {
+                throw new IllegalStateException("a compressed block of a log entry is malformed: " + e.getMessage(), e);
+            }
         }
     }
 
@@ -84,14 +126,9 @@ public sealed interface LogEntry {
         reader.expectFormat("log entry", FORMAT);
         int tag = reader.readU8();
         LogEntry entry = switch (tag) {
-            case Transactions.TAG -> {
-                String tokenHash = reader.readU8Prefixed().toUtf8();
-                List<EncodedTransaction> transactions = new ArrayList<>();
-                for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
-                    transactions.add(EncodedTransaction.read(reader));
-                }
-                yield new Transactions(tokenHash, transactions);
-            }
+            case Transactions.TAG -> new Transactions(reader.readU8Prefixed().toUtf8(), Transactions.readList(reader));
+            case Transactions.COMPRESSED_TAG ->
+                new Transactions(reader.readU8Prefixed().toUtf8(), Transactions.readBlocks(reader));
             case Seal.TAG -> new Seal(reader.readLong(), reader.readLong(), reader.readHash());
             case Control.TAG ->
                 new Control(Strings.emptyToNull(reader.readU8Prefixed().toUtf8()), readCommand(reader));

@@ -27,6 +27,7 @@ final class WriteBatcher {
     private static final int MAX_CONCURRENT_FULL_APPENDS = 16;
 
     private final ReplicatedLog log;
+    private final LogCompression compression;
     private final Executor executor;
 
     @GuardedBy("this")
@@ -44,7 +45,8 @@ final class WriteBatcher {
             int byteCount,
             CompletableFuture<List<Outcome>> outcomes) {}
 
-    WriteBatcher(ReplicatedLog log, Executor executor) {
+    WriteBatcher(ReplicatedLog log, LogCompression compression, Executor executor) {
+        this.compression = compression;
         this.log = log;
         this.executor = executor;
     }
@@ -52,12 +54,7 @@ final class WriteBatcher {
     /** Appends {@code transactions} within one entry. The future fails with an {@link AppendException}. */
     CompletableFuture<List<Outcome>> submitTransactions(String tokenHash, List<EncodedTransaction> transactions) {
         Submission submission = new Submission(
-                tokenHash,
-                transactions,
-                transactions.stream()
-                        .mapToInt(EncodedTransaction::getEncodedBytes)
-                        .sum(),
-                new CompletableFuture<>());
+                tokenHash, transactions, EncodedTransaction.sumEncodedBytes(transactions), new CompletableFuture<>());
         synchronized (this) {
             queue.add(submission);
             queuedBytes += submission.byteCount();
@@ -74,12 +71,12 @@ final class WriteBatcher {
         if (batch.isEmpty()) {
             return;
         }
-        LogEntry entry = new LogEntry.Transactions(
+        LogEntry.Transactions entry = new LogEntry.Transactions(
                 batch.getFirst().tokenHash(),
                 batch.stream()
                         .flatMap(submission -> submission.transactions().stream())
                         .toList());
-        var _ = log.append(entry.encode())
+        var _ = log.append(compression.encodeEntry(entry))
                 .thenApply(Outcome::decodeAll)
                 .whenCompleteAsync(
                         (outcomes, failure) -> {

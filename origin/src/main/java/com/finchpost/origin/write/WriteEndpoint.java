@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
@@ -19,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /** {@code POST /v1/write}. A status from 400 to 429, or 503, means that this request proposed nothing. */
@@ -26,6 +28,8 @@ public final class WriteEndpoint {
     private static final double[] LATENCY_BOUNDS_SECONDS = {0.1, 0.25, 0.5, 1, 1.25, 1.5, 2, 5, 10};
 
     private final ReplicatedState state;
+    private final ClusterTime time;
+    private final AtomicInteger bulkRequestCount = new AtomicInteger();
     private final SignedVersionWatch signedVersions;
     private final Executor executor;
     private final WriteBatcher batcher;
@@ -33,11 +37,18 @@ public final class WriteEndpoint {
     private final Metrics.Histogram latency;
 
     /** Creates an endpoint whose {@code executor} must not also run lookups, which could otherwise delay writes. */
-    public WriteEndpoint(ReplicatedState state, SignedVersionWatch signedVersions, Executor executor, Metrics metrics) {
+    public WriteEndpoint(
+            ReplicatedState state,
+            ClusterTime time,
+            LogCompression compression,
+            SignedVersionWatch signedVersions,
+            Executor executor,
+            Metrics metrics) {
         this.state = state;
+        this.time = time;
         this.signedVersions = signedVersions;
         this.executor = executor;
-        batcher = new WriteBatcher(state.log(), executor);
+        batcher = new WriteBatcher(state.log(), compression, executor);
         outcomeCounts = Maps.toMap(
                 List.of(WriteResult.Outcome.values()),
                 outcome -> metrics.registerCounter(
@@ -57,14 +68,36 @@ public final class WriteEndpoint {
         long startNanos = System.nanoTime();
         Credential credential = state.authenticate(request, Credential.Role.MODERATOR);
         return CompletableFuture.supplyAsync(() -> JsonBodies.decodeRequest(request, WriteRequest.class), executor)
-                .thenComposeAsync(
-                        body -> new WriteExecution(body, credential, batcher, signedVersions).execute(executor),
-                        executor)
+                .thenComposeAsync(body -> executeRequest(body, credential), executor)
                 .thenApply(results -> {
                     results.forEach(result ->
                             requireNonNull(outcomeCounts.get(result.outcome())).increment());
                     latency.observe((System.nanoTime() - startNanos) / 1e9);
                     return JsonBodies.createResponse(new WriteResponse(results));
                 });
+    }
+
+    /**
+     * A writer that keeps its requests in order could otherwise send only one per version interval, so a bulk request
+     * is sealed at once. Concurrent bulk requests are not: they fill versions, which share commits.
+     */
+    private CompletableFuture<List<WriteResult>> executeRequest(WriteRequest request, Credential credential) {
+        WriteExecution execution = new WriteExecution(request, credential, batcher, signedVersions);
+        if (!execution.isBulk()) {
+            return execution.execute(() -> {}, executor);
+        }
+        bulkRequestCount.incrementAndGet();
+        return execution
+                .execute(this::sealOnlyBulkRequest, executor)
+                .whenComplete((_, _) -> bulkRequestCount.decrementAndGet());
+    }
+
+    /** If this seal fails, the leader's next timed seal follows anyway. */
+    private void sealOnlyBulkRequest() {
+        if (bulkRequestCount.get() == 1) {
+            time.readMillis().ifPresent(millis -> {
+                var _ = state.log().append(state.machine().createSeal(millis).encode());
+            });
+        }
     }
 }

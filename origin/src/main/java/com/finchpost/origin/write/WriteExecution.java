@@ -29,6 +29,8 @@ final class WriteExecution {
     /** Longer than a leader election, after which the new leader seals what the old one committed. */
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(15);
 
+    private static final int MIN_BULK_BYTES = 4 << 20;
+
     private final Credential credential;
     private final WriteBatcher batcher;
     private final SignedVersionWatch signedVersions;
@@ -58,9 +60,21 @@ final class WriteExecution {
         }
     }
 
-    /** The future fails, with status 401 or 503, only if this request applied nothing. */
-    CompletableFuture<List<WriteResult>> execute(Executor executor) {
-        return appendRemaining().thenCompose(_ -> waitForSeal()).thenApplyAsync(_ -> collectResults(), executor);
+    boolean isBulk() {
+        return validTransactions.size() == WriteRequest.MAX_TRANSACTIONS
+                || EncodedTransaction.sumEncodedBytes(validTransactions) >= MIN_BULK_BYTES;
+    }
+
+    /**
+     * The future fails, with status 401 or 503, only if this request applied nothing.
+     *
+     * @param onAppended runs before the wait for the seal
+     */
+    CompletableFuture<List<WriteResult>> execute(Runnable onAppended, Executor executor) {
+        return appendRemaining()
+                .thenRun(onAppended)
+                .thenCompose(_ -> waitForSeal())
+                .thenApplyAsync(_ -> collectResults(), executor);
     }
 
     private CompletableFuture<Void> appendRemaining() {

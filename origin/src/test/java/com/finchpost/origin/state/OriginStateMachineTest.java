@@ -15,6 +15,7 @@ import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
@@ -79,6 +80,22 @@ class OriginStateMachineTest {
     void fixedLogYieldsThePinnedManifestOfFormat1() throws IOException {
         assertThat(applyLog("node", createLog()).getLast().manifest().computeHash())
                 .hasToString("382d52716e8d44cf604757e17f07806da03291c8b85e5cfa8dfb567cc4f22a19");
+    }
+
+    @Test
+    void compressedEntryIsSmallerAndDecodesToTheSameTransactions() throws VerificationException {
+        LogEntry.Transactions entry = new LogEntry.Transactions(
+                WRITER.tokenHash(),
+                IntStream.range(0, 1_001)
+                        .mapToObj(index -> EncodedTransaction.of(
+                                "id-" + index,
+                                Transaction.of(Operation.ofPut("shop.example", "score", "text ".repeat(index)))))
+                        .toList());
+
+        byte[] compressed = entry.encodeCompressed();
+
+        assertThat(compressed.length).isLessThan(entry.encode().length / 2);
+        assertThat(LogEntry.decode(compressed)).isEqualTo(entry);
     }
 
     @Test
