@@ -23,8 +23,6 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 class LogCompressionTest {
-    private static final UnaryOperator<byte[]> CURRENT_RELEASE = request -> request;
-    private static final UnaryOperator<byte[]> OLD_RELEASE = _ -> Json.encode(new ClusterClock.Report(1, null));
     private static final LogEntry.Transactions LARGE_ENTRY = new LogEntry.Transactions(
             "token",
             List.of(EncodedTransaction.of(
@@ -32,7 +30,8 @@ class LogCompressionTest {
 
     private final List<Member> members =
             new ArrayList<>(List.of(new Member("a", "a.test:1"), new Member("b", "b.test:1")));
-    private final Map<String, UnaryOperator<byte[]>> runningMembers = new HashMap<>(Map.of("a", CURRENT_RELEASE));
+    private final Map<String, UnaryOperator<byte[]>> runningMembers =
+            new HashMap<>(Map.of("a", UnaryOperator.identity()));
     private final LogCompression compression = new LogCompression(Reflection.newProxy(
             ReplicatedLog.class,
             (_, method, arguments) -> method.getName().equals("getStatus")
@@ -44,9 +43,9 @@ class LogCompressionTest {
     @Test
     void entriesAreCompressedOnlyWhileEveryMemberIsKnownToApplyThem() {
         assertThat(isCompressedAfterProbe()).as("b has never replied").isFalse();
-        runningMembers.put("b", OLD_RELEASE);
+        runningMembers.put("b", _ -> Json.encode(new ClusterClock.Report(1, null)));
         assertThat(isCompressedAfterProbe()).as("b runs an old release").isFalse();
-        runningMembers.put("b", CURRENT_RELEASE);
+        runningMembers.put("b", UnaryOperator.identity());
         assertThat(isCompressedAfterProbe()).as("b is upgraded").isTrue();
         runningMembers.remove("b");
         assertThat(isCompressedAfterProbe()).as("b is stopped").isTrue();
