@@ -2,6 +2,7 @@ package com.finchpost.cli;
 
 import static com.finchpost.cli.CommandResult.runSuccessfully;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.files.JsonFiles;
@@ -27,7 +28,10 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,11 +43,19 @@ import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Opens the files that src/test/releases/create-fixture made with release 0.1.0, and compares with its output. */
+/** Opens the files that src/test/releases/create-fixture made with each release, and compares with its output. */
+@ParameterizedClass
+@ValueSource(strings = {"0.1.0", "0.2.0"})
 class ReleasedDataTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Pattern FIXTURE_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)174[56]\\d");
@@ -56,20 +68,36 @@ class ReleasedDataTest {
     @TempDir
     private Path directory;
 
+    @TempDir(factory = TmpfsFactory.class)
+    private Path runtimeDirectory;
+
+    @Parameter
+    private String release = "";
+
+    static final class TmpfsFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context) throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "finchpost-release");
+        }
+    }
+
     @BeforeEach
     void extractFixture() throws IOException {
         resources.register(runtime::close);
         Map<String, Integer> freePorts = new HashMap<>();
-        try (ZipFile archive = new ZipFile("src/test/releases/0.1.0.zip")) {
+        try (ZipFile archive = new ZipFile("src/test/releases/" + release + ".zip")) {
             for (ZipEntry entry :
                     archive.stream().filter(each -> !each.isDirectory()).toList()) {
-                Path file = resolvePath(entry.getName());
+                Path file =
+                        (entry.getName().startsWith("run/") ? runtimeDirectory : directory).resolve(entry.getName());
                 MoreFiles.createParentDirectories(file);
                 Files.copy(archive.getInputStream(entry), file);
                 // An unchanged enrolment.json makes the mirror report its new URL.
                 if (entry.getName().contains(".json") && !file.endsWith("enrolment.json")) {
                     String text = Files.readString(file)
-                            .replace("RUNTIME_DIRECTORY", resolvePath("run").toString());
+                            .replace(
+                                    "RUNTIME_DIRECTORY",
+                                    runtimeDirectory.resolve("run").toString());
                     Files.writeString(
                             file,
                             FIXTURE_PORT
@@ -95,8 +123,7 @@ class ReleasedDataTest {
         try (AdminClient admin = new AdminClient(JsonFiles.readFile(adminFile, AdminConfig.class))) {
             // The replicated directory still has the fixture's ports.
             admin.changeMembers(new AdminApi.Membership(admin.fetchOverview().members(), origins), TIMEOUT);
-            MirrorNode mirror = MirrorNode.start(MirrorConfig.readFile(resolvePath("mirror/mirror.json")), runtime);
-            resources.register(() -> mirror.close(Duration.ZERO));
+            MirrorNode mirror = startMirror(runtime);
             await().atMost(TIMEOUT)
                     .until(() -> mirror.isSynced()
                             && runSuccessfully("admin", "mirrors", "--config", adminFile)
@@ -153,12 +180,37 @@ class ReleasedDataTest {
         assertThat(lookUpPages(readClientConfig().origins().getLast())).isEqualTo(readPages("backup-pages.jsonl"));
     }
 
+    @Test
+    void isolatedNodesServeTheLastEditFromTheirMarkersAndTopTree() throws IOException {
+        assumeThat(release).as("0.1.0 saved neither").isNotEqualTo("0.1.0");
+        Instant signedAt =
+                Instant.parse(readLastLine("pages.jsonl").get("signed_at").asString());
+        NodeRuntime pastRuntime = runtime.withClock(Clock.fixed(signedAt.plusSeconds(10), ZoneOffset.UTC));
+        long version = readLastLine("outcomes.jsonl").get("version").asLong();
+
+        try (MirrorNode mirror = startMirror(pastRuntime)) {
+            await().atMost(TIMEOUT).until(() -> mirror.getServedVersion() >= version);
+        }
+        OriginNode origin = startOrigin(resolvePath("network/origin-1"), pastRuntime);
+        await().atMost(TIMEOUT).until(() -> origin.getStatus().version() >= version);
+    }
+
+    private MirrorNode startMirror(NodeRuntime nodeRuntime) throws IOException {
+        MirrorNode mirror = MirrorNode.start(MirrorConfig.readFile(resolvePath("mirror/mirror.json")), nodeRuntime);
+        resources.register(() -> mirror.close(Duration.ZERO));
+        return mirror;
+    }
+
+    private OriginNode startOrigin(Path nodeDirectory, NodeRuntime nodeRuntime) throws IOException {
+        OriginNode node = OriginNode.start(OriginConfig.readFile(nodeDirectory.resolve("origin.json")), nodeRuntime);
+        resources.register(node::close);
+        return node;
+    }
+
     private void startOrigins(String networkDirectory) throws IOException {
         List<OriginNode> nodes = new ArrayList<>();
         for (NodeAddress origin : readClientConfig().origins()) {
-            nodes.add(OriginNode.start(
-                    OriginConfig.readFile(directory.resolve(networkDirectory, origin.id(), "origin.json")), runtime));
-            resources.register(nodes.getLast()::close);
+            nodes.add(startOrigin(directory.resolve(networkDirectory, origin.id()), runtime));
         }
         await().atMost(TIMEOUT)
                 .until(() -> nodes.stream().allMatch(node -> node.getStatus().ready()));
@@ -173,6 +225,10 @@ class ReleasedDataTest {
                 List.of("lookup", "--config=" + configFile, "--state=" + stateFile, "--reviews=127", "--json"));
         IntStream.range(0, COMPANY_COUNT).forEach(index -> arguments.add("shop-" + index + ".example"));
         return parsePages(runSuccessfully(arguments.toArray()));
+    }
+
+    private JsonNode readLastLine(String fileName) throws IOException {
+        return Json.MAPPER.readTree(Files.readAllLines(resolvePath(fileName)).getLast());
     }
 
     private List<JsonNode> readPages(String fileName) throws IOException {
