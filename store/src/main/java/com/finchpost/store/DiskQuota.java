@@ -8,9 +8,8 @@ public record DiskQuota(Path directory, long maxBytes) {
     public static final class ExceededException extends StoreException {
         private static final long serialVersionUID = 1;
 
-        public ExceededException(DiskQuota quota, long requiredBytes) {
-            super("%s would need %d bytes, with space for compaction; its disk quota is %d"
-                    .formatted(quota.directory, requiredBytes, quota.maxBytes));
+        public ExceededException(DiskQuota quota, String cause) {
+            super(quota.directory + " " + cause + "; its disk quota is " + quota.maxBytes);
         }
     }
 }

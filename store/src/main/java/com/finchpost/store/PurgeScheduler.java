@@ -72,7 +72,9 @@ final class PurgeScheduler {
 
     private void purgeStore(long startMillis) {
         try {
-            engine.getWriter().compactAllColumns();
+            // A restart repeats an interrupted purge, even an early one.
+            SystemEntries.writePurgeTime(engine, startMillis - intervalMillis);
+            engine.purgeDeletedEntries();
             SystemEntries.writePurgeTime(engine, startMillis);
             finishPurge(startMillis);
         } catch (StoreException e) {

@@ -13,13 +13,20 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.engine.Column;
+import com.finchpost.store.engine.Engine;
+import com.finchpost.store.engine.EngineSnapshot;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -48,17 +55,43 @@ class DiskQuotaTest {
             fillStore(store);
             assertThat(readAllRecords(store)).isEqualTo(committed);
 
-            int clearedBucketCount = 1 << (BUCKET_BITS - 1);
-            try (WriteTransaction transaction = store.beginTransaction()) {
-                transaction.clearBuckets(TreeId.DATA, 0, clearedBucketCount);
-                transaction.commit(Durability.BUFFERED);
-            }
-            committed.keySet().removeIf(key -> key.partitionHash().getBucketIndex(BUCKET_BITS) < clearedBucketCount);
+            dropFirstHalf(store);
             fillStore(store);
             assertThat(readAllRecords(store)).isEqualTo(committed);
         }
 
         assertThat(peakBytes.get()).isBetween(QUOTA_BYTES * 3 / 4, QUOTA_BYTES);
+    }
+
+    @Test
+    void purgeStaysWithinTheQuotaWhileAnIteratorReferencesReplacedFiles() {
+        try (MerkleStore store = openStore()) {
+            fillStore(store);
+        }
+        StoreOptions options = createOptions();
+        List<CompletableFuture<Void>> purges = new ArrayList<>();
+        try (Engine engine = Engine.open(directory.resolve("store"), options.writeBufferBytes(), options.quota());
+                EngineSnapshot snapshot = engine.openSnapshot()) {
+            snapshot.scanRange(Column.VALUES, new byte[0], new byte[] {-1}, (_, _) -> {
+                purges.add(CompletableFuture.runAsync(engine::purgeDeletedEntries));
+                assertUsageStaysWithinQuota();
+                return false;
+            });
+            assertThat(purges.getFirst()).succeedsWithin(TIMEOUT);
+        }
+    }
+
+    @Test
+    void droppedShardThatASnapshotHoldsIsNotCopiedAndIsErasedAfterwards() {
+        try (MerkleStore store = openStore()) {
+            fillStore(store);
+            try (StoreSnapshot _ = store.openSnapshot()) {
+                dropFirstHalf(store);
+                assertUsageStaysWithinQuota();
+            }
+            await().atMost(TIMEOUT).until(() -> DiskUsage.measureBytes(directory) < 0.55 * QUOTA_BYTES);
+            assertThat(readAllRecords(store)).isEqualTo(committed);
+        }
     }
 
     @Test
@@ -85,13 +118,31 @@ class DiskQuotaTest {
         }
     }
 
-    /** Purges without pause. */
+    private void dropFirstHalf(MerkleStore store) {
+        int clearedBucketCount = 1 << (BUCKET_BITS - 1);
+        try (WriteTransaction transaction = store.beginTransaction()) {
+            transaction.clearBuckets(TreeId.DATA, 0, clearedBucketCount);
+            transaction.commit(Durability.BUFFERED);
+        }
+        committed.keySet().removeIf(key -> key.partitionHash().getBucketIndex(BUCKET_BITS) < clearedBucketCount);
+    }
+
+    private void assertUsageStaysWithinQuota() {
+        for (int sample = 0; sample < 500; sample++) {
+            assertThat(DiskUsage.measureBytes(directory)).isLessThanOrEqualTo(QUOTA_BYTES);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3));
+        }
+    }
+
     private MerkleStore openStore() {
+        return MerkleStore.open(directory.resolve("store"), createOptions());
+    }
+
+    /** Purges without pause. */
+    private StoreOptions createOptions() {
         DiskQuota quota = new DiskQuota(directory, QUOTA_BYTES);
         long writeBufferBytes = StoreOptions.forMirror(BUCKET_BITS, quota).writeBufferBytes();
-        return MerkleStore.open(
-                directory.resolve("store"),
-                new StoreOptions(BUCKET_BITS, writeBufferBytes, Duration.ofMillis(100), quota));
+        return new StoreOptions(BUCKET_BITS, writeBufferBytes, Duration.ofMillis(100), quota);
     }
 
     /** A backlog of compactions causes early refusals, so this continues until values fill 70% of the quota. */

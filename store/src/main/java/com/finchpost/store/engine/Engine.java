@@ -76,22 +76,24 @@ public final class Engine implements AutoCloseable {
         this.directory = directory;
         Directories.createDirectory(directory);
         options = new EngineOptions(writeBufferBytes, quota, compactionEnabled);
-        reservations = quota == null ? null : new SpaceReservations(this, quota);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Column.values())
                 .map(column -> new ColumnFamilyDescriptor(
                         column.familyName.getBytes(US_ASCII), options.getColumnOptions(column)))
                 .toList();
         List<ColumnFamilyHandle> openedHandles = new ArrayList<>();
+        CompactionLimit limit = null;
         try {
+            limit = quota == null ? null : new CompactionLimit(options.getDatabaseOptions());
             rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString(), descriptors, openedHandles);
         } catch (RocksDBException e) {
-            options.close();
+            closeOptions(limit);
             throw translateException(e);
         }
         Iterator<ColumnFamilyHandle> handleIterator = openedHandles.iterator();
         for (Column column : Column.values()) {
             handles.put(column, handleIterator.next());
         }
+        reservations = quota == null ? null : new SpaceReservations(this, quota, Objects.requireNonNull(limit));
     }
 
     public EngineSnapshot openSnapshot() {
@@ -114,6 +116,15 @@ public final class Engine implements AutoCloseable {
             }
         } finally {
             closeLock.readLock().unlock();
+        }
+    }
+
+    /** Rewrites every file, dropping all entries that neither the current state nor an open snapshot contains. */
+    public void purgeDeletedEntries() {
+        if (reservations == null) {
+            writer.compactAllColumns();
+        } else {
+            new IncrementalPurge(this, reservations).compactAllColumns();
         }
     }
 
@@ -222,9 +233,16 @@ public final class Engine implements AutoCloseable {
         try {
             List.copyOf(openSnapshots).forEach(this::releaseSnapshot);
             rocksDb.close();
-            options.close();
+            closeOptions(reservations == null ? null : reservations.getCompactionLimit());
         } finally {
             closeLock.writeLock().unlock();
+        }
+    }
+
+    private void closeOptions(@Nullable CompactionLimit limit) {
+        options.close();
+        if (limit != null) {
+            limit.close();
         }
     }
 }

@@ -98,6 +98,10 @@ public final class EngineBatch {
         }
     }
 
+    boolean hasRangeDeletions() {
+        return !rangeDeletions.isEmpty();
+    }
+
     boolean hasDataPages() {
         return getChanges(Column.PAGES).values().stream()
                 .anyMatch(change -> change.value() != null
