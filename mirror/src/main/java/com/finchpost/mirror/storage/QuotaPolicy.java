@@ -14,10 +14,11 @@ final class QuotaPolicy {
     /** The gap to MAX_SHARD_FILL keeps a shard from being downloaded and deleted repeatedly. */
     private static final double MAX_RESERVED_FILL = 0.97;
 
-    /** The store needs time to erase a dropped shard. */
-    private static final long DROP_INTERVAL_NANOS = SECONDS.toNanos(60);
+    /** A backlog of compactions raises the reserved bytes for a shorter time. */
+    private static final long MIN_FULL_NANOS = SECONDS.toNanos(30);
 
-    private static final long ADD_INTERVAL_NANOS = MINUTES.toNanos(10);
+    /** The store needs time to erase or download a shard. */
+    private static final long CHANGE_INTERVAL_NANOS = MINUTES.toNanos(10);
 
     private final long quotaBytes;
     private int shardLimit = Integer.MAX_VALUE;
@@ -27,31 +28,34 @@ final class QuotaPolicy {
 
     QuotaPolicy(long quotaBytes, long nowNanos) {
         this.quotaBytes = quotaBytes;
-        this.nextDropNanos = nowNanos;
+        this.nextDropNanos = nowNanos + MIN_FULL_NANOS;
     }
 
     /**
-     * Returns the most shards to hold.
+     * Returns the most shards to hold: as many as fit by their estimated size, or one fewer than now if the store stays full.
      *
+     * @param otherBytes the size of the files in the data directory that belong to neither the store nor the cache
      * @param reservedBytes the size of all files in the data directory, plus the space that compactions can need
      */
-    int updateShardLimit(int ownedCount, long largestShardBytes, long reservedBytes, long nowNanos) {
+    int updateShardLimit(int ownedCount, long largestShardBytes, long otherBytes, long reservedBytes, long nowNanos) {
         if (ownedCount > 0) {
             shardBytes = largestShardBytes;
         }
-        long fittingCount = (long) (MAX_SHARD_FILL * quotaBytes) / Math.max(1, shardBytes);
-        if (reservedBytes > MAX_RESERVED_FILL * quotaBytes && nowNanos - nextDropNanos >= 0) {
+        long fittingCount = Math.max(0, (long) (MAX_SHARD_FILL * quotaBytes) - otherBytes) / Math.max(1, shardBytes);
+        if (reservedBytes <= MAX_RESERVED_FILL * quotaBytes) {
+            nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
+        } else if (nowNanos - nextDropNanos >= 0) {
             fittingCount = Math.min(fittingCount, Math.max(0, ownedCount - 1));
         }
         if (fittingCount < ownedCount) {
             shardLimit = (int) fittingCount;
-            nextDropNanos = nowNanos + DROP_INTERVAL_NANOS;
-            nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
+            nextDropNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+            nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
         } else if (shardLimit == ownedCount
                 && nowNanos - nextAddNanos >= 0
                 && reservedBytes + shardBytes < MAX_SHARD_FILL * quotaBytes) {
             shardLimit++;
-            nextAddNanos = nowNanos + ADD_INTERVAL_NANOS;
+            nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
         }
         return shardLimit;
     }

@@ -14,10 +14,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the shards that a mirror holds: those that the directory assigns, as far as the disk quota allows. */
 public final class ShardOwnership {
+    public static final String STORE_DIRECTORY_NAME = "store";
+
     private static final long QUOTA_CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(900);
 
     private final Path dataDirectory;
@@ -69,8 +72,8 @@ public final class ShardOwnership {
             bytesByShard = Maps.toMap(ownedShards, shard -> repair.estimateShardBytes(shardCount, shard));
             long largestShardBytes =
                     bytesByShard.values().stream().max(Long::compare).orElse(0L);
-            shardLimit =
-                    quotaPolicy.updateShardLimit(ownedShards.size(), largestShardBytes, repair.getReservedBytes(), now);
+            shardLimit = quotaPolicy.updateShardLimit(
+                    ownedShards.size(), largestShardBytes, measureOtherBytes(), repair.getReservedBytes(), now);
         }
         Set<Integer> selected = assignedShards.stream()
                 .filter(shard -> shard < newShardCount)
@@ -85,5 +88,14 @@ public final class ShardOwnership {
             shardCount = newShardCount;
         }
         listed = ownEntry != null;
+    }
+
+    /** Omits the cache file, which shrinks to the space that is left. */
+    private long measureOtherBytes() {
+        return Stream.ofNullable(dataDirectory.toFile().list())
+                .flatMap(Stream::of)
+                .filter(name -> !name.equals(STORE_DIRECTORY_NAME) && !name.equals(FileCacheBudget.FILE_NAME))
+                .mapToLong(name -> DiskUsage.measureBytes(dataDirectory.resolve(name)))
+                .sum();
     }
 }

@@ -11,21 +11,31 @@ class QuotaPolicyTest {
 
     @Test
     void firstDownloadedShardLimitsTheOthersBeforeTheQuotaIsReached() {
-        assertThat(policy.updateShardLimit(16, 10, 20, 0)).isGreaterThanOrEqualTo(16);
-        assertThat(policy.updateShardLimit(16, 120, 130, SECONDS.toNanos(1))).isEqualTo(7);
+        assertThat(policy.updateShardLimit(16, 10, 0, 20, 0)).isGreaterThanOrEqualTo(16);
+        assertThat(policy.updateShardLimit(16, 120, 0, 130, SECONDS.toNanos(1))).isEqualTo(7);
     }
 
     @Test
-    void otherFilesCostOneShardPerDropInterval() {
-        assertThat(policy.updateShardLimit(4, 100, 990, 0)).isEqualTo(3);
-        assertThat(policy.updateShardLimit(3, 100, 990, SECONDS.toNanos(30))).isEqualTo(3);
-        assertThat(policy.updateShardLimit(3, 100, 990, SECONDS.toNanos(61))).isEqualTo(2);
+    void otherFilesDisplaceShardsAtOnceAndNoMoreWhileThoseAreErased() {
+        assertThat(policy.updateShardLimit(7, 100, 500, 1_300, 0)).isEqualTo(3);
+        assertThat(policy.updateShardLimit(3, 100, 500, 1_300, MINUTES.toNanos(5)))
+                .isEqualTo(3);
     }
 
     @Test
-    void shardReturnsOnlyWithAmpleRoom() {
-        assertThat(policy.updateShardLimit(1, 100, 990, 0)).isZero();
-        assertThat(policy.updateShardLimit(0, 0, 760, MINUTES.toNanos(11))).isZero();
-        assertThat(policy.updateShardLimit(0, 0, 100, MINUTES.toNanos(12))).isEqualTo(1);
+    void storeThatStaysFullLosesOneShard() {
+        assertThat(policy.updateShardLimit(4, 100, 0, 900, SECONDS.toNanos(100)))
+                .isGreaterThanOrEqualTo(4);
+        assertThat(policy.updateShardLimit(4, 100, 0, 990, SECONDS.toNanos(120)))
+                .isGreaterThanOrEqualTo(4);
+        assertThat(policy.updateShardLimit(4, 100, 0, 990, SECONDS.toNanos(130)))
+                .isEqualTo(3);
+    }
+
+    @Test
+    void shardReturnsOnlyWithAmpleSpace() {
+        assertThat(policy.updateShardLimit(1, 100, 800, 990, 0)).isZero();
+        assertThat(policy.updateShardLimit(0, 0, 660, 760, MINUTES.toNanos(11))).isZero();
+        assertThat(policy.updateShardLimit(0, 0, 0, 100, MINUTES.toNanos(12))).isEqualTo(1);
     }
 }
