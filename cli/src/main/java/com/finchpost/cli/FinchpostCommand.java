@@ -24,6 +24,7 @@ import com.finchpost.cli.operator.ReviewCommand;
 import com.google.common.base.Throwables;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -83,6 +84,7 @@ public final class FinchpostCommand {
         }
 
         return commandLine
+                .addSubcommand(new CommandLine.HelpCommand())
                 .setOut(new PrintWriter(System.out, true, UTF_8))
                 .setErr(new PrintWriter(System.err, true, UTF_8))
                 .setCaseInsensitiveEnumValuesAllowed(true)
@@ -120,6 +122,7 @@ public final class FinchpostCommand {
             case UncheckedIOException _, CompletionException _, ExecutionException _ ->
                 describeFailure(requireNonNull(failure.getCause()));
             case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
+            case AccessDeniedException denied -> denied.getFile() + ": permission denied";
             case FileSystemException _ -> failure.toString();
             case IllegalArgumentException _, IllegalStateException _
             when failure.getMessage() != null -> failure.getMessage();

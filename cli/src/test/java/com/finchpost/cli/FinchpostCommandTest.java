@@ -50,6 +50,42 @@ class FinchpostCommandTest {
                 .contains(directory + " is a directory");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            review add --config=admin.json shop.example --value=       | the review is empty
+            review add --config=admin.json shop.example --file=src     | src is a directory
+            mirror join pom.xml --url=http://localhost --region=europe | mirror join - < pom.xml
+            """)
+    void invalidInputIsRefusedBeforeAnyRequest(String arguments, String expectedMessage) {
+        CommandResult result = CommandResult.runCommand((Object[]) arguments.split(" ", -1));
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.errors()).contains(expectedMessage);
+    }
+
+    @Test
+    void helpCommandDescribesASubcommand() {
+        assertThat(CommandResult.runSuccessfully("help", "lookup")).contains("--reviews");
+    }
+
+    @Test
+    void httpsUrlWithoutACertificateCausesAWarning(@TempDir Path directory) throws IOException {
+        Path specFile = Files.writeString(directory.resolve("network.json"), """
+                {"format": 1, "network_id": "test.example", "origins": [{"id": "a", "region": "r",
+                 "url": "https://127.0.0.1:1", "server": {"listen": "127.0.0.1:1"}, "peer_address": "127.0.0.1:2"}]}
+                """);
+
+        assertThat(CommandResult.runSuccessfully(
+                        "network",
+                        "create",
+                        "--defer-import",
+                        "--spec",
+                        specFile,
+                        "--directory",
+                        directory.resolve("network")))
+                .contains("Warning: a has an https url");
+    }
+
     @Test
     void fileNameInPlaceOfTheAuthorityCertificateCreatesNoNetwork(@TempDir Path directory) throws IOException {
         Path specFile = Files.writeString(directory.resolve("network.json"), """

@@ -1,6 +1,5 @@
 package com.finchpost.cli.client;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.write.WriteClient;
+import com.finchpost.files.InputFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.files.JsonLines;
 import com.finchpost.protocol.codec.Json;
@@ -68,7 +68,6 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        checkArgument(!Files.isDirectory(editsFile), "%s is a directory; expected a JSON Lines file", editsFile);
         AdminConfig config = JsonFiles.readFile(configFile, AdminConfig.class);
         // The input may be a pipe or larger than memory, so validated lines wait in an unlinked file.
         try (FileChannel spool =
@@ -84,7 +83,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
     }
 
     private void validateInput(Writer spool) throws IOException {
-        try (InputStream input = editsFile.toString().equals("-") ? System.in : Files.newInputStream(editsFile)) {
+        try (InputStream input = InputFiles.openInput(editsFile)) {
             JsonLines lines = new JsonLines(input, WriteRequest.MAX_BODY_BYTES);
             long index = 0;
             for (JsonLines.Line line = lines.readLine(); line != null; line = lines.readLine()) {

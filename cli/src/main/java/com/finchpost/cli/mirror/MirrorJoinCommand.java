@@ -16,6 +16,7 @@ import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Ascii;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -50,6 +51,7 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
     @Option(
             names = "--url",
             required = true,
+            converter = BaseUrlConverter.class,
             paramLabel = "URL",
             description = "Base URL at which clients reach the mirror.")
     private URI url;
@@ -87,6 +89,8 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        checkArgument(!new File(token).isFile(), "TOKEN is a file name; use: finchpost mirror join - < %s", token);
+        region = region.strip().toLowerCase(Locale.ROOT);
         Invitation invitation =
                 Invitation.parse(token.equals("-") ? new String(System.in.readNBytes(MAX_TOKEN_BYTES), UTF_8) : token);
         Path configFile = directory.resolve(MirrorCommand.CONFIG_FILE_NAME);
@@ -121,10 +125,6 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
 
     private MirrorConfig buildConfig(ClientConfig network, Path configFile) throws IOException {
         checkArgument(
-                url.getHost() != null && ("https".equals(url.getScheme()) || "http".equals(url.getScheme())),
-                "--url is %s; expected https://HOST[:PORT]",
-                url);
-        checkArgument(
                 diskQuotaBytes >= MIN_DISK_QUOTA_BYTES,
                 "--disk-quota is %s bytes; expected at least 500MB",
                 diskQuotaBytes);
@@ -154,11 +154,8 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
                     enrolledId);
             return enrolledId;
         }
-        String derivedId = url.getAuthority()
-                .toLowerCase(Locale.ROOT)
-                .replaceAll("[^a-z0-9]+", " ")
-                .strip()
-                .replace(' ', '-');
+        String derivedId =
+                url.getAuthority().replaceAll("[^a-z0-9]+", " ").strip().replace(' ', '-');
         return id != null ? id : Ascii.truncate(derivedId, 63, "");
     }
 

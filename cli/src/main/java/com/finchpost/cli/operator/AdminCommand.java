@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TextTable;
+import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.Credential;
@@ -144,6 +145,9 @@ public final class AdminCommand extends PrintingCommand {
             @Parameters(paramLabel = "NAME") String name)
             throws IOException, InterruptedException {
         checkArgument(!Files.exists(outputFile), "%s already exists", outputFile);
+        // An unwritable path must fail before the origin creates a credential whose token nobody has.
+        DurableFiles.writePrivateFile(outputFile, new byte[0]);
+        Files.delete(outputFile);
         try (AdminClient client = options.openClient()) {
             JsonFiles.writePrivateFile(outputFile, client.createCredential(name, role));
         }

@@ -5,8 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.setup.NetworkCreator;
 import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.server.ServerConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -62,6 +64,17 @@ public final class NetworkCommand extends PrintingCommand {
     }
 
     static void printStartInstructions(NetworkSpec network, NetworkFiles files, PrintWriter output) {
+        for (NodeSpec node : network.origins()) {
+            ServerConfig server = node.server();
+            if (node.url().startsWith("https:")
+                    && server.tls() == null
+                    && server.acme() == null
+                    && server.forwardedHeader() == null) {
+                output.printf(
+                        "Warning: %s has an https url, but its server has no tls, acme or forwarded_header.%n",
+                        node.id());
+            }
+        }
         output.println("Move each node's directory to its host, and start it:");
         network.origins()
                 .forEach(node -> output.println("  finchpost origin run --config "

@@ -1,12 +1,12 @@
 package com.finchpost.cli.operator;
 
 import com.finchpost.cli.terminal.ProgressDisplay;
+import com.finchpost.files.InputFiles;
 import com.finchpost.store.bulk.ImportProgress;
 import com.finchpost.store.bulk.ImportResult;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ public interface RecordImport {
     /** Imports {@code file}: standard input for {@code -}, and no records for null. */
     static void runImport(@Nullable Path file, PrintWriter output, RecordImport action) throws IOException {
         ImportResult result;
-        try (InputStream records = openInput(file);
+        try (InputStream records = file == null ? InputStream.nullInputStream() : InputFiles.openInput(file);
                 ProgressDisplay progress = new ProgressDisplay()) {
             result = action.importRecords(records, progress::showImport);
         }
@@ -28,12 +28,5 @@ public interface RecordImport {
             output.printf(
                     "%d lines were replaced by a later line with the same company and key.%n", result.duplicateCount());
         }
-    }
-
-    private static InputStream openInput(@Nullable Path file) throws IOException {
-        if (file == null) {
-            return InputStream.nullInputStream();
-        }
-        return file.toString().equals("-") ? System.in : Files.newInputStream(file);
     }
 }

@@ -12,9 +12,9 @@ final class ReviewKeys {
 
     private ReviewKeys() {}
 
-    /** Accepts an id with or without its prefix. */
+    /** Accepts a pasted id with or without its prefix. */
     static String parseKey(String id) {
-        String key = id.startsWith(CompanyKeys.REVIEW_PREFIX) ? id : CompanyKeys.REVIEW_PREFIX + id;
+        String key = CompanyKeys.REVIEW_PREFIX + id.strip().replaceFirst("(?i)^" + CompanyKeys.REVIEW_PREFIX, "");
         checkArgument(!key.equals(CompanyKeys.REVIEW_PREFIX), "the review id is empty");
         return key;
     }

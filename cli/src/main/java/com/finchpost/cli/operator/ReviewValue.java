@@ -1,12 +1,15 @@
 package com.finchpost.cli.operator;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.files.InputFiles;
 import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +24,16 @@ final class ReviewValue {
             description = "The review, usually JSON; see docs/moderator.md.")
     private @Nullable String text;
 
-    @Option(names = "--file", required = true, paramLabel = "FILE", description = "A UTF-8 file that holds the review.")
+    @Option(
+            names = "--file",
+            required = true,
+            paramLabel = "FILE",
+            description = "A UTF-8 file with the review, or - for standard input.")
     private @Nullable Path file;
 
-    /** Returns {@code value}, unless it starts like a JSON object and is none. The extension would display its source. */
+    /** Returns {@code value}, unless it is blank, or starts like a JSON object and is none. */
     static String checkSyntax(String name, String value) {
+        checkArgument(!value.isBlank(), "%s is empty; nothing was changed", name);
         try {
             if (value.stripLeading().startsWith("{")) {
                 var _ = Json.decode(value.getBytes(UTF_8), Map.class);
@@ -38,12 +46,12 @@ final class ReviewValue {
     }
 
     String readValue() throws IOException {
-        try {
-            return checkSyntax(
-                    "the review",
-                    file == null
-                            ? requireNonNull(text)
-                            : Files.readString(file).replaceFirst("^\uFEFF", "").stripTrailing());
+        return checkSyntax("the review", file == null ? requireNonNull(text) : readText(file));
+    }
+
+    private static String readText(Path file) throws IOException {
+        try (Reader reader = new InputStreamReader(InputFiles.openInput(file), UTF_8.newDecoder())) {
+            return reader.readAllAsString().replaceFirst("^\uFEFF", "").stripTrailing();
         } catch (CharacterCodingException e) {
             throw new IllegalArgumentException(file + " is not valid UTF-8", e);
         }

@@ -100,6 +100,10 @@ final class SpreadCommand extends PrintingCommand implements Callable<Integer> {
                         spread.current().size(),
                         spread.behind().size(),
                         spread.unavailable().size());
+        if (spread.current().isEmpty()) {
+            getOutput().println("No node serves this version yet. Check its number, or repeat with --wait SECONDS.");
+            return;
+        }
         if (!spread.behind().isEmpty()) {
             getOutput().println("Behind: " + String.join(", ", spread.behind()));
         }

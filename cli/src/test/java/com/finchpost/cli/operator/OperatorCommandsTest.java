@@ -111,6 +111,9 @@ class OperatorCommandsTest {
 
     @Test
     void moderatorEditsReachTheMirrorAcrossKeyRotations() {
+        assertThat(executeCommand("admin add-credential --output @network.json/unwritable moderator" + ADMIN)
+                        .exitCode())
+                .isOne();
         runCommand("admin add-credential --output @moderator.json moderator" + ADMIN);
         String moderator = " --config @moderator.json";
         assertThat(runCommand("review add https://WWW.shop.example/cart --value misspeled --score 4.6" + moderator))
@@ -120,7 +123,7 @@ class OperatorCommandsTest {
         assertThat(lookupOnMirror()).containsSubsequence("4.6", "corrected", "defamatory");
 
         runCommand("keys rotate --recovery" + ADMIN + OFFLINE_KEYS);
-        awaitSpread(runCommand("review takedown shop.example review/10" + moderator));
+        awaitSpread(runCommand("review takedown shop.example Review/10" + moderator));
         assertThat(lookupOnMirror()).contains("corrected").doesNotContain("defamatory");
         assertThat(executeCommand("review takedown shop.example 10" + moderator).output())
                 .contains("has no review/10");

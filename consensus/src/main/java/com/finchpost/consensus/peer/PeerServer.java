@@ -2,6 +2,7 @@ package com.finchpost.consensus.peer;
 
 import com.finchpost.consensus.AppendException;
 import com.finchpost.consensus.LogConfig;
+import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -56,7 +57,14 @@ public final class PeerServer implements AutoCloseable {
     }
 
     public void start() throws IOException {
-        server.start();
+        try {
+            server.start();
+        } catch (IOException e) {
+            throw new IOException(
+                    e.getMessage() + " (peer_address or peer_listen): "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
     }
 
     @Override

@@ -41,7 +41,10 @@ public record RegisterMirror(
 
     private ControlState updateMirror(ControlState state, MirrorRecord existing) {
         DirectoryEntry entry = existing.entry();
-        checkArgument(entry.key().equals(statement.key()), "mirror id '%s' belongs to another key", statement.id());
+        checkArgument(
+                entry.key().equals(statement.key()),
+                "mirror id '%s' belongs to another key; restore its mirror.key, or have the operator revoke the mirror",
+                statement.id());
         MirrorRecord.Enrolment enrolment =
                 requireNonNullElse(existing.enrolment(), new MirrorRecord.Enrolment(0, Long.MIN_VALUE, null));
         if (statement.sequence() == enrolment.sequence()) {
