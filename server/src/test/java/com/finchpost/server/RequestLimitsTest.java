@@ -262,6 +262,21 @@ class RequestLimitsTest extends ServerFixture {
     }
 
     @Test
+    void saturatedLastResortNodeQueuesHandshakesAndSendsRetryAfter() throws Exception {
+        HttpServer server = startServer(createTlsConfig().withUplinkMbps(0.5));
+        server.getTrafficMeter().useLastResortHandshakeShare();
+        server.getTrafficMeter().recordSent(100_000_000);
+
+        // The burst allowance covers four of these.
+        var responses = Stream.generate(() -> sendGet(createTransport(), server, "/hello"))
+                .limit(20)
+                .toList();
+
+        assertThat(responses)
+                .allMatch(response -> response.join().getRetryAfter().isPresent());
+    }
+
+    @Test
     void damagedTrafficCountIsReplacedByTheProRataShare() throws Exception {
         Files.writeString(directory.resolve("monthly-traffic"), "finchpost traffic 1\n2030-96 5\n");
         NodeRuntime afterTenDays =

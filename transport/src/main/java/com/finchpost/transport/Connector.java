@@ -173,7 +173,9 @@ final class Connector {
                     succeed(channel, ApplicationProtocolNames.HTTP_2.equals(handler.applicationProtocol()));
                 } else {
                     fail(
-                            result.cause() instanceof SSLException ? Reason.CONNECT_FAILED : Reason.HANDSHAKE_CLOSED,
+                            result.cause() instanceof SSLException && channel.isActive()
+                                    ? Reason.CONNECT_FAILED
+                                    : Reason.HANDSHAKE_CLOSED,
                             "TLS handshake failed: " + Throwables.getRootCause(result.cause()));
                 }
             });

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
@@ -131,18 +132,24 @@ public final class AdmissionController {
         return clientKey.computeSlot(address);
     }
 
-    /** Acquires a connection, which the caller releases through {@link #getConnectionQuota}. */
-    public boolean tryAdmitConnection(
-            InetAddress address, int clientSlot, boolean usesTls, EventLoopDelay loopDelay, long nowNanos) {
+    /**
+     * Acquires a connection, which the caller releases through {@link #getConnectionQuota}.
+     *
+     * @param handshakeBytes 0 without TLS
+     * @return the nanoseconds for which the handshake must wait, or empty if the connection is refused
+     */
+    public OptionalLong admitConnection(
+            InetAddress address, int clientSlot, int handshakeBytes, EventLoopDelay loopDelay, long nowNanos) {
         connectionAttempts.applyDecay(nowNanos);
         connectionAttempts.addDemand(clientSlot, REQUEST_COST_BYTES);
         boolean infrequentClient = connectionAttempts.computeRank(clientSlot) < INFREQUENT_RANK;
+        OptionalLong delayNanos = trafficMeter.reserveHandshake(handshakeBytes, infrequentClient, nowNanos);
         boolean admitted = mayStayConnected(address)
-                && (!usesTls || trafficMeter.tryAdmitHandshake(infrequentClient, nowNanos))
+                && delayNanos.isPresent()
                 && loopDelay.tryAdmitConnection(infrequentClient, nowNanos)
                 && connections.tryAcquire(clientSlot, 1);
         (admitted ? acceptedConnectionCount : refusedConnectionCount).increment();
-        return admitted;
+        return admitted ? delayNanos : OptionalLong.empty();
     }
 
     /** Returns false once the monthly cap is exceeded, except on loopback, where the operator reads the status. */

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.net.InetSocketAddress;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -26,13 +27,14 @@ public final class TrafficMeter implements ChannelCustomizer {
     /** Below the levels at which lookups are shed, so that established connections come first. */
     private static final double MAX_HANDSHAKE_LOAD = 0.45;
 
-    private static final int HANDSHAKE_BYTES = 4096;
-
     /** The share of a saturated uplink that handshakes get. Some must succeed, since new peers need one too. */
-    private static final double HANDSHAKE_SHARE = 0.05;
+    private static final double HANDSHAKE_SHARE = 0.03;
 
     /** Measured in journal/admission-control.md: more clients get a Retry-After, and fewer lookups are served. */
     private static final double LAST_RESORT_HANDSHAKE_SHARE = 0.5;
+
+    /** Leaves time for a response within a client's deadline of 5 s. */
+    private static final long LAST_RESORT_MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private static final long HANDSHAKE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -48,7 +50,7 @@ public final class TrafficMeter implements ChannelCustomizer {
     /** The same for the handshakes admitted under saturation, at their share of the rate. */
     private final AtomicLong handshakeBacklogEndNanos;
 
-    private volatile double handshakeShare = HANDSHAKE_SHARE;
+    private volatile boolean lastResort;
 
     public TrafficMeter(@Nullable Double uplinkMbps, Metrics metrics, LongSupplier nanoTime) {
         this.nanosPerByte = uplinkMbps == null ? 0 : 8_000 / uplinkMbps;
@@ -70,9 +72,9 @@ public final class TrafficMeter implements ChannelCustomizer {
         channel.pipeline().addLast(countingHandler);
     }
 
-    /** Admits more handshakes under saturation, on a node whose clients have no alternative to which they could move. */
+    /** Admits more handshakes under saturation and queues the excess, on a node whose clients have no alternative. */
     public void useLastResortHandshakeShare() {
-        handshakeShare = LAST_RESORT_HANDSHAKE_SHARE;
+        lastResort = true;
     }
 
     public void recordSent(long byteCount) {
@@ -98,16 +100,24 @@ public final class TrafficMeter implements ChannelCustomizer {
         return getSentBytes() + getReceivedBytes();
     }
 
-    /** Returns whether the uplink can afford a TLS handshake. Infrequent clients have a larger burst, so they win. */
-    boolean tryAdmitHandshake(boolean infrequentClient, long nowNanos) {
-        if (measureLoad(nowNanos) <= MAX_HANDSHAKE_LOAD) {
-            return true;
+    /**
+     * Returns the nanoseconds until the uplink can afford a TLS handshake, or empty if that is too long. Infrequent clients
+     * have a larger burst and skip the queue, so they win against a flood.
+     */
+    OptionalLong reserveHandshake(int byteCount, boolean infrequentClient, long nowNanos) {
+        if (byteCount == 0 || measureLoad(nowNanos) <= MAX_HANDSHAKE_LOAD) {
+            return OptionalLong.of(0);
         }
-        if (handshakeBacklogEndNanos.get() - nowNanos > (infrequentClient ? 2 : 1) * HANDSHAKE_BURST_NANOS) {
-            return false;
+        long delayNanos = Math.max(0, handshakeBacklogEndNanos.get() - nowNanos - HANDSHAKE_BURST_NANOS);
+        if (delayNanos
+                > (lastResort ? LAST_RESORT_MAX_DELAY_NANOS : 0) + (infrequentClient ? HANDSHAKE_BURST_NANOS : 0)) {
+            return OptionalLong.empty();
         }
-        extendBacklog(handshakeBacklogEndNanos, HANDSHAKE_BYTES / handshakeShare, nowNanos);
-        return true;
+        extendBacklog(
+                handshakeBacklogEndNanos,
+                byteCount / (lastResort ? LAST_RESORT_HANDSHAKE_SHARE : HANDSHAKE_SHARE),
+                nowNanos);
+        return OptionalLong.of(infrequentClient ? 0 : delayNanos);
     }
 
     double measureLoad(long nowNanos) {

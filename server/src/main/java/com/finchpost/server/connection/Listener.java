@@ -24,6 +24,7 @@ import io.netty.util.NetUtil;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,11 @@ public final class Listener {
                 .channel(EpollServerSocketChannel.class)
                 .option(
                         ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(BACKLOG))
+                        // Otherwise Netty takes each accepted descriptor for a short read, and accepts once per
+                        // iteration.
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(BACKLOG))
                 .option(ChannelOption.SO_BACKLOG, BACKLOG)
                 // One read of at most 64 KiB per iteration, so that no connection delays the others for long.
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
@@ -111,12 +116,13 @@ public final class Listener {
     private void acceptChannel(SocketChannel channel) {
         InetSocketAddress peer = channel.remoteAddress();
         int clientSlot = dispatcher.admission.computeClientSlot(peer.getAddress());
-        if (!dispatcher.admission.tryAdmitConnection(
+        OptionalLong delayNanos = dispatcher.admission.admitConnection(
                 peer.getAddress(),
                 clientSlot,
-                tls != null,
+                tls == null ? 0 : tls.getHandshakeBytes(),
                 EventLoopDelay.of(channel.eventLoop()),
-                System.nanoTime())) {
+                System.nanoTime());
+        if (delayNanos.isEmpty()) {
             channel.close();
             return;
         }
@@ -127,6 +133,11 @@ public final class Listener {
         if (closed) {
             channel.close();
             return;
+        }
+        if (delayNanos.getAsLong() > 0) {
+            channel.config().setAutoRead(false);
+            channel.eventLoop()
+                    .schedule(() -> channel.config().setAutoRead(true), delayNanos.getAsLong(), TimeUnit.NANOSECONDS);
         }
         customizer.customize(channel, peer);
         channel.pipeline().addLast(connection.shedder);

@@ -32,7 +32,10 @@ public final class ServerTls {
     /** Only TLS 1.2 uses the cache; TLS 1.3 resumes from stateless tickets. */
     private static final int SESSION_CACHE_SIZE = 1024;
 
-    private record Loaded(SslContext context, Instant expiry) {}
+    /** A post-quantum key share, the signature, session tickets and the HTTP/2 settings. */
+    private static final int HANDSHAKE_OVERHEAD_BYTES = 1900;
+
+    private record Loaded(SslContext context, Instant expiry, int handshakeBytes) {}
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -65,7 +68,7 @@ public final class ServerTls {
         if (expiry.isBefore(Instant.now())) {
             LOG.warn("The certificate in {} expired at {}; clients will refuse it", certificateFile, expiry);
         }
-        loaded = new Loaded(context, expiry);
+        loaded = new Loaded(context, expiry, HANDSHAKE_OVERHEAD_BYTES + countEncodedBytes(chain));
     }
 
     /** Loads the files again if either has changed since the last attempt, and logs the outcome. */
@@ -85,12 +88,32 @@ public final class ServerTls {
         return Optional.ofNullable(loaded).map(Loaded::expiry);
     }
 
+    /** Returns an estimate of the bytes that a full handshake sends. */
+    public int getHandshakeBytes() {
+        return getLoaded().handshakeBytes();
+    }
+
     public SslHandler createHandler(ByteBufAllocator allocator) {
-        SslHandler handler =
-                requireNonNull(loaded, "no certificate is loaded").context().newHandler(allocator);
+        SslHandler handler = getLoaded().context().newHandler(allocator);
         // The connection's request timeout covers the handshake.
         handler.setHandshakeTimeoutMillis(0);
         return handler;
+    }
+
+    private Loaded getLoaded() {
+        return requireNonNull(loaded, "no certificate is loaded");
+    }
+
+    private static int countEncodedBytes(List<X509Certificate> chain) throws IOException {
+        try {
+            int byteCount = 0;
+            for (X509Certificate certificate : chain) {
+                byteCount += certificate.getEncoded().length;
+            }
+            return byteCount;
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot encode the certificate chain", e);
+        }
     }
 
     private String readFileVersions() {

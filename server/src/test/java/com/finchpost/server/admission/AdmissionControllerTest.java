@@ -180,8 +180,10 @@ class AdmissionControllerTest {
                 int slot = source.firstSlot + random.nextInt(source.clientCount);
                 source.offeredCount++;
                 if (source.handshakeBytes > 0) {
-                    if (!controller.tryAdmitConnection(
-                            InetAddress.getLoopbackAddress(), slot, true, idleLoop, nowNanos)) {
+                    if (controller
+                            .admitConnection(
+                                    InetAddress.getLoopbackAddress(), slot, source.handshakeBytes, idleLoop, nowNanos)
+                            .isEmpty()) {
                         continue;
                     }
                     source.handshakeCount++;
