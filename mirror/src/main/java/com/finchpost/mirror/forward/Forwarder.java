@@ -62,18 +62,20 @@ public final class Forwarder implements SectionSource {
         }
 
         @Override
-        public @Nullable Holder selectNext(boolean lastResort) {
-            Holder next = requested.size() - originRequestCount < MAX_MIRROR_REQUESTS
+        public @Nullable Holder selectNext(HedgedRequester.Stage stage) {
+            boolean allowsCostlyNode = stage != HedgedRequester.Stage.HEDGE;
+            boolean originIsDue = stage == HedgedRequester.Stage.LAST_RESORT && originRequestCount == 0;
+            Holder next = !originIsDue && requested.size() - originRequestCount < MAX_MIRROR_REQUESTS
                     ? selectMirror(Holder::acceptsLookups)
                     : null;
-            if (next == null && lastResort && originRequestCount < MAX_ORIGIN_REQUESTS) {
+            if (next == null && allowsCostlyNode && originRequestCount < MAX_ORIGIN_REQUESTS) {
                 next = holders.listOrigins().stream()
                         .filter(origin -> !requested.contains(origin))
                         .findFirst()
                         .orElse(null);
                 originRequestCount++;
             }
-            if (next == null && lastResort && requested.size() < MAX_REQUESTS) {
+            if (next == null && allowsCostlyNode && requested.size() < MAX_REQUESTS) {
                 // An outage of this mirror's own link penalises honest holders too.
                 next = selectMirror(_ -> true);
             }

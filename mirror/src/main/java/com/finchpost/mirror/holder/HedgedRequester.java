@@ -39,15 +39,21 @@ public final class HedgedRequester {
     private final HedgeBudget budget = new HedgeBudget(System::nanoTime);
     private final Map<PeerOutcome, LongAdder> outcomeCounts = new EnumMap<>(PeerOutcome.class);
 
+    /** Why a further node is asked. The later stages justify costly nodes. */
+    public enum Stage {
+        /** Another request is pending. */
+        HEDGE,
+        /** No request is pending. */
+        REQUIRED,
+        /** The race has lasted so long that more nodes of the same kind are unlikely to help. */
+        LAST_RESORT
+    }
+
     /** What to request, from whom, and how to verify it. */
     public interface Plan<T> {
-        /**
-         * Returns the next node, or null if none should be asked now. Calls are serialised.
-         *
-         * @param lastResort whether every earlier request has failed or is very late, which justifies costly nodes
-         */
+        /** Returns the next node, or null if none should be asked now. Calls are serialised. */
         @Nullable
-        Holder selectNext(boolean lastResort);
+        Holder selectNext(Stage stage);
 
         HttpRequest createRequest(String baseUrl);
 
@@ -84,13 +90,17 @@ public final class HedgedRequester {
 
         private final Plan<T> plan;
         private final CompletableFuture<T> result = new CompletableFuture<>();
-        private final long lastResortNanos = System.nanoTime() + LAST_RESORT_DELAY.toNanos();
 
         @GuardedBy("this")
         private int pendingCount;
 
         @GuardedBy("this")
         private boolean lastResortScheduled;
+
+        @GuardedBy("this")
+        private boolean overloadReported;
+
+        private final long lastResortNanos = System.nanoTime() + LAST_RESORT_DELAY.toNanos();
 
         Race(Plan<T> plan) {
             this.plan = plan;
@@ -102,7 +112,9 @@ public final class HedgedRequester {
                 Holder holder;
                 boolean exhausted;
                 synchronized (this) {
-                    holder = selectHolder(optional || count > 0);
+                    // Without a busy response, earlier requests have ended because their nodes are dead.
+                    boolean needsToken = (optional || count > 0) && (pendingCount > 0 || overloadReported);
+                    holder = needsToken && !budget.tryAcquireToken() ? null : selectHolder();
                     exhausted = pendingCount == 0;
                 }
                 if (exhausted) {
@@ -114,18 +126,28 @@ public final class HedgedRequester {
             }
         }
 
-        @GuardedBy("this")
-        private @Nullable Holder selectHolder(boolean optional) {
-            long remainingNanos = lastResortNanos - System.nanoTime();
-            Holder holder = optional && !budget.tryAcquireToken()
-                    ? null
-                    : plan.selectNext(pendingCount == 0 || remainingNanos <= 0);
-            if (holder != null) {
-                pendingCount++;
-            } else if (pendingCount > 0 && remainingNanos > 0 && !lastResortScheduled) {
+        /** Called only after a request is overdue, because most races need no such timer. */
+        private synchronized void scheduleLastResort() {
+            if (!lastResortScheduled && !result.isDone()) {
                 lastResortScheduled = true;
-                var _ = scheduler.schedule(() -> startAttempts(true), remainingNanos, NANOSECONDS);
+                var _ = scheduler.schedule(this::startLastResort, lastResortNanos - System.nanoTime(), NANOSECONDS);
             }
+        }
+
+        private void startLastResort() {
+            Holder holder;
+            synchronized (this) {
+                holder = result.isDone() || (overloadReported && !budget.tryAcquireToken()) ? null : selectHolder();
+            }
+            if (holder != null) {
+                var _ = sendRequest(holder);
+            }
+        }
+
+        private synchronized @Nullable Holder selectHolder() {
+            Stage stage = pendingCount == 0 ? Stage.REQUIRED : Stage.HEDGE;
+            Holder holder = plan.selectNext(System.nanoTime() - lastResortNanos >= 0 ? Stage.LAST_RESORT : stage);
+            pendingCount += holder == null ? 0 : 1;
             return holder;
         }
 
@@ -141,6 +163,7 @@ public final class HedgedRequester {
                     () -> {
                         if (!decided.getAndSet(true)) {
                             holder.recordOverdueRequest();
+                            scheduleLastResort();
                             startAttempts(true);
                         }
                     },
@@ -160,6 +183,7 @@ public final class HedgedRequester {
                         requireNonNull(outcomeCounts.get(outcome)).increment();
                         synchronized (this) {
                             pendingCount--;
+                            overloadReported |= outcome == PeerOutcome.BUSY;
                         }
                         startAttempts(outcome == PeerOutcome.BUSY || wasOverdue);
                     });

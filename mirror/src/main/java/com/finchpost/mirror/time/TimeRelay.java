@@ -56,7 +56,7 @@ public final class TimeRelay implements TimeSource {
         Iterator<Holder> origins = holders.listOrigins().iterator();
         return requester.requestFirst(new HedgedRequester.Plan<TimeProof>() {
             @Override
-            public @Nullable Holder selectNext(boolean lastResort) {
+            public @Nullable Holder selectNext(HedgedRequester.Stage stage) {
                 return origins.hasNext() ? origins.next() : null;
             }
 
