@@ -175,6 +175,7 @@ export class FinchpostClient {
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
     const answer = await this.#searchAnswer(query, 'data', LOOKUP_SEARCH, signal);
     void this.#runBackgroundWork();
+    this.#prober.probeAnyRegion().catch(() => undefined);
     this.#prober.compareRoots(answer, this.trustStore.verifier).catch(() => undefined);
     return answer;
   }

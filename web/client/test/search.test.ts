@@ -183,7 +183,7 @@ it('the one honest mirror among 1,400 is found, even if delisted', async () => {
   );
 });
 
-it('the origin is asked after seven silent distant mirrors, and never becomes preferred', async () => {
+it('the origin is asked after ten silent distant mirrors, and then first for 30 s', async () => {
   const client = new SimulatedClient(400, 4, 'region-0');
   assert.equal(
     (await client.runSearch(({ role }) => (role === 'origin' ? SUCCESS : TIMEOUT))).role,
@@ -193,9 +193,51 @@ it('the origin is asked after seven silent distant mirrors, and never becomes pr
   const distant = client.attempts.filter(
     (attempt) => attempt.node.region !== 'region-0' && attempt.startMs <= startMs - 500,
   );
-  assert.equal(distant.length, 7);
+  assert.equal(distant.length, 10);
   assert.ok(startMs <= 1500, `startMs is ${startMs}`);
+  await client.runSearch(() => SUCCESS);
+  assert.deepEqual(
+    client.attempts.map(({ node }) => node.role),
+    ['origin'],
+  );
+  mock.timers.tick(30_000);
   assert.equal((await client.runSearch(() => SUCCESS)).role, 'mirror');
+});
+
+it('a client that has needed the origin finds a mirror when the origin fails', async () => {
+  const client = new SimulatedClient(400, 4, 'region-0');
+  await client.runSearch(({ role }) => (role === 'origin' ? SUCCESS : TIMEOUT));
+  const winner = await client.runSearch(({ role }) => (role === 'origin' ? TIMEOUT : SUCCESS));
+  assert.equal(winner.role, 'mirror');
+  assert.ok(client.attempts.every(({ startMs }) => startMs <= 500));
+});
+
+it('a distant winner sets the region only after four races', async () => {
+  // A provisional region is dated 1970, which is the mock clock's start.
+  mock.timers.tick(25 * 3_600_000);
+  const client = new SimulatedClient(40, 4);
+  const getOutcome = (node: NodeEntry) =>
+    node.region === 'region-2'
+      ? { delayMs: client.connections.isConnected(node) ? 160 : 480 }
+      : TIMEOUT;
+  for (let raceCount = 0; raceCount < 4; raceCount++) {
+    assert.equal(client.selector.ownRegion, undefined);
+    await client.runSearch(getOutcome);
+  }
+  assert.equal(client.selector.ownRegion, 'region-2');
+});
+
+it('mirrors that close every connection get under 20 attempts in 9 s, in several regions', async () => {
+  const client = new SimulatedClient(400, 4, 'region-0');
+  const recoveredAt = Date.now() + 9000;
+  await client.runSearch(() => (Date.now() < recoveredAt ? REFUSED : SUCCESS));
+  const mirrors = client.attempts.filter(
+    ({ node, startMs }) => node.role === 'mirror' && startMs < 9000,
+  );
+  assert.ok(mirrors.length < 20, `attempt count is ${mirrors.length}`);
+  assert.ok(
+    mirrors.filter(({ node, startMs }) => node.region !== 'region-0' && startMs < 200).length >= 4,
+  );
 });
 
 it("the origin's Retry-After is respected", async () => {
@@ -269,10 +311,10 @@ it('concurrent slow searches share one retry budget, and only one of them grows'
     );
   assert.deepEqual(
     [100, 300, 800, 10_000].flatMap(takeSizes),
-    [3, 3, 3, 4, 0, 0, 3, 0, 0, 2, 0, 0],
+    [3, 3, 3, 4, 0, 0, 8, 0, 0, 2, 3, 0],
   );
   schedules.shift()?.close();
-  assert.deepEqual(takeSizes(10_500, 4), [2, 0]);
+  assert.deepEqual(takeSizes(10_500, 4), [9, 0]);
   mock.timers.tick(4000);
   assert.equal(limiter.takeTokens(6), 2);
 });

@@ -54,7 +54,10 @@ describe('with frozen mirrors, the fresh answer is found', { concurrency: true }
     advanceWithFrozenMirrors(fleet);
     clock.wallOffsetMs = TEN_MINUTES_MS;
     assert.equal((await client.lookupCompanies(SHOP)).version, 700n);
-    assert.ok(fleet.requests.every(({ parameters }) => !parameters.has('min_version')));
+    // A background probe may already carry the new floor.
+    assert.ok(
+      fleet.requests.every(({ parameters }) => (parameters.get('min_version') ?? '700') === '700'),
+    );
   });
 
   it('after the clock was set back while the worker was stopped', async () => {

@@ -4,7 +4,8 @@ import type { RetryLimiter } from './retry-limiter.js';
 export const REMOTE_HEDGE_SIZE = 3;
 /** Includes one nearby mirror, in case only the client's connections have died. */
 const BLACKOUT_HEDGE_SIZE = REMOTE_HEDGE_SIZE + 1;
-const TOTAL_BLACKOUT_ATTEMPT_COUNT = 2 * BLACKOUT_HEDGE_SIZE;
+/** The second blackout hedge is twice as large, so ten distant mirrors precede the origin. */
+const TOTAL_BLACKOUT_ATTEMPT_COUNT = 3 * BLACKOUT_HEDGE_SIZE;
 const EARLY_HEDGE_COUNT = 2;
 /** For this time, a search without any response waits for the winner of the one with the permit. */
 const MAX_LOOKUP_FOLLOWING_MS = 2000;
@@ -74,13 +75,15 @@ export class LookupSchedule implements HedgeSchedule {
     ) {
       return { size: 0, isFollowing: true };
     }
-    // A race between regions has already asked distant mirrors.
+    // A race between regions has already asked two distant mirrors in each.
     if (
       suspectsBlackout &&
-      this.#blackoutAttemptCount + racedRegionCount < TOTAL_BLACKOUT_ATTEMPT_COUNT
+      this.#blackoutAttemptCount + 2 * racedRegionCount < TOTAL_BLACKOUT_ATTEMPT_COUNT
     ) {
       const size =
-        this.limiter.takeTokens(BLACKOUT_HEDGE_SIZE) || this.#takeLateHedgeSize(elapsedMs);
+        this.#blackoutAttemptCount > 0 && this.limiter.tryAcquirePermit(this)
+          ? TOTAL_BLACKOUT_ATTEMPT_COUNT - this.#blackoutAttemptCount
+          : this.limiter.takeTokens(BLACKOUT_HEDGE_SIZE) || this.#takeLateHedgeSize(elapsedMs);
       this.#blackoutAttemptCount += size;
       return { size, blackout: 'region' };
     }

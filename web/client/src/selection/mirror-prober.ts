@@ -25,6 +25,16 @@ export class MirrorProber {
     private readonly queryMirror: (mirror: NodeEntry) => Promise<AnswerMetadata>,
   ) {}
 
+  /** While the origin answers the lookups, looks for a working mirror in any region. */
+  async probeAnyRegion(): Promise<void> {
+    const { directory, selector } = this.context;
+    if (!selector.hasNeededOrigin || !selector.connectionBackoff.tryStartProbe()) return;
+    selector.resetRandomOrder();
+    const mirror =
+      this.#listHealthyMirrors()[0] ?? selector.orderByWeight(directory.listNodes('mirror'))[0];
+    if (mirror) await this.queryMirror(mirror);
+  }
+
   /** After a failover to another region, looks for a nearby mirror that works again. */
   async probeOwnRegion(): Promise<void> {
     const { directory, selector } = this.context;

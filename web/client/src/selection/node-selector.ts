@@ -1,6 +1,7 @@
 import type { AttemptFailure } from '../errors.js';
 import type { HintStore } from '../state/hint-store.js';
 import { type DeviceClock, HOUR_MS, isWithinInterval } from '../time/clock.js';
+import { ConnectionBackoff } from './connection-backoff.js';
 import type { NodeEntry } from './directory.js';
 
 const STATE_KEY = 'selection';
@@ -10,6 +11,10 @@ const LATENCY_SAMPLE_WEIGHT = 1 / 4;
 /** TCP, TLS and the request itself. */
 const NEW_CONNECTION_ROUND_TRIPS = 3;
 const LEARNED_REGION_MS = 24 * HOUR_MS;
+/** Includes the mirror's forwarding, because `fetch` shows only whole responses. */
+const MAX_NEARBY_LATENCY_MS = 125;
+/** After this many slow races in succession, the client is taken to be far from every region. */
+const MAX_SLOW_RACE_COUNT = 4;
 const DEMOTION_MS = 24 * HOUR_MS;
 const INITIAL_BACKOFF_MS = 10_000;
 const MAX_BACKOFF_MS = HOUR_MS;
@@ -42,8 +47,7 @@ export interface WinnerTiming {
   readonly wasConnected: boolean;
   /** The longest wait on an open connection. Winners alone would understate an overload. */
   readonly overdueMs: number;
-  /** Whether the winner of a race between regions was slower than a nearby mirror should be. */
-  readonly wasSlow: boolean;
+  readonly hasRacedRegions: boolean;
 }
 
 interface SelectionState {
@@ -53,11 +57,13 @@ interface SelectionState {
   latencyMs: number;
   /** The region of the last winner. A winner in another one restarts the average. */
   latencyRegion?: string;
+  slowRaceCount?: number;
   learnedRegion?: { name: string; learnedAt: number };
 }
 
 /** What the client has learned about nodes from earlier searches (docs/client.md). */
 export class NodeSelector {
+  readonly connectionBackoff: ConnectionBackoff;
   winnerCount = 0;
   #state: Omit<SelectionState, 'penalties'> = { preferred: [], latencyMs: INITIAL_LATENCY_MS };
   #penalties = new Map<string, Penalty>();
@@ -69,7 +75,9 @@ export class NodeSelector {
     private readonly configuredRegion: string | undefined,
     private readonly clock: DeviceClock,
     private readonly hints: HintStore,
-  ) {}
+  ) {
+    this.connectionBackoff = new ConnectionBackoff(clock);
+  }
 
   async loadState(): Promise<void> {
     const stored = await this.hints.loadHint<SelectionState>(STATE_KEY);
@@ -161,6 +169,7 @@ export class NodeSelector {
       return;
     }
     this.#originWonAt = -Infinity;
+    if (!timing.wasConnected) this.connectionBackoff.recordSuccess();
     const state = this.#state;
     const sampleMs = timing.responseMs / (timing.wasConnected ? 1 : NEW_CONNECTION_ROUND_TRIPS);
     if ((state.latencyRegion ?? node.region) !== node.region) state.latencyMs = sampleMs;
@@ -169,8 +178,10 @@ export class NodeSelector {
         (Math.max(sampleMs, timing.overdueMs) - state.latencyMs) * LATENCY_SAMPLE_WEIGHT;
     state.latencyRegion = node.region;
     if (!this.ownRegion) {
-      // A slow response may have won only because the nearby candidates were dead: race once more.
-      const isProvisional = timing.wasSlow && state.learnedRegion?.name !== node.region;
+      // A slow response may have won only because the nearby candidates were dead: race again.
+      const isSlow = timing.hasRacedRegions && sampleMs > MAX_NEARBY_LATENCY_MS;
+      state.slowRaceCount = isSlow ? (state.slowRaceCount ?? 0) + 1 : 0;
+      const isProvisional = isSlow && state.slowRaceCount < MAX_SLOW_RACE_COUNT;
       state.learnedRegion = { name: node.region, learnedAt: isProvisional ? 0 : wallMs };
     }
     this.#removePreferred(node);

@@ -8,6 +8,8 @@ import { isBusy, isForgery } from './node-selector.js';
 import type { Attempt, SearchContext, SearchPolicy } from './search-context.js';
 
 const MAX_IN_FLIGHT = 128;
+/** After more failures than this, other regions get their turn before the connection backoff starts. */
+const NEARBY_FAILURE_COUNT = 2;
 /** Enough for a response from another region on a new connection. */
 const LATER_HEDGE_MIN_MS = 500;
 const HEDGE_MARGIN_MS = 15;
@@ -109,6 +111,12 @@ export class Search<T> {
     const { hasFailedOver, rotatingRegionCount } = this.#candidates;
     const [firstPreferred] = selector.listPreferred(this.#mirrors);
     const isConnected = !!firstPreferred && connections.isConnected(firstPreferred);
+    if (this.#usesOriginShortcut) {
+      this.#startMirrorAttempts(Number(isConnected));
+      this.#scheduleHedge(LATER_HEDGE_MIN_MS);
+      this.#scheduleOrigin(isConnected ? this.#getHedgeDelayMs(2) : 0);
+      return;
+    }
     const width = isConnected ? 1 : 2;
     this.#startMirrorAttempts(
       firstPreferred && selector.ownRegion ? width : Math.max(3, 2 * rotatingRegionCount),
@@ -174,8 +182,7 @@ export class Search<T> {
     } else {
       this.#startMirrorAttempts(size);
     }
-    if (blackout === 'total' || (this.#hedgeCount >= 2 && selector.hasNeededOrigin))
-      this.#advanceOrigin();
+    if (blackout === 'total' || selector.hasNeededOrigin) this.#advanceOrigin();
     const staysNearby = this.#hedgeCount < 2 && !blackout && racedRegionCount === 0;
     if (isFollowing || (staysNearby && this.#firstHedgeSize === 1)) return this.#getHedgeDelayMs(2);
     return Math.max(this.#getHedgeDelayMs(4), staysNearby ? 0 : LATER_HEDGE_MIN_MS);
@@ -233,7 +240,11 @@ export class Search<T> {
       MAX_IN_FLIGHT - this.#inFlight.size,
       this.policy.maxMirrorCount - this.#mirrorAttemptCount,
     );
+    // First attempts are exempt, because the failures may have meant only that the device was offline.
+    const obeysBackoff =
+      this.policy.ranksMirrors && this.#mirrorAttemptCount > 0 && this.#elapsedMs < SWEEP_START_MS;
     for (let index = 0; index < allowedCount; index++) {
+      if (obeysBackoff && !this.context.selector.connectionBackoff.tryStartConnection()) return;
       const node = this.#candidates.takeCandidate(failedRegion);
       if (!node) return;
       this.#mirrorAttemptCount++;
@@ -280,13 +291,11 @@ export class Search<T> {
         if (wasConnected) overdueMs = Math.max(overdueMs, this.#elapsedMs - startedMs);
       }
       const responseMs = (progress.respondedMs ?? this.#elapsedMs) - progress.startedMs;
-      const wasSlow =
-        this.#candidates.rotatingRegionCount > 1 && responseMs > this.#getHedgeDelayMs(8);
       selector.recordWinner(winner, {
         responseMs,
         wasConnected: progress.wasConnected,
         overdueMs,
-        wasSlow,
+        hasRacedRegions: this.#candidates.rotatingRegionCount > 1,
       });
     }
     this.#resolve?.(result);
@@ -308,6 +317,10 @@ export class Search<T> {
     const retryAfterMs = error instanceof TransportError ? error.retryAfterMs : 0;
     if (this.policy.ranksMirrors || node.role === 'origin' || isForgery(reason)) {
       this.context.selector.recordFailure(node, reason, retryAfterMs);
+    }
+    if (this.policy.ranksMirrors && node.role === 'mirror' && reason === 'unreachable') {
+      this.context.selector.connectionBackoff.recordFailure();
+      if (this.#failedMirrorCount >= NEARBY_FAILURE_COUNT) this.#candidates.includeOtherRegions();
     }
     if (
       node.role === 'mirror' &&
@@ -352,6 +365,13 @@ export class Search<T> {
 
   #getFailureCount(node: NodeEntry): number {
     return this.#failures.get(node)?.count ?? 0;
+  }
+
+  /** Whether a recent search found no working mirror, so that this one asks the origin first. */
+  get #usesOriginShortcut(): boolean {
+    return (
+      this.policy.ranksMirrors && this.#origins.length > 0 && this.context.selector.hasNeededOrigin
+    );
   }
 
   get #requiredMirrorCount(): number {

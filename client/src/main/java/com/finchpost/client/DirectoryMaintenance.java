@@ -3,6 +3,7 @@ package com.finchpost.client;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.LagMonitor;
 import com.finchpost.client.selection.NodeSelector;
+import com.finchpost.client.selection.SearchContext;
 import com.finchpost.client.state.DirectoryCache;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
@@ -40,6 +41,7 @@ final class DirectoryMaintenance {
 
     private final DirectoryCache cache;
     private final NodeSelector selector;
+    private final SearchContext context;
     private final Function<Query, QueryTask> taskFactory;
     private final Executor executor;
     private final LagMonitor lagMonitor;
@@ -47,9 +49,14 @@ final class DirectoryMaintenance {
     private volatile CountDownLatch refreshEnded = new CountDownLatch(0);
 
     DirectoryMaintenance(
-            DirectoryCache cache, NodeSelector selector, Function<Query, QueryTask> taskFactory, Executor executor) {
+            DirectoryCache cache,
+            NodeSelector selector,
+            SearchContext context,
+            Function<Query, QueryTask> taskFactory,
+            Executor executor) {
         this.cache = cache;
         this.selector = selector;
+        this.context = context;
         this.taskFactory = taskFactory;
         this.executor = executor;
         lagMonitor = new LagMonitor(selector);
@@ -57,7 +64,7 @@ final class DirectoryMaintenance {
 
     /** Starts the tasks that are due, without blocking. {@code source} has just given an accepted answer. */
     void startDueTasks(NodeAddress source, SignedRoot root, long rootAgeMillis) {
-        selector.selectProbeTarget().ifPresent(mirror -> executor.execute(() -> probeMirror(mirror)));
+        context.selectProbeTarget().ifPresent(mirror -> executor.execute(() -> probeMirror(mirror)));
         lagMonitor
                 .selectProbeTarget(source, rootAgeMillis)
                 .ifPresent(mirror -> comparisonEnded = startTask(() -> compareRoots(source, root, mirror)));
@@ -83,7 +90,7 @@ final class DirectoryMaintenance {
     private void probeMirror(NodeAddress mirror) {
         runProbe(mirror, () -> {
             var _ = readRange(mirror, PROBE_RANGE);
-            selector.recordSuccess(mirror);
+            context.recordWinner(mirror, false);
         });
     }
 

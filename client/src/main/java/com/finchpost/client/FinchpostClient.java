@@ -72,7 +72,7 @@ public final class FinchpostClient implements Closeable {
         time = new TimeSynchronizer(searchContext, fetcher, options.clock, executor);
         Optional.ofNullable(trust.getState().floor()).ifPresent(time::observeRoot);
         maintenance = new DirectoryMaintenance(
-                directoryCache, selector, query -> createTask(TreeId.DIRECTORY, query), executor);
+                directoryCache, selector, searchContext, query -> createTask(TreeId.DIRECTORY, query), executor);
     }
 
     public static ClientBuilder builder(ClientConfig config) {

@@ -18,6 +18,7 @@ final class SelectionReport {
 
     private final Pattern rowFilter;
     private int mirrorsPerRegion = 175;
+    private double silentShare = SimulatedFleet.REFERENCE_SILENT_SHARE;
     private int clientCount = 2000;
 
     private SelectionReport(Pattern rowFilter) {
@@ -32,7 +33,7 @@ final class SelectionReport {
     private void printTable() {
         IO.println("Waits are in ms, and counts are per lookup.");
         IO.println(
-                "scenario                      p50   p92   p99  >240ms     >1s  origin requests connects handshakes origin_requests");
+                "scenario                      p50   p92   p99 warm_p99 cold_p99  >240ms     >1s  origin requests connects handshakes origin_requests");
         printRow("steady", REGIONS, (_, clients) -> clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 40_000));
         printRow("return after an hour", REGIONS, (fleet, clients) -> {
             fleet.time.advanceTime(3_500_000);
@@ -49,22 +50,20 @@ final class SelectionReport {
             fleet.origins.forEach(origin -> origin.behavior = FakeNetwork.REFUSING);
             clients.runOneLookupEach();
         });
+        silentShare = 0.5;
+        printRow("half silent", REGIONS, (_, clients) -> clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 40_000));
+        printLoss("half silent, lost", LOST_REGION, LOST_REGION, false);
+        silentShare = SimulatedFleet.REFERENCE_SILENT_SHARE;
         mirrorsPerRegion = 20;
         printLoss("160 mirrors, restart", LOST_REGION, LOST_REGION, true);
         // 134 lookups/s for each honest mirror.
         mirrorsPerRegion = 10;
         clientCount = 5800;
-        for (int shedDelayMillis : List.of(50, 200)) {
-            for (double requestMillis : List.of(3.0, 4.0, 4.5, 5.0)) {
-                printRow(
-                        "cpu %.2f ms, shed at %d ms".formatted(requestMillis, shedDelayMillis),
-                        REGIONS,
-                        (fleet, clients) -> {
-                            fleet.limitMirrorProcessors(
-                                    new SimulatedProcessor.Settings(requestMillis, shedDelayMillis));
-                            clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 12_000);
-                        });
-            }
+        for (double requestMillis : List.of(3.0, 4.0, 5.0, 8.0, 15.0)) {
+            printRow("cpu %.0f ms".formatted(requestMillis), REGIONS, (fleet, clients) -> {
+                fleet.limitMirrorProcessors(new SimulatedProcessor.Settings(requestMillis, 200));
+                clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 12_000);
+            });
         }
     }
 
@@ -88,15 +87,17 @@ final class SelectionReport {
         if (!rowFilter.matcher(name).find()) {
             return;
         }
-        var fleet = new SimulatedFleet(mirrorsPerRegion, 1);
+        var fleet = new SimulatedFleet(mirrorsPerRegion, silentShare, 1);
         var clients = new SimulatedPopulation(fleet, clientRegions, clientCount);
         scenario.accept(fleet, clients);
-        IO.println("%-27s %5.0f %5.0f %5.0f %6.2f%% %6.2f%% %6.2f%% %8.2f %8.3f %10.3f %15.3f"
+        IO.println("%-27s %5.0f %5.0f %5.0f %8.0f %8.0f %6.2f%% %6.2f%% %6.2f%% %8.2f %8.3f %10.3f %15.3f"
                 .formatted(
                         name,
                         clients.computeWaitMillis(50),
                         clients.computeWaitMillis(92),
                         clients.computeWaitMillis(99),
+                        clients.computeWaitMillis(99, SimulatedPopulation.ClientClass.WARM),
+                        clients.computeWaitMillis(99, SimulatedPopulation.ClientClass.COLD),
                         100 * clients.computeShare(outcome -> outcome.waitMillis() > 240),
                         100 * clients.computeShare(outcome -> outcome.waitMillis() > 1000),
                         100 * clients.computeOriginShare(),

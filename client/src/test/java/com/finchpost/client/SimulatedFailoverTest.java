@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SimulatedFailoverTest {
     private static final List<String> FIRST_REGION = REGIONS.subList(0, 1);
 
+    private double silentShare = SimulatedFleet.REFERENCE_SILENT_SHARE;
     private SimulatedFleet fleet;
     private SimulatedPopulation clients;
 
@@ -76,6 +77,47 @@ class SimulatedFailoverTest {
         clients.runTraffic(1.3, 8_000);
         assertThat(clients.computeWaitMillis(99)).isLessThan(1000);
         assertThat(clients.computeOriginShare()).isLessThan(0.005);
+    }
+
+    @Test
+    void mirrorsKeepAnsweringFarAboveTheirCapacity() {
+        startFleet(10, FIRST_REGION, 720);
+        fleet.silenceRegions(REGIONS.subList(1, REGIONS.size()));
+        // With their handshakes, 7 honest mirrors can answer about 60% of the lookups.
+        fleet.limitMirrorProcessors(new SimulatedProcessor.Settings(8, 200));
+        clients.runTraffic(1.3, 8_000);
+        clients.runTraffic(1.3, 8_000);
+
+        // Without the connection backoff, the origin answers over 95%.
+        assertThat(clients.computeOriginShare()).isLessThan(0.7);
+        assertThat(clients.computePerLookup(fleet.connectCount)).isLessThan(1);
+    }
+
+    @Test
+    void newClientsFindTheirRegionWhenHalfOfTheMirrorsAreSilent() {
+        silentShare = 0.5;
+        startFleet(175, REGIONS, 400);
+
+        clients.disconnectClients();
+        clients.runOneLookupEach();
+
+        // A cold lookup in another region takes 450 ms. From 1% on, such clients set the warm p99.
+        assertThat(clients.computeShare(outcome -> outcome.waitMillis() >= 450)).isLessThan(0.01);
+    }
+
+    @Test
+    void originAnswersWithoutASearchUntilAProbeFindsAMirror() {
+        startFleet(20, REGIONS, 40);
+        fleet.silenceRegions(REGIONS);
+        clients.runOneLookupEach();
+
+        clients.runOneLookupEach();
+        assertThat(clients.computeWaitMillis(100)).isLessThan(200);
+        assertThat(clients.computePerLookup(fleet.connectCount)).isLessThanOrEqualTo(1);
+
+        fleet.network.mirrors.forEach(mirror -> mirror.behavior = FakeNetwork.HONEST);
+        runLookupsFor(5_000);
+        assertThat(clients.computeOriginShare()).isZero();
     }
 
     @Test
@@ -160,7 +202,7 @@ class SimulatedFailoverTest {
     }
 
     private void startFleet(int mirrorsPerRegion, List<String> clientRegions, int clientCount) {
-        fleet = new SimulatedFleet(mirrorsPerRegion, 1);
+        fleet = new SimulatedFleet(mirrorsPerRegion, silentShare, 1);
         clients = new SimulatedPopulation(fleet, clientRegions, clientCount);
     }
 }

@@ -23,6 +23,8 @@ final class SimulatedFleet {
     /** Unlike {@link FakeNetwork#SILENT}, such a node completes handshakes. */
     static final Behavior STALLING = (_, _) -> new CompletableFuture<>();
 
+    static final double REFERENCE_SILENT_SHARE = 0.2;
+
     private static final int ORIGIN_COUNT = 5;
     private static final int REGIONAL_ROUND_TRIP_MILLIS = 30;
     private static final int REMOTE_ROUND_TRIP_MILLIS = 150;
@@ -43,13 +45,13 @@ final class SimulatedFleet {
     long requestCount;
     long originRequestCount;
 
-    SimulatedFleet(int mirrorsPerRegion, long seed) {
+    SimulatedFleet(int mirrorsPerRegion, double silentShare, long seed) {
         time = new VirtualTime(seed);
         network = new FakeNetwork(time);
         for (String region : REGIONS) {
             List<Node> mirrors = network.addMirrors(region, mirrorsPerRegion);
             for (int index = 0; index < mirrorsPerRegion; index++) {
-                mirrors.get(index).behavior = selectBehavior((index + 0.5) / mirrorsPerRegion);
+                mirrors.get(index).behavior = selectBehavior((index + 0.5) / mirrorsPerRegion, silentShare);
             }
         }
         REGIONS.subList(0, ORIGIN_COUNT).forEach(region -> origins.add(network.addNode("origin-" + region, region)));
@@ -86,13 +88,14 @@ final class SimulatedFleet {
         }
     }
 
-    /** 20% of the mirrors are silent, and 10% of the rest are faulty. */
-    private static Behavior selectBehavior(double quantile) {
-        if (quantile < 0.2) {
+    /** 10% of the mirrors that are not silent are faulty. */
+    private static Behavior selectBehavior(double quantile, double silentShare) {
+        double onlineQuantile = (quantile - silentShare) / (1 - silentShare);
+        if (onlineQuantile < 0) {
             return FakeNetwork.SILENT;
         }
-        if (quantile < 0.28) {
-            return quantile < 0.24 ? STALLING : FakeNetwork.TAMPERING;
+        if (onlineQuantile < 0.1) {
+            return onlineQuantile < 0.05 ? STALLING : FakeNetwork.TAMPERING;
         }
         return FakeNetwork.HONEST;
     }

@@ -80,13 +80,13 @@ final class SimulatedPopulation {
     }
 
     double computeWaitMillis(int percentile, ClientClass... classes) {
-        return Quantiles.percentiles()
-                .index(percentile)
-                .compute(outcomes.stream()
-                        .filter(outcome ->
-                                classes.length == 0 || List.of(classes).contains(outcome.clientClass()))
-                        .map(Outcome::waitMillis)
-                        .toList());
+        List<Double> waitsMillis = outcomes.stream()
+                .filter(outcome -> classes.length == 0 || List.of(classes).contains(outcome.clientClass()))
+                .map(Outcome::waitMillis)
+                .toList();
+        return waitsMillis.isEmpty()
+                ? Double.NaN
+                : Quantiles.percentiles().index(percentile).compute(waitsMillis);
     }
 
     double computeShare(Predicate<Outcome> filter) {

@@ -41,9 +41,6 @@ public final class NodeFetcher {
     /** After this time, every healthy mirror has a root that one mirror has shown. */
     private static final long ROOT_PROPAGATION_NANOS = Duration.ofSeconds(10).toNanos();
 
-    /** An overloaded node closes a connection because it cannot afford the handshake that a 503 would need. */
-    private static final Duration SHED_CONNECTION_RETRY_AFTER = Duration.ofSeconds(1);
-
     /** The node that first showed the newest root, and when. */
     private record RootSource(String url, long receiveNanos) {}
 
@@ -201,8 +198,9 @@ public final class NodeFetcher {
             if (failure.getReason() == TransportException.Reason.RESPONSE_TOO_LARGE) {
                 throw VerificationException.malformed(message);
             }
-            boolean wasShed = failure.getReason() == TransportException.Reason.HANDSHAKE_CLOSED;
-            throw AttemptException.ofUnavailable(message, wasShed ? SHED_CONNECTION_RETRY_AFTER : Duration.ZERO);
+            throw failure.getReason() == TransportException.Reason.HANDSHAKE_CLOSED
+                    ? AttemptException.ofShedConnection(message)
+                    : AttemptException.ofUnavailable(message, Duration.ZERO);
         }
     }
 

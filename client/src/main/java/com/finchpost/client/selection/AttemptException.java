@@ -12,23 +12,32 @@ import org.jspecify.annotations.Nullable;
 public final class AttemptException extends Exception {
     private static final long serialVersionUID = 1L;
     private static final Duration MAX_BUSY_DELAY = Duration.ofSeconds(5);
+    private static final Duration SHED_CONNECTION_RETRY_AFTER = Duration.ofSeconds(1);
 
     private final @Nullable RejectionReason rejection;
     private final Duration retryAfter;
+    private final boolean shedConnection;
 
-    private AttemptException(String message, @Nullable RejectionReason rejection, Duration retryAfter) {
+    private AttemptException(
+            String message, @Nullable RejectionReason rejection, Duration retryAfter, boolean shedConnection) {
         super(message, null, false, false);
         this.rejection = rejection;
         this.retryAfter = retryAfter;
+        this.shedConnection = shedConnection;
     }
 
     public static AttemptException ofRejection(VerificationException cause) {
         return new AttemptException(
-                cause.getReason().getWireName() + ": " + cause.getMessage(), cause.getReason(), Duration.ZERO);
+                cause.getReason().getWireName() + ": " + cause.getMessage(), cause.getReason(), Duration.ZERO, false);
     }
 
     public static AttemptException ofUnavailable(String message, Duration retryAfter) {
-        return new AttemptException(message, null, retryAfter);
+        return new AttemptException(message, null, retryAfter, false);
+    }
+
+    /** An overloaded node closes a connection because it cannot afford the handshake that a 503 would need. */
+    public static AttemptException ofShedConnection(String message) {
+        return new AttemptException(message, null, SHED_CONNECTION_RETRY_AFTER, true);
     }
 
     /** Returns why the response failed verification, or empty if there was no response to verify. */
@@ -39,6 +48,10 @@ public final class AttemptException extends Exception {
     @Override
     public String getMessage() {
         return requireNonNull(super.getMessage());
+    }
+
+    boolean isShedConnection() {
+        return shedConnection;
     }
 
     boolean provesMisbehavior() {

@@ -67,7 +67,12 @@ abstract sealed class HedgeSchedule implements AutoCloseable permits LookupSched
     /** Returns whether an origin request that is due may start. */
     abstract boolean allowsOrigin(boolean originIsPending);
 
-    /** Returns whether the hedge just taken asks the first preferred mirror again. */
+    /** Returns whether an attempt may open a connection to a mirror now. */
+    boolean tryStartConnection(long nowMillis) {
+        return true;
+    }
+
+    /** Returns whether the hedge just taken asks a connected preferred mirror again. */
     boolean repeatsPreferred() {
         return false;
     }

@@ -5,6 +5,7 @@ import com.finchpost.client.selection.PendingAttempts.Attempt;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
@@ -18,6 +19,7 @@ public final class HedgedSearch<R> {
     /** How often a race between regions checks for its first completed handshake. */
     private static final long REGION_POLL_MILLIS = 20;
 
+    private static final int HANDSHAKE_ROUND_TRIPS = 2;
     private static final int MAX_IN_FLIGHT = 128;
 
     private static final Duration FIRST_PASS_TIMEOUT = Duration.ofSeconds(5);
@@ -127,16 +129,14 @@ public final class HedgedSearch<R> {
     private void startFirstAttempts() {
         plan.firstNodes().forEach(candidates::markTaken);
         plan.firstNodes().forEach(this::startAttempt);
-        if (plan.firstNodes().isEmpty()) {
-            origins.advanceFirstRequest(0);
-        }
     }
 
     private void startDueAttempts() {
         long nowMillis = getElapsedMillis();
         if (racingRegions) {
             pending.findNewlyConnected()
-                    .ifPresent(first -> endRegionRace(first.node(), nowMillis - first.startMillis()));
+                    .ifPresent(first ->
+                            endRegionRace(first.node(), (nowMillis - first.startMillis()) / HANDSHAKE_ROUND_TRIPS));
         }
         if (nowMillis >= hedges.getDueMillis()) {
             startHedge(nowMillis);
@@ -156,10 +156,10 @@ public final class HedgedSearch<R> {
             return;
         }
         int size = hedges.takeHedge(nowMillis, unanswered);
-        if (hedges.suspectsBlackout()) {
+        if (hedges.suspectsBlackout() || context.connectionBackoff.suspectsOverload()) {
             candidates.includeOtherRegions();
         }
-        if (hedges.suspectsTotalBlackout() || (hedges.getHedgeCount() > 1 && context.hasOriginShortcut())) {
+        if (hedges.suspectsTotalBlackout() || context.hasOriginShortcut()) {
             origins.advanceFirstRequest(nowMillis);
         }
         // A concurrent lookup may have found a working mirror.
@@ -176,8 +176,11 @@ public final class HedgedSearch<R> {
                 candidates.restartPass();
             }
         }
-        if (size > 0 && hedges.repeatsPreferred()) {
-            selector.listPreferred().stream().limit(1).forEach(candidates::releaseMirror);
+        Optional<NodeAddress> connected =
+                context.findConnectedPreferred().filter(mirror -> !pending.containsNode(mirror));
+        if (size > 0 && hedges.repeatsPreferred() && connected.isPresent()) {
+            startAttempt(connected.get());
+            return;
         }
         candidates
                 .takeMirrors(Math.min(size, MAX_IN_FLIGHT - pending.getCount()))
@@ -186,6 +189,12 @@ public final class HedgedSearch<R> {
 
     private void startAttempt(NodeAddress node) {
         if (pending.containsNode(node)) {
+            return;
+        }
+        if (selector.getDirectory().isMirror(node)
+                && !context.isConnected(node)
+                && !hedges.tryStartConnection(getElapsedMillis())) {
+            candidates.releaseMirror(node);
             return;
         }
         Duration timeout = completedPassCount == 0 || extent.passCount() == 1 ? FIRST_PASS_TIMEOUT : LATER_PASS_TIMEOUT;
@@ -215,7 +224,8 @@ public final class HedgedSearch<R> {
     private boolean handleResponse(Responded<R> responded) throws IOException, InterruptedException {
         NodeAddress node = responded.node();
         Attempt attempt = pending.removeAttempt(node);
-        endRegionRace(node, responded.responseTime().toMillis());
+        endRegionRace(
+                node, responded.responseTime().toMillis() / (attempt.wasConnected() ? 1 : HANDSHAKE_ROUND_TRIPS + 1));
         long pauseStartMillis = runtime.readTimerMillis();
         boolean accepted;
         try {
@@ -242,6 +252,9 @@ public final class HedgedSearch<R> {
         if (purpose == Purpose.LOOKUP || failure.provesMisbehavior() || !isMirror) {
             selector.recordFailure(node, failure);
         }
+        if (isMirror && purpose == Purpose.LOOKUP && failure.isShedConnection()) {
+            context.connectionBackoff.recordFailure();
+        }
         if (isMirror && completedPassCount == 0 && hedges.takeReplacement(failure)) {
             candidates.takeReplacement(node).forEach(this::startAttempt);
         }
@@ -267,13 +280,13 @@ public final class HedgedSearch<R> {
     }
 
     /** Cancels the attempts in regions farther than that of the first responder, before they cost a handshake. */
-    private void endRegionRace(NodeAddress responder, long responseMillis) {
+    private void endRegionRace(NodeAddress responder, long roundTripMillis) {
         if (!racingRegions || !selector.getDirectory().isMirror(responder)) {
             return;
         }
         racingRegions = false;
         if (purpose == Purpose.LOOKUP) {
-            selector.learnRegion(responder.region(), responseMillis > plan.coldResponseMillis());
+            selector.learnRegion(responder.region(), roundTripMillis);
         }
         pending.cancelAttempts(node ->
                         selector.getDirectory().isMirror(node) && !node.region().equals(responder.region()))
@@ -285,8 +298,7 @@ public final class HedgedSearch<R> {
         if (purpose != Purpose.LOOKUP) {
             return;
         }
-        context.recordWinner(winner.node());
-        selector.recordSuccess(winner.node());
+        context.recordWinner(winner.node(), winner.wasConnected());
         if (selector.getDirectory().isMirror(winner.node())) {
             long overdueMillis = pending.stream()
                     .filter(Attempt::wasConnected)

@@ -11,8 +11,8 @@ final class LookupSchedule extends HedgeSchedule {
     /** Includes one nearby mirror, in case only the client's connections have died. */
     private static final int BLACKOUT_HEDGE_SIZE = REMOTE_HEDGE_SIZE + 1;
 
-    /** Two such hedges. They ask 7 distant mirrors, which all fail for one client in 7,000 unless all regions are lost. */
-    private static final int TOTAL_BLACKOUT_ATTEMPT_COUNT = 2 * BLACKOUT_HEDGE_SIZE;
+    /** The second blackout hedge is twice as large. Even with half of the fleet offline, ten distant mirrors rarely all fail. */
+    private static final int TOTAL_BLACKOUT_ATTEMPT_COUNT = 3 * BLACKOUT_HEDGE_SIZE;
 
     /** From this time, hedges double until they cover every mirror. */
     static final long SWEEP_START_MILLIS = 10_000;
@@ -54,17 +54,24 @@ final class LookupSchedule extends HedgeSchedule {
     @Override
     int sizeHedge(long nowMillis, PendingAttempts.Unanswered unanswered) {
         boolean isEarly = getHedgeCount() <= EARLY_HEDGE_COUNT;
+        if ((isEarly && context.hasOriginShortcut()) || awaitsBackoff(nowMillis)) {
+            return 0;
+        }
         boolean hasHandshake = unanswered.newConnectionCount() > 0;
-        boolean isBusy = busyCount >= CONGESTED_BUSY_COUNT;
+        boolean isBusy = suspectsOverload();
         boolean isSilent =
                 getHedgeCount() > 1 && !hasHandshake && !isBusy && context.winnerCount.get() == initialWinnerCount;
         if (isSilent && nowMillis < MAX_FOLLOWING_MILLIS && !tryAcquirePermit()) {
             restartDelay(nowMillis);
             return 0;
         }
-        // A race between regions has already asked distant mirrors.
-        blackout =
-                isSilent && blackoutAttemptCount + context.selector.countRacedRegions() < TOTAL_BLACKOUT_ATTEMPT_COUNT;
+        boolean foundOnlyStallingMirror = blackoutAttemptCount > 0
+                && getHedgeCount() > EARLY_HEDGE_COUNT + 1
+                && unanswered.newConnectionCount() == 1
+                && !isBusy;
+        // A race between regions has already asked two distant mirrors in each.
+        blackout = (isSilent || foundOnlyStallingMirror)
+                && blackoutAttemptCount + 2 * context.selector.countRacedRegions() < TOTAL_BLACKOUT_ATTEMPT_COUNT;
         totalBlackout = isSilent && !blackout && getHedgeCount() > EARLY_HEDGE_COUNT + 1;
         if (hasHandshake
                 && unanswered.count() + unanswered.newConnectionCount()
@@ -72,14 +79,16 @@ final class LookupSchedule extends HedgeSchedule {
             return 0;
         }
         if (blackout) {
-            int size = context.retryBudget.withdrawAttempts(BLACKOUT_HEDGE_SIZE);
+            int size = blackoutAttemptCount > 0 && holdsPermit
+                    ? TOTAL_BLACKOUT_ATTEMPT_COUNT - blackoutAttemptCount
+                    : context.retryBudget.withdrawAttempts(BLACKOUT_HEDGE_SIZE);
             blackoutAttemptCount += size;
             if (size > 0) {
                 return size;
             }
         }
         if (isEarly) {
-            return isBusy || isSilent ? 0 : context.retryBudget.withdrawAttempts(sizeEarlyHedge());
+            return isBusy ? 0 : sizeEarlyHedge(isSilent);
         }
         if (!tryAcquirePermit()) {
             return context.retryBudget.withdrawAttempts(1);
@@ -115,12 +124,18 @@ final class LookupSchedule extends HedgeSchedule {
     /** In an overload, a second request on an open connection succeeds as often as a handshake, and costs far less. */
     @Override
     boolean repeatsPreferred() {
-        return busyCount >= CONGESTED_BUSY_COUNT && sweepSize == 1 && getHedgeCount() % NEW_MIRROR_HEDGE_PERIOD != 0;
+        return suspectsOverload() && sweepSize == 1 && getHedgeCount() % NEW_MIRROR_HEDGE_PERIOD != 0;
+    }
+
+    /** The sweep ignores the backoff, or mirrors that close connections could hide an honest one for hours. */
+    @Override
+    boolean tryStartConnection(long nowMillis) {
+        return nowMillis >= SWEEP_START_MILLIS || context.connectionBackoff.tryStartConnection();
     }
 
     @Override
     boolean allowsOrigin(boolean originIsPending) {
-        return !originIsPending && (plan.firstNodes().isEmpty() || context.hasOriginShortcut() || tryAcquirePermit());
+        return !originIsPending && (context.skipsMirrorSearch() || tryAcquirePermit());
     }
 
     @Override
@@ -130,11 +145,24 @@ final class LookupSchedule extends HedgeSchedule {
         }
     }
 
-    private int sizeEarlyHedge() {
-        if (getHedgeCount() > 1) {
-            return 1;
+    private int sizeEarlyHedge(boolean isSilent) {
+        int racedRegionCount = context.selector.countRacedRegions();
+        if (isSilent) {
+            // The last chance for a nearby mirror to beat a distant handshake.
+            return holdsPermit ? racedRegionCount : 0;
         }
-        return Math.max(plan.firstHedgeSize(), context.selector.countRacedRegions());
+        return context.retryBudget.withdrawAttempts(
+                getHedgeCount() > 1 ? 1 : Math.max(plan.firstHedgeSize(), racedRegionCount));
+    }
+
+    private boolean suspectsOverload() {
+        return busyCount >= CONGESTED_BUSY_COUNT || context.connectionBackoff.suspectsOverload();
+    }
+
+    private boolean awaitsBackoff(long nowMillis) {
+        return nowMillis < SWEEP_START_MILLIS
+                && context.connectionBackoff.isActive()
+                && context.findConnectedPreferred().isEmpty();
     }
 
     private boolean tryAcquirePermit() {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +24,13 @@ public final class NodeSelector {
     private static final long MIN_HEDGE_MILLIS = 50;
     private static final long MAX_HEDGE_MILLIS = 2_000;
     private static final long REGION_LIFETIME_MILLIS = Duration.ofDays(1).toMillis();
-    private static final long PROBE_INTERVAL_MILLIS = 10_000;
+    private static final long MAX_NEARBY_ROUND_TRIP_MILLIS = 100;
+
+    /** After this many slow races in succession, the client is taken to be far from every region. */
+    private static final int MAX_SLOW_RACE_COUNT = 4;
+
+    private static final long MIN_PROBE_INTERVAL_MILLIS = 500;
+    private static final long MAX_PROBE_INTERVAL_MILLIS = 10_000;
     private static final long RACE_LIFETIME_MILLIS = 5_000;
     private static final int MAX_RACER_COUNT = 32;
 
@@ -41,9 +48,11 @@ public final class NodeSelector {
     private final PenaltyTable penalties = new PenaltyTable();
     private @Nullable String learnedRegion;
     private long regionExpiryMillis;
+    private int slowRaceCount;
     private final List<NodeAddress> racers = new ArrayList<>();
     private long raceExpiryMillis = Long.MIN_VALUE;
     private long nextProbeMillis = Long.MIN_VALUE;
+    private long probeIntervalMillis = MIN_PROBE_INTERVAL_MILLIS;
     private @Nullable String latencyRegion;
     private long recentSuccessExpiryMillis = Long.MIN_VALUE;
     private double latencyMillis = INITIAL_LATENCY_MILLIS;
@@ -116,7 +125,8 @@ public final class NodeSelector {
                 || nowMillis < nextProbeMillis) {
             return Optional.empty();
         }
-        nextProbeMillis = nowMillis + PROBE_INTERVAL_MILLIS;
+        nextProbeMillis = nowMillis + probeIntervalMillis;
+        probeIntervalMillis = Math.min(2 * probeIntervalMillis, MAX_PROBE_INTERVAL_MILLIS);
         return drawOtherMirror(region, preferred.getFirst());
     }
 
@@ -129,6 +139,9 @@ public final class NodeSelector {
             return;
         }
         preferred.removeIf(other -> other.url().equals(node.url()) || (!isRemote(node) && isRemote(other)));
+        if (!isRemote(node)) {
+            probeIntervalMillis = MIN_PROBE_INTERVAL_MILLIS;
+        }
         recentSuccessExpiryMillis = nowMillis + RECENT_SUCCESS_MILLIS;
         preferred.addFirst(node);
         preferred.sort(Comparator.comparing(this::isRemote));
@@ -138,7 +151,7 @@ public final class NodeSelector {
     }
 
     public synchronized void recordFailure(NodeAddress node, AttemptException failure) {
-        if (failure.isBusy() && preferred.remove(node)) {
+        if (failure.isBusy() && !failure.isShedConnection() && preferred.remove(node)) {
             // Leaving every busy mirror would add handshakes to an overload, and they cost more than requests.
             preferred.addLast(node);
             preferred.sort(Comparator.comparing(this::isRemote));
@@ -157,6 +170,7 @@ public final class NodeSelector {
         return new SelectionState(
                 learnedRegion,
                 regionExpiryMillis + wallOffsetMillis,
+                slowRaceCount == 0 ? null : slowRaceCount,
                 preferred.stream().map(NodeAddress::url).toList(),
                 Math.round(latencyMillis),
                 penalties.exportPenalties(nowMillis, wallOffsetMillis));
@@ -166,6 +180,7 @@ public final class NodeSelector {
         long nowMillis = clock.readMonotonicMillis();
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
         learnedRegion = state.region();
+        slowRaceCount = Objects.requireNonNullElse(state.slowRaceCount(), 0);
         regionExpiryMillis = Math.min(state.regionExpiresAt() - wallOffsetMillis, nowMillis + REGION_LIFETIME_MILLIS);
         latencyMillis = (double) state.latencyMillis();
         penalties.importPenalties(state.penalties(), directory, nowMillis, wallOffsetMillis);
@@ -190,11 +205,15 @@ public final class NodeSelector {
         latencyRegion = winner.region();
     }
 
-    /** Adopts {@code region}, that of the first mirror to respond, unless the region is already known. A slow
-     * response may have won only because the nearby candidates were dead, so it counts only if the next race agrees. */
-    synchronized void learnRegion(String region, boolean responseWasSlow) {
+    /**
+     * Adopts {@code region}, that of the first mirror to respond, unless the region is already known. A slow response may
+     * have won only because the nearby candidates were dead, so the next search races again.
+     */
+    synchronized void learnRegion(String region, long roundTripMillis) {
         if (getRegion() == null) {
-            boolean provisional = responseWasSlow && !region.equals(learnedRegion);
+            boolean isSlow = roundTripMillis > MAX_NEARBY_ROUND_TRIP_MILLIS && countRacedRegions() > 1;
+            slowRaceCount = isSlow ? Math.min(slowRaceCount + 1, MAX_SLOW_RACE_COUNT) : 0;
+            boolean provisional = isSlow && slowRaceCount < MAX_SLOW_RACE_COUNT;
             learnedRegion = region;
             regionExpiryMillis = clock.readMonotonicMillis() + (provisional ? 0 : REGION_LIFETIME_MILLIS);
         }
@@ -244,9 +263,11 @@ public final class NodeSelector {
 
     /** Returns a healthy mirror of {@code region}, or of any region if that is null. */
     Optional<NodeAddress> drawOtherMirror(@Nullable String region, NodeAddress excluded) {
-        return Optional.ofNullable(directory
-                .getMirrorsIn(region)
-                .drawMirror(mirror -> !mirror.url().equals(excluded.url()) && isHealthy(mirror), runtime.getRandom()));
+        return drawMirror(region, mirror -> !mirror.url().equals(excluded.url()) && isHealthy(mirror));
+    }
+
+    Optional<NodeAddress> drawMirror(@Nullable String region, Predicate<NodeAddress> isEligible) {
+        return Optional.ofNullable(directory.getMirrorsIn(region).drawMirror(isEligible, runtime.getRandom()));
     }
 
     private boolean isRemote(NodeAddress mirror) {
@@ -254,7 +275,9 @@ public final class NodeSelector {
     }
 
     private long computeHedgeDelay(int latencyMultiple) {
-        long delayMillis = Math.round(latencyMultiple * latencyMillis) + HEDGE_MARGIN_MILLIS;
+        // A repeated race looks for a nearby mirror, so the distant winner's latency does not apply.
+        double expectedMillis = slowRaceCount > 0 && getRegion() == null ? INITIAL_LATENCY_MILLIS : latencyMillis;
+        long delayMillis = Math.round(latencyMultiple * expectedMillis) + HEDGE_MARGIN_MILLIS;
         return Math.round(Math.clamp(delayMillis, MIN_HEDGE_MILLIS, MAX_HEDGE_MILLIS) * policy.hedgeDelayFactor());
     }
 

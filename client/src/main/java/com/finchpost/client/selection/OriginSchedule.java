@@ -30,8 +30,12 @@ final class OriginSchedule {
         this.context = context;
         this.purpose = purpose;
         origins = context.selector.getDirectory().getOrigins();
-        dueMillis =
-                Math.clamp(COLD_RESPONSES_BEFORE_ORIGIN * plan.coldResponseMillis(), MIN_DELAY_MILLIS, MAX_DELAY_MILLIS)
+        dueMillis = plan.firstNodes().isEmpty() && context.skipsMirrorSearch()
+                ? 0
+                : Math.clamp(
+                                COLD_RESPONSES_BEFORE_ORIGIN * plan.coldResponseMillis(),
+                                MIN_DELAY_MILLIS,
+                                MAX_DELAY_MILLIS)
                         + context.runtime.getRandom().nextLong(DELAY_JITTER_MILLIS);
     }
 

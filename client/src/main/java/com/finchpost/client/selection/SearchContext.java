@@ -2,6 +2,7 @@ package com.finchpost.client.selection;
 
 import com.finchpost.protocol.directory.NodeAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -15,6 +16,7 @@ public final class SearchContext {
     final AttemptListener listener;
     final SearchRuntime runtime;
     final RetryBudget retryBudget;
+    final ConnectionBackoff connectionBackoff;
 
     /** Held by the one lookup that may search beyond the retry budget. The others follow it to its winner. */
     final Semaphore searchPermit = new Semaphore(1);
@@ -35,19 +37,44 @@ public final class SearchContext {
         this.listener = listener;
         runtime = selector.runtime;
         retryBudget = new RetryBudget(runtime);
+        connectionBackoff = new ConnectionBackoff(runtime);
     }
 
     public SearchPlan planSearch() {
-        return selector.planSearch(isConnected);
+        SearchPlan plan = selector.planSearch(isConnected);
+        return hasOriginShortcut() || connectionBackoff.isActive()
+                ? plan.withFirstNodes(findConnectedPreferred().stream().toList())
+                : plan;
+    }
+
+    /** Returns a mirror to probe in the background, if one is due: any while the origin answers, else a nearby one. */
+    public Optional<NodeAddress> selectProbeTarget() {
+        if (!hasOriginShortcut()) {
+            return selector.selectProbeTarget();
+        }
+        if (!connectionBackoff.tryStartConnection()) {
+            return Optional.empty();
+        }
+        // Counted in advance, because a silent mirror fails only after seconds.
+        connectionBackoff.recordFailure();
+        return selector.drawMirror(null, selector::isHealthy).or(() -> selector.drawMirror(null, _ -> true));
+    }
+
+    Optional<NodeAddress> findConnectedPreferred() {
+        return selector.listPreferred().stream().filter(this::isConnected).findFirst();
     }
 
     boolean isConnected(NodeAddress node) {
         return isConnected.test(node.url());
     }
 
-    /** Returns whether a recent search found no working mirror, so that the origin may be asked early. */
+    /** Returns whether a recent search found no working mirror, so that lookups ask the origin without a search. */
     boolean hasOriginShortcut() {
         return runtime.readTimerMillis() < originShortcutEndMillis;
+    }
+
+    boolean skipsMirrorSearch() {
+        return hasOriginShortcut() || selector.getDirectory().getMirrors().isEmpty();
     }
 
     /** Returns whether a client that is connected to one origin node may connect to another now. */
@@ -61,11 +88,15 @@ public final class SearchContext {
     }
 
     /** A shortcut never extends itself, so a full search of the mirrors follows each one. */
-    void recordWinner(NodeAddress winner) {
+    public void recordWinner(NodeAddress winner, boolean wasConnected) {
+        selector.recordSuccess(winner);
         winnerCount.incrementAndGet();
         if (selector.getDirectory().isMirror(winner)) {
             originShortcutEndMillis = Long.MIN_VALUE;
-        } else if (!hasOriginShortcut()) {
+            if (!wasConnected) {
+                connectionBackoff.recordSuccess();
+            }
+        } else if (!skipsMirrorSearch()) {
             originShortcutEndMillis = runtime.readTimerMillis() + ORIGIN_SHORTCUT_MILLIS;
         }
     }

@@ -11,8 +11,8 @@ import java.util.List;
  */
 public record SearchPlan(
         List<NodeAddress> firstNodes, int firstHedgeSize, long firstHedgeMillis, long coldResponseMillis) {
-    public SearchPlan withFirstNode(NodeAddress node) {
-        return new SearchPlan(List.of(node), firstHedgeSize, firstHedgeMillis, coldResponseMillis);
+    public SearchPlan withFirstNodes(List<NodeAddress> nodes) {
+        return new SearchPlan(nodes, firstHedgeSize, firstHedgeMillis, coldResponseMillis);
     }
 
     public SearchPlan delayHedges(long extraMillis) {

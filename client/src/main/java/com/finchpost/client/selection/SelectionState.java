@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public record SelectionState(
         @Nullable String region,
         long regionExpiresAt,
+        @Nullable Integer slowRaceCount,
         List<String> preferredUrls,
         long latencyMillis,
         List<StoredPenalty> penalties) {

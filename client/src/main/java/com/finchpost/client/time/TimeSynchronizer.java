@@ -101,7 +101,7 @@ public final class TimeSynchronizer {
                 if (bound.isUsableFor(root.header())) {
                     break;
                 }
-                awaited = joinOrStart(context.planSearch().withFirstNode(node));
+                awaited = joinOrStart(context.planSearch().withFirstNodes(List.of(node)));
             }
             awaited.awaitEnd(node);
         }
