@@ -121,6 +121,30 @@ final class OriginScenarios {
 
     /** Every node dies before it releases the root of an acknowledged write, and restarts without any peer. */
     static void restartWithoutMajority(ScenarioRun run) throws IOException, InterruptedException {
+        long version = restartOriginsInIsolation(run);
+        run.waiter.awaitVersion(
+                "honest mirrors serve the last write without a majority", run.listHonestMirrors(), version);
+        run.injector.getLinks().healLinks(true);
+    }
+
+    /** Every mirror is down or paused during the last writes, and must get them from origin nodes without any peer. */
+    static void catchUpWithoutMajority(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> mirrors = run.declareFaulty(run.injector.listMirrors());
+        if (run.random.nextBoolean()) {
+            run.killNodes(mirrors);
+        } else {
+            run.injector.sendSignal("STOP", mirrors);
+        }
+        run.sleepSeconds(0, 6);
+        long version = restartOriginsInIsolation(run);
+        run.injector.startNodes(mirrors);
+        run.injector.sendSignal("CONT", mirrors);
+        run.waiter.awaitVersion("mirrors catch up without a majority", run.cluster.getMirrors(), version);
+        run.injector.getLinks().healLinks(true);
+    }
+
+    /** Returns the version of the last acknowledged write, once a restarted node serves it. */
+    private static long restartOriginsInIsolation(ScenarioRun run) throws IOException, InterruptedException {
         long version = run.waiter.awaitWrite();
         run.killNodes(run.injector.listOrigins());
         run.injector.getLinks().blockAllLinks();
@@ -136,9 +160,7 @@ final class OriginScenarios {
                     return newestVersion;
                 },
                 version);
-        run.waiter.awaitVersion(
-                "honest mirrors serve the last write without a majority", run.listHonestMirrors(), version);
-        run.injector.getLinks().healLinks(true);
+        return version;
     }
 
     /** Ends with a minority down, so that on three nodes one of the two remaining clocks is wrong. */

@@ -19,6 +19,7 @@ public enum Scenario {
     CLUSTER_CRASH(OriginScenarios::crashAllNodes),
     MAJORITY_RESTART(OriginScenarios::restartOnlyMajority),
     ISOLATED_RESTART(OriginScenarios::restartWithoutMajority),
+    ISOLATED_CATCH_UP(OriginScenarios::catchUpWithoutMajority, Trait.CONTROLS_MIRRORS),
     STALLED_SIGNING(OriginScenarios::stallSigning, Trait.BREAKPOINTS),
     LEADER_CLOCK(OriginScenarios::skewLeaderClock),
     KEY_ROTATION(KeyScenarios::rotateUnderLoad),

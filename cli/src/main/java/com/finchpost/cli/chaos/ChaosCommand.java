@@ -7,6 +7,7 @@ import com.finchpost.chaos.ChaosOptions;
 import com.finchpost.chaos.ChaosRun;
 import com.finchpost.chaos.TimelinePlot;
 import com.finchpost.chaos.scenario.Scenario;
+import com.finchpost.chaos.workload.BurstWriter;
 import com.finchpost.chaos.workload.Workload;
 import com.finchpost.checker.History;
 import com.finchpost.checker.HistoryChecker;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -160,7 +162,9 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
         try (var history = new HistoryWriter(outputFile, config.trustRoot(), false, clockErrorMillis * 1000L);
                 var workload = new Workload(history, config, admin, false, checkWebDirectory(), seed)) {
             workload.startLoad();
-            Thread.sleep(Duration.ofSeconds(loadSeconds));
+            try (var _ = bursts ? new BurstWriter(admin, new SplittableRandom(seed)) : null) {
+                Thread.sleep(Duration.ofSeconds(loadSeconds));
+            }
             workload.finishLoad();
         }
     }
