@@ -1,5 +1,7 @@
 package com.finchpost.client.write;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.write.Transaction;
@@ -16,6 +18,7 @@ import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
 import com.finchpost.transport.TransportException;
 import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -23,8 +26,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Applies transactions in order through any origin node. Methods block. Thread-safe; concurrent calls are unordered.
@@ -52,6 +60,9 @@ public final class WriteClient implements AutoCloseable {
     private static final int MAX_RESPONSE_BYTES = 32 * 1024 * 1024;
     private static final int MAX_RETRY_DELAY_MILLIS = 300;
     private static final int MAX_QUOTED_LENGTH = 500;
+
+    /** The mean delay is the {@code Retry-After} of status 429. */
+    private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
 
     private final AdminConfig config;
     private final HttpTransport transport;
@@ -84,25 +95,38 @@ public final class WriteClient implements AutoCloseable {
 
     /**
      * Writes any number of transactions in bounded memory, and passes their results to {@code consumer} in order. After
-     * a batch that the log has not decided, nothing more is sent, because it could overtake that batch.
+     * a batch that the log has not decided, nothing more is sent, because it could overtake that batch. The next
+     * batch is read from {@code transactions} on another thread while one is being sent.
      *
      * @param idPrefix a string never used before, for {@link #formatId}
      */
     public void streamTransactions(Iterator<Transaction> transactions, String idPrefix, Consumer<WriteResult> consumer)
             throws InterruptedException {
         String stopReason = null;
-        for (long index = 0; transactions.hasNext(); ) {
+        AtomicLong index = new AtomicLong();
+        Supplier<WriteBatch> batchReader = () -> {
             WriteBatch batch = new WriteBatch();
-            while (transactions.hasNext() && !batch.isFull()) {
-                batch.addTransaction(transactions.next(), formatId(idPrefix, index++));
+            while (!batch.isFull() && transactions.hasNext()) {
+                batch.addTransaction(transactions.next(), formatId(idPrefix, index.getAndIncrement()));
             }
-            if (stopReason == null) {
-                submitBatch(batch);
-                stopReason = batch.isDecided() ? null : "not sent after an earlier failure: " + batch.getFailure();
-            } else {
-                batch.recordNotProposed(stopReason);
+            return batch;
+        };
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            // Only an empty batch is decided before it is sent.
+            for (WriteBatch batch = batchReader.get(); !batch.isDecided(); ) {
+                Future<WriteBatch> nextBatch = executor.submit(batchReader::get);
+                if (stopReason == null) {
+                    submitBatch(batch);
+                    stopReason = batch.isDecided() ? null : "not sent after an earlier failure: " + batch.getFailure();
+                } else {
+                    batch.recordNotProposed(stopReason);
+                }
+                batch.listResults().forEach(consumer);
+                batch = nextBatch.get();
             }
-            batch.listResults().forEach(consumer);
+        } catch (ExecutionException e) {
+            Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
+            throw new IllegalStateException(e);
         }
     }
 
@@ -121,13 +145,15 @@ public final class WriteClient implements AutoCloseable {
         int nodeCount = config.origins().size();
         int firstIndex = originIndex;
         int permanentFailureCount = 0;
+        int status = 0;
         for (int attempt = 0; attempt < nodeCount || System.nanoTime() - deadlineNanos < 0; attempt++) {
             int index = (firstIndex + attempt) % nodeCount;
             if (attempt >= nodeCount) {
-                Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_RETRY_DELAY_MILLIS));
+                Thread.sleep(ThreadLocalRandom.current()
+                        .nextInt(status == 429 ? MAX_OVERLOAD_DELAY_MILLIS : MAX_RETRY_DELAY_MILLIS));
             }
             int timeoutSeconds = Math.min(FIRST_TIMEOUT_SECONDS * (1 + attempt / nodeCount), MAX_TIMEOUT_SECONDS);
-            int status = sendUndecided(batch, config.origins().get(index), timeoutSeconds);
+            status = sendUndecided(batch, config.origins().get(index), timeoutSeconds);
             if (batch.isDecided()) {
                 originIndex = index;
                 return;
