@@ -14,6 +14,7 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
 
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final MessageDigest PROTOTYPE = loadSha256();
+    private static final ThreadLocal<MessageDigest> THREAD_DIGEST = ThreadLocal.withInitial(Hash::createDigest);
 
     /** Returns the SHA-256 digest of {@code data}. */
     public static Hash digest(byte[] data) {
@@ -21,11 +22,16 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
     }
 
     public static Hash digest(byte[] data, int offset, int length) {
+        // A virtual thread ends too soon to reuse its ThreadLocal.
+        MessageDigest digest = Thread.currentThread().isVirtual() ? createDigest() : THREAD_DIGEST.get();
+        digest.update(data, offset, length);
+        return read(digest.digest(), 0);
+    }
+
+    /** Cloning avoids a provider lookup. */
+    private static MessageDigest createDigest() {
         try {
-            // Cloning avoids a provider lookup, and a ThreadLocal would not be reused by virtual threads.
-            MessageDigest digest = (MessageDigest) PROTOTYPE.clone();
-            digest.update(data, offset, length);
-            return read(digest.digest(), 0);
+            return (MessageDigest) PROTOTYPE.clone();
         } catch (CloneNotSupportedException e) {
             throw new AssertionError(e);
         }
