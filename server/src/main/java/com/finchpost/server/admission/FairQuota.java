@@ -29,6 +29,11 @@ public final class FairQuota {
         return false;
     }
 
+    /** Returns false somewhat before {@link #tryAcquire} fails: at two thirds of the capacity for one client. */
+    public boolean hasHeadroom(int clientSlot) {
+        return heldBySlot.get(clientSlot) < MAX_HELD_TO_FREE_RATIO / 2 * (capacity - total.get());
+    }
+
     public void release(int clientSlot, int amount) {
         if (amount != 0) {
             heldBySlot.addAndGet(clientSlot, -amount);

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class Exchange {
     private static final byte[] NO_BODY = new byte[0];
 
+    private static final int SMALL_REQUEST_BYTES = 32 * 1024;
+
     /** The memory of responses up to this size is bounded by max_concurrent_requests alone. */
     private static final int SMALL_RESPONSE_BYTES = 32 * 1024;
 
@@ -104,6 +106,10 @@ final class Exchange {
             callHandler(match, request);
         } else if (contentLength > match.route().maxBodyBytes()) {
             refuseLargeBody(match);
+        } else if (contentLength > SMALL_REQUEST_BYTES
+                && !dispatcher.admission.getBodyMemory(trafficClass).hasHeadroom(clientSlot)) {
+            // The rest of the quota is for uploads in progress. If new ones competed for it, few would ever complete.
+            shedRequest(Rejection.MEMORY);
         } else {
             upload = new Upload(match, request, new BodyBuffer(match.route().maxBodyBytes()));
         }
