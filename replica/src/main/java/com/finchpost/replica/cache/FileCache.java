@@ -5,10 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.server.NodeRuntime;
+import com.google.common.util.concurrent.MoreExecutors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -16,7 +18,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +36,8 @@ public final class FileCache implements Closeable {
     static final long MAX_AGE_NANOS = HOURS.toNanos(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(FileCache.class);
-    private static final int MAX_PENDING_WRITES = 256;
+    private static final int MAX_PENDING_BYTES = 2 << 20;
+    private static final long MIN_FILE_BYTES = 1L << 20;
 
     /** The file is replaced when its budget changes by more than this factor. */
     private static final double BUDGET_TOLERANCE = 1.25;
@@ -44,14 +46,14 @@ public final class FileCache implements Closeable {
     private final LongSupplier budgetBytes;
     private final Executor diskExecutor;
     private final AtomicInteger evictionCount = new AtomicInteger();
-    private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITES);
+    private final Semaphore writePermits = new Semaphore(MAX_PENDING_BYTES);
     private volatile @Nullable CacheFile file;
     private volatile boolean writing;
 
     /** Cancelled by {@link #close}. */
     private volatile Future<?> timer = new CompletableFuture<>();
 
-    private record CacheFile(FileStorage storage, SlabCache entries, long createdNanos) {}
+    private record CacheFile(FileStorage storage, LogCache entries, long maxBytes, long createdNanos) {}
 
     FileCache(Path path, LongSupplier budgetBytes, Executor diskExecutor) throws IOException {
         this.path = path;
@@ -62,7 +64,8 @@ public final class FileCache implements Closeable {
 
     /** Deletes the file that a crash may have left at {@code path}. {@code budgetBytes} may block. */
     public static FileCache start(Path path, LongSupplier budgetBytes, NodeRuntime runtime) throws IOException {
-        FileCache cache = new FileCache(path, budgetBytes, runtime.getDiskExecutor());
+        FileCache cache =
+                new FileCache(path, budgetBytes, MoreExecutors.newSequentialExecutor(runtime.getDiskExecutor()));
         cache.timer =
                 runtime.getScheduler().scheduleWithFixedDelay(() -> cache.endSecond(System.nanoTime()), 1, 1, SECONDS);
         return cache;
@@ -87,13 +90,14 @@ public final class FileCache implements Closeable {
             CacheFile current = file;
             if (current != null
                     && (nowNanos - current.createdNanos() >= MAX_AGE_NANOS
-                            || maxBytes > BUDGET_TOLERANCE * current.entries().getMaxBytes()
-                            || current.entries().getMaxBytes() > BUDGET_TOLERANCE * maxBytes)) {
+                            || maxBytes > BUDGET_TOLERANCE * current.maxBytes()
+                            || current.maxBytes() > BUDGET_TOLERANCE * maxBytes)) {
                 deleteFile();
             }
-            if (file == null && writing && maxBytes >= SlabCache.MIN_STORAGE_BYTES) {
+            if (file == null && writing && maxBytes >= MIN_FILE_BYTES) {
                 FileStorage storage = new FileStorage(path);
-                file = new CacheFile(storage, new SlabCache(storage, maxBytes, (_, _) -> {}), nowNanos);
+                LogCache entries = new LogCache(storage, SegmentLayout.ofCapacity(maxBytes), (_, _, _, _) -> {});
+                file = new CacheFile(storage, entries, maxBytes, nowNanos);
             }
         } catch (IOException e) {
             LOG.warn("Cannot replace the cache file {}: {}", path, e.toString());
@@ -106,33 +110,31 @@ public final class FileCache implements Closeable {
         return current == null ? null : current.entries().findEntry(key, filter);
     }
 
-    /** Writes an evicted entry in the background, or drops it. */
-    void offerEntry(Hash key, Supplier<@Nullable CacheEntry> evicted) {
+    /** Writes an evicted entry in the background, or drops it. An entry that was never read displaces no other. */
+    void offerEntry(byte[] segment, int offset, int length, boolean wasRead) {
         evictionCount.incrementAndGet();
         CacheFile current = file;
-        if (current == null || !writing) {
-            return;
-        }
-        CacheEntry entry = evicted.get();
-        if (entry != null
-                && entry.getLength() <= SlabAllocator.MAX_SLOT_BYTES
-                && System.nanoTime() - entry.createdNanos() < MAX_AGE_NANOS
-                && writePermits.tryAcquire()) {
+        if (current != null
+                && writing
+                && (wasRead || !current.entries().isFull())
+                && length <= FileStorage.MAX_READ_BYTES
+                && System.nanoTime() - EntryCodec.readCreatedNanos(segment, offset) < MAX_AGE_NANOS
+                && writePermits.tryAcquire(length)) {
+            byte[] encoded = Arrays.copyOfRange(segment, offset, offset + length);
             diskExecutor.execute(() -> {
                 try {
-                    current.entries().putEntry(key, entry);
+                    current.entries().appendEntry(encoded, wasRead);
                 } finally {
-                    writePermits.release();
+                    writePermits.release(length);
                 }
             });
         }
     }
 
-    void removeEntry(Hash key) {
+    /** Returns whether {@code key} had an entry. */
+    boolean removeEntry(Hash key) {
         CacheFile current = file;
-        if (current != null) {
-            current.entries().removeEntry(key);
-        }
+        return current != null && current.entries().removeEntry(key);
     }
 
     long getFileBytes() {

@@ -21,12 +21,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Slabs in a temporary file, which has no format of its own because it never outlives its index. Thread-safe.
+ * Segments in a temporary file. Thread-safe.
  *
- * <p>A read succeeds only from the page cache ({@code RWF_NOWAIT}), so an event loop can do it. A mapping or a
+ * <p>{@link #tryRead} succeeds only from the page cache ({@code RWF_NOWAIT}), so an event loop can do it. A mapping or a
  * {@code FileChannel} would block the loop on the disk.
  */
-final class FileStorage implements SlabStorage, Closeable {
+final class FileStorage implements SegmentStorage, Closeable {
+    /** The limit of {@link #tryRead}. */
+    static final int MAX_READ_BYTES = 64 * 1024;
+
     private static final Logger LOG = LoggerFactory.getLogger(FileStorage.class);
 
     private static final int O_NOATIME = 0x40000;
@@ -41,11 +44,11 @@ final class FileStorage implements SlabStorage, Closeable {
     private static final ThreadLocal<ReadBuffer> BUFFERS = ThreadLocal.withInitial(ReadBuffer::new);
 
     private final Path file;
-    private final FileChannel writer;
+    private final FileChannel channel;
     private final int descriptor;
 
     private static final class ReadBuffer {
-        final MemorySegment bytes = Arena.ofAuto().allocate(SlabAllocator.MAX_SLOT_BYTES);
+        final MemorySegment bytes = Arena.ofAuto().allocate(MAX_READ_BYTES);
 
         /** A {@code struct iovec}: address and length. */
         final MemorySegment vector = Arena.ofAuto().allocateFrom(JAVA_LONG, bytes.address(), 0);
@@ -53,7 +56,7 @@ final class FileStorage implements SlabStorage, Closeable {
 
     FileStorage(Path file) throws IOException {
         this.file = file;
-        writer = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
         int result;
         try (Arena arena = Arena.ofConfined()) {
             result = (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_NOATIME | O_CLOEXEC);
@@ -61,21 +64,21 @@ final class FileStorage implements SlabStorage, Closeable {
             throw new LinkageError("cannot call open", e);
         }
         if (result < 0) {
-            writer.close();
+            channel.close();
             throw new IOException("cannot open " + file + " for reading");
         }
         descriptor = result;
     }
 
     @Override
-    public @Nullable ByteBuffer tryRead(long offset, int length) {
+    public @Nullable ByteBuffer tryRead(long position, int length) {
         // A read that races with close() may get a reused descriptor. It moves no file position, fails on a socket, and
         // another file's bytes fail the caller's checksum.
         ReadBuffer buffer = BUFFERS.get();
         MemorySegment target = buffer.bytes.asSlice(0, length);
         buffer.vector.setAtIndex(JAVA_LONG, 1, length);
         try {
-            long readBytes = (long) PREADV2.invokeExact(descriptor, buffer.vector, 1, offset, RWF_NOWAIT);
+            long readBytes = (long) PREADV2.invokeExact(descriptor, buffer.vector, 1, position, RWF_NOWAIT);
             return readBytes == length ? target.asByteBuffer() : null;
         } catch (Throwable e) {
             throw new LinkageError("cannot call preadv2", e);
@@ -83,9 +86,18 @@ final class FileStorage implements SlabStorage, Closeable {
     }
 
     @Override
-    public void writeBytes(long offset, byte[] bytes) {
+    public void readBytes(long position, byte[] target, int length) {
         try {
-            writer.write(ByteBuffer.wrap(bytes), offset);
+            channel.read(ByteBuffer.wrap(target, 0, length), position);
+        } catch (IOException e) {
+            LOG.debug("Cannot read {}", file, e);
+        }
+    }
+
+    @Override
+    public void writeBytes(long position, byte[] source, int length) {
+        try {
+            channel.write(ByteBuffer.wrap(source, 0, length), position);
         } catch (IOException e) {
             LOG.debug("Cannot write to {}", file, e);
         }
@@ -99,7 +111,7 @@ final class FileStorage implements SlabStorage, Closeable {
         } catch (Throwable e) {
             throw new LinkageError("cannot call close", e);
         }
-        try (writer) {
+        try (channel) {
             Files.deleteIfExists(file);
         }
     }

@@ -1,30 +1,40 @@
 package com.finchpost.replica.cache;
 
-import static com.finchpost.replica.cache.SlabAllocator.SLAB_BYTES;
-
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
- * Slabs as arrays that are allocated on first use and then overwritten in place. An array per entry would live long enough
- * to reach the old generation, and cause full collections.
+ * Segments as arrays that are allocated on first use and then overwritten in place. An array per entry would live long
+ * enough to reach the old generation, and cause full collections.
  */
-final class HeapStorage implements SlabStorage {
-    private final AtomicReferenceArray<byte[]> slabs;
+final class HeapStorage implements SegmentStorage {
+    private final int segmentBytes;
+    private final AtomicReferenceArray<byte[]> segments;
 
-    HeapStorage(long maxBytes) {
-        slabs = new AtomicReferenceArray<>(Math.toIntExact(maxBytes / SLAB_BYTES));
+    HeapStorage(SegmentLayout layout) {
+        segmentBytes = layout.segmentBytes();
+        segments = new AtomicReferenceArray<>(layout.segmentCount());
     }
 
     @Override
-    public ByteBuffer tryRead(long offset, int length) {
-        return ByteBuffer.wrap(slabs.get((int) (offset / SLAB_BYTES)), (int) (offset % SLAB_BYTES), length);
+    public ByteBuffer tryRead(long position, int length) {
+        return ByteBuffer.wrap(getSegment(position)).slice((int) (position % segmentBytes), length);
     }
 
     @Override
-    public void writeBytes(long offset, byte[] bytes) {
-        byte[] slab = slabs.updateAndGet(
-                (int) (offset / SLAB_BYTES), current -> current != null ? current : new byte[SLAB_BYTES]);
-        System.arraycopy(bytes, 0, slab, (int) (offset % SLAB_BYTES), bytes.length);
+    public void readBytes(long position, byte[] target, int length) {
+        tryRead(position, length).get(target, 0, length);
+    }
+
+    @Override
+    public void writeBytes(long position, byte[] source, int length) {
+        if (getSegment(position) == null) {
+            segments.set((int) (position / segmentBytes), new byte[segmentBytes]);
+        }
+        tryRead(position, length).put(source, 0, length);
+    }
+
+    private byte[] getSegment(long position) {
+        return segments.get((int) (position / segmentBytes));
     }
 }

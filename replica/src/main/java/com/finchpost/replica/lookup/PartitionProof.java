@@ -37,6 +37,6 @@ record PartitionProof(
                 .put((byte) (needsPredecessor ? 1 : 0))
                 .put((byte) (needsSuccessor ? 1 : 0))
                 .put(suffix);
-        return new CacheEntry(subtreeHash, header.array(), fragment.encoded(), System.nanoTime());
+        return new CacheEntry(subtreeHash, header.array(), fragment.encoded());
     }
 }

@@ -37,6 +37,7 @@ final class SectionCache {
 
     private static final int WHOLE_SECTION = 0;
     private static final int PARTITION_PROOF = 1;
+    private static final int OUTLINE = 2;
 
     private final TieredCache entries;
 
@@ -128,7 +129,10 @@ final class SectionCache {
     }
 
     private static Hash getOutlineKey(BucketQuery bucket) {
-        return new Hash(0, 0, 0, bucket.bucketIndex());
+        return new ByteWriter(1 + Long.BYTES)
+                .writeU8(OUTLINE)
+                .writeLong(bucket.bucketIndex())
+                .digestBytes();
     }
 
     private static Hash computeKey(int entryType, Query query) {

@@ -3,6 +3,7 @@ package com.finchpost.replica.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.protocol.codec.Hash;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class TieredCacheTest {
     private static final Hash SOURCE_HASH = new Hash(1, 2, 3, 4);
-    private static final long TIER_BYTES = SlabCache.MIN_STORAGE_BYTES;
+    private static final long TIER_BYTES = 16L << 20;
     private static final int ENTRY_BYTES = 2000;
 
     /** More than one tier holds, and fewer than two do. */
@@ -48,10 +49,43 @@ class TieredCacheTest {
     }
 
     @Test
-    void entryAboveTheSlotLimitIsCached() {
-        putEntries(0, 1, SlabAllocator.MAX_SLOT_BYTES + 1);
+    void entryIsCachedOnlyIfItFitsInASegment() {
+        int segmentBytes = SegmentLayout.MAX_SEGMENT_BYTES;
+        putEntries(0, 1, segmentBytes - 100);
+        putEntries(1, 1, segmentBytes);
 
-        assertThat(countEntries(0, 1, SlabAllocator.MAX_SLOT_BYTES + 1)).isEqualTo(1);
+        assertThat(countEntries(0, 1, segmentBytes - 100)).isEqualTo(1);
+        assertThat(countEntries(1, 1, segmentBytes)).isZero();
+    }
+
+    @Test
+    void cacheOfZeroBytesHoldsNothing() {
+        cache = new TieredCache(0, null);
+        putEntries(0, 1, 0);
+
+        assertThat(countEntries(0, 1, 0)).isZero();
+    }
+
+    @Test
+    void entriesThatAreReadSurviveAScanOfOtherKeys() {
+        putEntries(0, 100, ENTRY_BYTES);
+        for (int round = 1; round <= 10; round++) {
+            putEntries(round * ENTRY_COUNT, ENTRY_COUNT / 2, ENTRY_BYTES);
+
+            assertThat(countEntries(0, 100, ENTRY_BYTES)).isEqualTo(100);
+        }
+    }
+
+    @Test
+    void fullFileAdmitsOnlyEntriesThatWereRead() {
+        startHeavyLoad();
+        putEntries(2, 2 * ENTRY_COUNT, ENTRY_BYTES);
+
+        offerEntry(0, System.nanoTime(), false);
+        offerEntry(1, System.nanoTime(), true);
+
+        assertThat(countEntries(0, 1, ENTRY_BYTES)).isZero();
+        assertThat(countEntries(1, 1, ENTRY_BYTES)).isEqualTo(1);
     }
 
     @Test
@@ -68,7 +102,8 @@ class TieredCacheTest {
         startHeavyLoad();
         putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
 
-        assertThat(countEntries(0, ENTRY_COUNT, ENTRY_BYTES)).isEqualTo(ENTRY_COUNT);
+        // One index set in a million overflows, and the hash function is random.
+        assertThat(countEntries(0, ENTRY_COUNT, ENTRY_BYTES)).isGreaterThanOrEqualTo(ENTRY_COUNT - 10);
     }
 
     @Test
@@ -99,10 +134,8 @@ class TieredCacheTest {
     @Test
     void entryAboveTheMaximumAgeIsNotWritten() {
         startHeavyLoad();
-        var entry = new CacheEntry(
-                SOURCE_HASH, new byte[] {1}, new byte[] {2}, System.nanoTime() - FileCache.MAX_AGE_NANOS);
 
-        file.offerEntry(createKey(0), () -> entry);
+        offerEntry(0, System.nanoTime() - FileCache.MAX_AGE_NANOS, true);
 
         assertThat(path).isEmptyFile();
     }
@@ -147,7 +180,7 @@ class TieredCacheTest {
 
     private void startHeavyLoad() {
         for (int count = 0; count < FileCache.LOAD_WINDOW_SECONDS * FileCache.MIN_EVICTIONS_PER_SECOND; count++) {
-            file.offerEntry(createKey(0), () -> null);
+            offerEntry(0, 0, false);
         }
         file.endSecond(0);
         assertThat(path).exists();
@@ -155,14 +188,13 @@ class TieredCacheTest {
 
     private void putEntries(int firstIndex, int count, int length) {
         for (int index = firstIndex; index < firstIndex + count; index++) {
-            cache.putEntry(
-                    createKey(index),
-                    new CacheEntry(
-                            SOURCE_HASH,
-                            createBytes(~index, index % 8),
-                            createBytes(index, length),
-                            System.nanoTime()));
+            cache.putEntry(createKey(index), createEntry(index, length));
         }
+    }
+
+    private void offerEntry(int index, long createdNanos, boolean wasRead) {
+        byte[] encoded = EntryCodec.encodeEntry(createKey(index), createEntry(index, ENTRY_BYTES), createdNanos);
+        file.offerEntry(encoded, 0, encoded.length, wasRead);
     }
 
     /** Returns how many of the entries are cached, and checks their contents. */
@@ -181,7 +213,11 @@ class TieredCacheTest {
     }
 
     private static Hash createKey(int index) {
-        return new Hash(0, 0, 0, index);
+        return Hash.digest(Ints.toByteArray(index));
+    }
+
+    private static CacheEntry createEntry(int index, int length) {
+        return new CacheEntry(SOURCE_HASH, createBytes(~index, index % 8), createBytes(index, length));
     }
 
     private static byte[] createBytes(int index, int length) {
