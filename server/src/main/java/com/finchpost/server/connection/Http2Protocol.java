@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
@@ -187,8 +188,12 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
             if (!includeBody || response.getContentLength() == 0) {
                 return writeHeaders(response, true);
             }
-            writeHeaders(response, false);
-            return writeData(Unpooled.wrappedBuffer(response.getParts().toArray(byte[][]::new)), true);
+            ChannelPromise promise = context.newPromise();
+            var frames = new Http2ResponseFrames(
+                    Http2Protocol.this, stream, headerCache.convertHeaders(response), response, promise);
+            encoder().flowController().addFlowControlled(stream, frames);
+            requestFlush(context);
+            return promise;
         }
 
         @Override
