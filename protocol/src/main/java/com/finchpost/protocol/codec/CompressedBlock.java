@@ -32,7 +32,7 @@ public final class CompressedBlock {
 
     public static byte[] encode(byte[] content) {
         if (content.length >= MIN_COMPRESSIBLE_BYTES) {
-            byte[] frame = compressFrame(content);
+            byte[] frame = compressFrame(content, false);
             if (frame.length < content.length) {
                 return new ByteWriter(frame.length + 11)
                         .writeU8(ZSTD)
@@ -70,8 +70,8 @@ public final class CompressedBlock {
         };
     }
 
-    static byte[] compressFrame(byte[] content) {
-        int level = content.length < MIN_LEVEL_3_BYTES ? 1 : 3;
+    static byte[] compressFrame(byte[] content, boolean fast) {
+        int level = fast || content.length < MIN_LEVEL_3_BYTES ? 1 : 3;
         // zstd shrinks the window to the content, and emits a single segment when the window covers it.
         return COMPRESSORS.useContext(
                 content.length,

@@ -4,9 +4,11 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -81,6 +83,19 @@ public final class ProofCodec {
             leftChildren.push(Optional.of(node));
         }
         throw VerificationException.malformed("proof is deeper than " + MAX_DEPTH + " branches");
+    }
+
+    /** Returns the values in the output of {@link #encodeNodes}. */
+    public List<Bytes> decodeValues(byte[] encodedNodes) throws VerificationException {
+        ByteReader reader = new ByteReader(encodedNodes);
+        List<Bytes> values = new ArrayList<>();
+        while (reader.getRemaining() > 0) {
+            int tag = reader.readU8();
+            if (tag != BRANCH && readItem(reader, tag, 0) instanceof ProofNode.ValueLeaf leaf) {
+                values.add(leaf.value());
+            }
+        }
+        return values;
     }
 
     /** Starts a branch, which the encodings of its two children must follow. */

@@ -12,6 +12,7 @@ import com.finchpost.protocol.proof.ProofCodec;
 import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.RecordKey;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,15 @@ record BucketOutline(byte[] encoded) {
     /** Returns the hash of the subtree that holds exactly one partition's records. */
     Hash getSubtreeHash(int partitionIndex) {
         return Hash.read(encoded, findNodeOffset(partitionIndex));
+    }
+
+    /** Returns the encoded node of one partition. */
+    byte[] copyNode(int partitionIndex) {
+        int offset = findNodeOffset(partitionIndex);
+        int keyOffset = skipPrefixed(skipPrefixed(offset + Hash.BYTES));
+        int tagOffset = keyOffset + 1 + (encoded[keyOffset] & 0xFF);
+        int valueBytes = encoded[tagOffset] == 0 ? Hash.BYTES : 1 + (encoded[tagOffset + 1] & 0xFF);
+        return Arrays.copyOfRange(encoded, offset, tagOffset + 1 + valueBytes);
     }
 
     private int findNodeOffset(int partitionIndex) {
@@ -112,11 +122,11 @@ record BucketOutline(byte[] encoded) {
         return proof.fragment().embedBetween(writer.prefix, writer.output.toByteArray());
     }
 
-    private int getPartitionCount() {
+    int getPartitionCount() {
         return encoded[0];
     }
 
-    private Hash getPartitionHash(int partitionIndex) {
+    Hash getPartitionHash(int partitionIndex) {
         return Hash.read(encoded, 1 + partitionIndex * Hash.BYTES);
     }
 

@@ -24,10 +24,19 @@ final class OutlineBuilder {
 
     private final List<Hash> partitionHashes = new ArrayList<>();
 
-    private OutlineBuilder() {}
+    private final BucketOutline outdated;
+    private final List<Hash> outdatedSubtreeHashes = new ArrayList<>();
 
-    static BucketOutline buildOutline(TrieNode root) {
-        OutlineBuilder builder = new OutlineBuilder();
+    private OutlineBuilder(BucketOutline outdated) {
+        this.outdated = outdated;
+        for (int index = 0; index < outdated.getPartitionCount(); index++) {
+            outdatedSubtreeHashes.add(outdated.getSubtreeHash(index));
+        }
+    }
+
+    /** Copies the unchanged partitions from {@code outdated}, without reading their pages. */
+    static BucketOutline buildOutline(TrieNode root, BucketOutline outdated) {
+        OutlineBuilder builder = new OutlineBuilder(outdated);
         byte[] nodes = builder.encodeNode(root);
         if (nodes == null) {
             return BucketOutline.OVERSIZED;
@@ -40,6 +49,11 @@ final class OutlineBuilder {
 
     /** Returns null if the outline exceeds a limit. */
     private byte @Nullable [] encodeNode(TrieNode node) {
+        int outdatedIndex = outdatedSubtreeHashes.indexOf(node.hash());
+        if (outdatedIndex >= 0 && partitionHashes.size() < MAX_PARTITIONS) {
+            partitionHashes.add(outdated.getPartitionHash(outdatedIndex));
+            return outdated.copyNode(outdatedIndex);
+        }
         Hash partitionHash = TrieSearch.getLeaf(node, 0).key().partitionHash();
         int lastRank = node.leafCount() - 1;
         TrieLeaf lastLeaf = TrieSearch.getLeaf(node, lastRank);

@@ -2,6 +2,7 @@ package com.finchpost.replica.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.BlockFragment;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -9,22 +10,27 @@ import com.finchpost.protocol.proof.ProofCodec;
 import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.ProofNode.ValueLeaf;
 import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.SubtreeProof;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieProver;
+import com.google.common.base.Predicate;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Builds a {@link PartitionProof}. It first builds the proof with each value's hash as a placeholder, which shows whether
  * an outdated proof's fragment is still valid. Then no value is read or compressed, as after an edit to a score.
+ * Otherwise that fragment supplies the unchanged values, so a new review costs one read.
  */
 final class PartitionProver {
     /** A longer suffix is worth compressing with the fragment. */
@@ -36,7 +42,11 @@ final class PartitionProver {
     private PartitionProver() {}
 
     static PartitionProof provePartition(
-            StoreSnapshot snapshot, TrieNode subtree, Query query, @Nullable PartitionProof outdated) {
+            StoreSnapshot snapshot,
+            TrieNode subtree,
+            Query query,
+            @Nullable PartitionProof outdated,
+            Function<byte[], BlockFragment> compressor) {
         PartitionProver prover = new PartitionProver();
         SubtreeProof proof = TrieProver.proveSubtree(subtree, query.ranges(), prover::createPlaceholders);
         List<ProofNode> nodes = proof.root().listNodes();
@@ -47,8 +57,11 @@ final class PartitionProver {
         if (outdated != null && outdated.fragmentHash().equals(fragmentHash)) {
             fragment = outdated.fragment();
         } else {
+            if (outdated != null) {
+                prover.reuseValues(outdated.fragment(), codec);
+            }
             prover.readValues(snapshot);
-            fragment = BlockFragment.compress(codec.encodeNodes(prover.replacePlaceholders(fragmentNodes)));
+            fragment = compressor.apply(codec.encodeNodes(prover.replacePlaceholders(fragmentNodes)));
         }
         byte[] suffix =
                 codec.encodeNodes(prover.replacePlaceholders(nodes.subList(fragmentNodes.size(), nodes.size())));
@@ -74,8 +87,25 @@ final class PartitionProver {
         return nodes.size();
     }
 
+    private void reuseValues(BlockFragment outdated, ProofCodec codec) {
+        try {
+            codec.decodeValues(outdated.decompress())
+                    .forEach(value -> valuesByHash.put(TreeHashes.hashValue(value), value));
+        } catch (VerificationException e) {
+            throw new IllegalStateException("cached fragment is malformed", e);
+        }
+    }
+
+    /** Reads each range's result from its first missing value to its last. */
     private void readValues(StoreSnapshot snapshot) {
-        for (List<TrieLeaf> leaves : rangeResults) {
+        Predicate<TrieLeaf> isMissing = leaf -> !valuesByHash.containsKey(leaf.valueHash());
+        for (List<TrieLeaf> result : rangeResults) {
+            int start = Iterables.indexOf(result, isMissing);
+            if (start < 0) {
+                continue;
+            }
+            List<TrieLeaf> leaves =
+                    result.subList(start, result.size() - Iterables.indexOf(result.reversed(), isMissing));
             List<Bytes> values = snapshot.readAdjacentValues(TreeId.DATA, leaves);
             for (int index = 0; index < leaves.size(); index++) {
                 valuesByHash.put(leaves.get(index).valueHash(), values.get(index));

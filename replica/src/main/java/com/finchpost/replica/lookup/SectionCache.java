@@ -2,6 +2,7 @@ package com.finchpost.replica.lookup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.codec.BlockFragment;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
@@ -19,6 +20,7 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.RateLimiter;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,11 @@ final class SectionCache {
     private static final int PARTITION_PROOF = 1;
     private static final int OUTLINE = 2;
 
+    /** Above a mirror's share of the network's peak. Beyond this rate, CPU time is scarcer than the uplink. */
+    private static final int MAX_SLOW_COMPRESSIONS_PER_SECOND = 200;
+
     private final TieredCache entries;
+    private final RateLimiter slowCompressions = RateLimiter.create(MAX_SLOW_COMPRESSIONS_PER_SECOND);
 
     SectionCache(TieredCache entries) {
         this.entries = entries;
@@ -83,9 +89,17 @@ final class SectionCache {
         Hash key = computeKey(PARTITION_PROOF, query);
         CacheEntry outdated = entries.findEntry(key, _ -> true);
         PartitionProof proof = PartitionProver.provePartition(
-                snapshot, subtree, query, outdated == null ? null : PartitionProof.fromEntry(outdated));
+                snapshot,
+                subtree,
+                query,
+                outdated == null ? null : PartitionProof.fromEntry(outdated),
+                this::compressFragment);
         entries.putEntry(key, proof.toEntry(subtree.hash()));
         return outline.encodeSection(outline.findPartition(getPartitionHash(query)), proof);
+    }
+
+    private BlockFragment compressFragment(byte[] content) {
+        return BlockFragment.compress(content, !slowCompressions.tryAcquire());
     }
 
     private @Nullable List<byte[]> assembleSection(BucketOutline outline, Query query) {
@@ -109,7 +123,9 @@ final class SectionCache {
     private BucketOutline readOutline(BucketQuery bucket, Hash bucketHash, Supplier<TrieNode> trie) {
         BucketOutline outline = findOutline(bucket, bucketHash);
         if (outline == null) {
-            outline = OutlineBuilder.buildOutline(trie.get());
+            CacheEntry outdated = entries.findEntry(getOutlineKey(bucket), _ -> true);
+            outline = OutlineBuilder.buildOutline(
+                    trie.get(), outdated == null ? BucketOutline.OVERSIZED : new BucketOutline(outdated.body()));
             entries.putEntry(getOutlineKey(bucket), new CacheEntry(bucketHash, outline.encoded()));
         }
         return outline;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.BlockFragment;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
@@ -83,6 +84,23 @@ class SectionCacheTest extends OriginTestBase {
     }
 
     @Test
+    void valuesOfAnOutdatedFragmentAreNotReadAgain() throws VerificationException {
+        origin.sealVersion(List.of(createPut(0, 1, "removed ".repeat(200))));
+        PartitionProof outdated = proveAfterEdit(createPut(0, 2, "retained ".repeat(200)), null);
+        PartitionProof expected =
+                proveAfterEdit(new Mutation.Delete(createPut(0, 1, "").key()), null);
+        try (StoreSnapshot withValue = origin.getStore().openSnapshot()) {
+            origin.sealVersion(List.of(new Mutation.DeletePartition(createPartition(0))));
+            try (StoreSnapshot withoutValue = origin.getStore().openSnapshot()) {
+                PartitionProof actual = provePartition(withValue, withoutValue, outdated);
+
+                assertThat(actual.fragment().encoded())
+                        .isEqualTo(expected.fragment().encoded());
+            }
+        }
+    }
+
+    @Test
     void partitionTooDeepForAnOutlineIsServed() throws VerificationException {
         origin.sealVersion(IntStream.range(0, 255 * Byte.SIZE)
                 .mapToObj(bit -> {
@@ -100,9 +118,18 @@ class SectionCacheTest extends OriginTestBase {
             throws VerificationException {
         origin.sealVersion(List.of(edit));
         try (StoreSnapshot snapshot = origin.getStore().openSnapshot()) {
-            return PartitionProver.provePartition(
-                    snapshot, requireNonNull(snapshot.getTrie(TreeId.DATA, 0)), createFullQuery(0), outdated);
+            return provePartition(snapshot, snapshot, outdated);
         }
+    }
+
+    private static PartitionProof provePartition(
+            StoreSnapshot trieSource, StoreSnapshot valueSource, @Nullable PartitionProof outdated) {
+        return PartitionProver.provePartition(
+                valueSource,
+                requireNonNull(trieSource.getTrie(TreeId.DATA, 0)),
+                createFullQuery(0),
+                outdated,
+                content -> BlockFragment.compress(content, true));
     }
 
     /** Checks the section of {@code query} at the latest version, and returns whether it was cached. */

@@ -96,6 +96,11 @@ public final class EngineSnapshot implements AutoCloseable {
 
     /** Returns up to {@code count} consecutive values of one partition, starting at {@code firstKey}. */
     public Queue<byte[]> readAdjacentValues(byte[] firstKey, int count) {
+        if (count == 1) {
+            // A point read stops at the first level that has the key, where a seek opens all of them.
+            byte[] value = get(Column.VALUES, firstKey);
+            return new ArrayDeque<>(value == null ? List.of() : List.of(value));
+        }
         prepareIteration();
         return engine.call(database -> {
             Queue<byte[]> values = new ArrayDeque<>(count);
@@ -110,6 +115,14 @@ public final class EngineSnapshot implements AutoCloseable {
             }
             return values;
         });
+    }
+
+    /** Returns the uncompressed size of the values in the current table files, with overwritten ones that remain. */
+    public long estimateValueBytes() {
+        checkOpen();
+        return engine.call(database -> Long.parseLong(
+                database.getMapProperty(engine.getHandle(Column.VALUES), "rocksdb.aggregated-table-properties")
+                        .getOrDefault("raw_value_size", "0")));
     }
 
     /** Visits the entries from {@code fromKey} up to, but excluding, {@code toKey} while the visitor returns true. */
