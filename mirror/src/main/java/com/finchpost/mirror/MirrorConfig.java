@@ -83,7 +83,7 @@ public record MirrorConfig(
         this.mirrors = mirrors == null ? List.of() : List.copyOf(mirrors);
         this.server = server;
         this.diskQuotaBytes = diskQuotaBytes;
-        this.cacheBytes = requireNonNullElse(cacheBytes, 96L * 1024 * 1024);
+        this.cacheBytes = requireNonNullElse(cacheBytes, 80L * 1024 * 1024);
         this.diskCacheBytes = diskCacheBytes;
         this.caCertificate = caCertificate;
         this.allowPrivateAddresses = requireNonNullElse(allowPrivateAddresses, false);

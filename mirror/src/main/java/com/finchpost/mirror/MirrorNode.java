@@ -82,7 +82,7 @@ public final class MirrorNode implements AutoCloseable {
         FileCache fileCache = resources.register(FileCache.start(
                 config.resolvePath(FileCacheBudget.FILE_NAME),
                 () -> FileCacheBudget.computeBytes(
-                        repair.getDiskUsageBytes(), config.diskCacheBytes(), config.createDiskQuota()),
+                        replica, repair.getDiskUsageBytes(), config.diskCacheBytes(), config.createDiskQuota()),
                 runtime));
         var timeRelay = new TimeRelay(peers, holders, replica, transport, runtime, server.getMetrics());
         long clockCheckMillis = ProvenClock.CHECK_INTERVAL.toMillis();

@@ -15,14 +15,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FileCacheBudgetTest {
     @ParameterizedTest
     @CsvSource(textBlock = """
-            1000,           ,     , 200
-            50000000000,    ,     , 1073741824
-            1000,          0,     , 0
-            1000,        900,     , 900
-            1000,        900, 2000, 400
-            1000,           , 1200, 0
+            1500,        1000,    ,     , 170
+            1500,        1200,    ,     , 0
+            50000000000, 1000,    ,     , 1073741824
+            1500,        1000,   0,     , 0
+            1500,        1000, 900,     , 900
+            1500,        1000, 900, 2000, 400
+            1500,        1000,    , 1200, 0
             """)
     void budgetFollowsTheStoreOrTheSettingWithinTheQuota(
+            long valueBytes,
             long storeBytes,
             @Nullable Long configuredBytes,
             @Nullable Long quotaBytes,
@@ -36,7 +38,7 @@ class FileCacheBudgetTest {
         }
         DiskQuota quota = quotaBytes == null ? null : new DiskQuota(directory, quotaBytes);
 
-        assertThat(FileCacheBudget.computeBytes(storeBytes, configuredBytes, quota))
+        assertThat(FileCacheBudget.computeBytes(valueBytes, storeBytes, configuredBytes, quota))
                 .isEqualTo(expectedBytes);
     }
 }

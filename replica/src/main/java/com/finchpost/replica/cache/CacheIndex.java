@@ -34,8 +34,8 @@ final class CacheIndex {
     /** About the smallest entry, a forwarded score. */
     private static final int STORAGE_BYTES_PER_SLOT = 384;
 
-    /** Limits the table to 16 MiB. */
-    private static final int MAX_SET_COUNT = 1 << 18;
+    /** Limits the table to 4 MiB. */
+    private static final int MAX_SET_COUNT = 1 << 16;
 
     /** Secret, so that a client cannot choose queries that displace a popular one. */
     private static final long MULTIPLIER = new SecureRandom().nextLong() | 1;

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.server.NodeRuntime;
+import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.Closeable;
 import java.io.IOException;
@@ -39,8 +40,8 @@ public final class FileCache implements Closeable {
     private static final int MAX_PENDING_BYTES = 2 << 20;
     private static final long MIN_FILE_BYTES = 1L << 20;
 
-    /** The file is replaced when its budget changes by more than this factor. */
-    private static final double BUDGET_TOLERANCE = 1.25;
+    /** The index is sized for this multiple of the first budget. The file is replaced when the budget exceeds that. */
+    private static final int MAX_GROWTH_FACTOR = 4;
 
     private final Path path;
     private final LongSupplier budgetBytes;
@@ -53,7 +54,7 @@ public final class FileCache implements Closeable {
     /** Cancelled by {@link #close}. */
     private volatile Future<?> timer = new CompletableFuture<>();
 
-    private record CacheFile(FileStorage storage, LogCache entries, long maxBytes, long createdNanos) {}
+    private record CacheFile(FileStorage storage, LogCache entries, long capacityBytes, long createdNanos) {}
 
     FileCache(Path path, LongSupplier budgetBytes, Executor diskExecutor) throws IOException {
         this.path = path;
@@ -80,7 +81,7 @@ public final class FileCache implements Closeable {
         }
     }
 
-    /** Creates or deletes the file as the load, its age and its budget require. */
+    /** Creates, resizes or deletes the file as the load, its age and its budget require. */
     private synchronized void updateFile(long nowNanos) {
         if (timer.isCancelled()) {
             return;
@@ -90,14 +91,18 @@ public final class FileCache implements Closeable {
             CacheFile current = file;
             if (current != null
                     && (nowNanos - current.createdNanos() >= MAX_AGE_NANOS
-                            || maxBytes > BUDGET_TOLERANCE * current.maxBytes()
-                            || current.maxBytes() > BUDGET_TOLERANCE * maxBytes)) {
+                            || maxBytes > current.capacityBytes()
+                            || maxBytes < MIN_FILE_BYTES)) {
                 deleteFile();
+                current = null;
             }
-            if (file == null && writing && maxBytes >= MIN_FILE_BYTES) {
-                FileStorage storage = new FileStorage(path);
-                LogCache entries = new LogCache(storage, SegmentLayout.ofCapacity(maxBytes), (_, _, _, _) -> {});
-                file = new CacheFile(storage, entries, maxBytes, nowNanos);
+            if (current == null && writing && maxBytes >= MIN_FILE_BYTES) {
+                current = createFile(LongMath.saturatedMultiply(MAX_GROWTH_FACTOR, maxBytes), nowNanos);
+            }
+            if (current != null) {
+                long usedBytes = current.entries().limitStorage(maxBytes);
+                file = current;
+                current.storage().truncateFile(usedBytes);
             }
         } catch (IOException e) {
             LOG.warn("Cannot replace the cache file {}: {}", path, e.toString());
@@ -146,6 +151,12 @@ public final class FileCache implements Closeable {
     public synchronized void close() throws IOException {
         timer.cancel(false);
         deleteFile();
+    }
+
+    private CacheFile createFile(long capacityBytes, long nowNanos) throws IOException {
+        FileStorage storage = new FileStorage(path);
+        LogCache entries = new LogCache(storage, SegmentLayout.ofCapacity(capacityBytes), (_, _, _, _) -> {});
+        return new CacheFile(storage, entries, capacityBytes, nowNanos);
     }
 
     private void deleteFile() throws IOException {

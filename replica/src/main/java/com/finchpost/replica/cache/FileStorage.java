@@ -103,6 +103,10 @@ final class FileStorage implements SegmentStorage, Closeable {
         }
     }
 
+    void truncateFile(long length) throws IOException {
+        channel.truncate(length);
+    }
+
     /** Deletes the file. Call it once. */
     @Override
     public void close() throws IOException {

@@ -2,6 +2,7 @@ package com.finchpost.replica.cache;
 
 import com.finchpost.protocol.codec.Hash;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class LogCache {
 
     // Guarded by this.
     private final int[] usedBytesBySegment;
+    private int segmentCount;
     private int currentSegment;
     private byte[] compactionBuffer = {};
 
@@ -38,7 +40,8 @@ final class LogCache {
         this.layout = layout;
         this.listener = listener;
         index = new CacheIndex(layout.getCapacityBytes());
-        usedBytesBySegment = new int[layout.segmentCount()];
+        segmentCount = layout.segmentCount();
+        usedBytesBySegment = new int[segmentCount];
     }
 
     /** Returns the entry of {@code key} if it is intact and {@code filter} accepts its source hash. Does not block. */
@@ -53,13 +56,13 @@ final class LogCache {
 
     /** Replaces the entry with the same key, unless {@code encoded} exceeds a segment. Blocks if the storage does. */
     synchronized void appendEntry(byte[] encoded, boolean wasRead) {
-        if (encoded.length > layout.segmentBytes()) {
+        if (encoded.length > layout.segmentBytes() || segmentCount == 0) {
             return;
         }
         for (int count = 1; usedBytesBySegment[currentSegment] + encoded.length > layout.segmentBytes(); count++) {
-            currentSegment = (currentSegment + 1) % layout.segmentCount();
-            if (usedBytesBySegment[currentSegment] > 0) {
-                full = true;
+            currentSegment = (currentSegment + 1) % segmentCount;
+            full = usedBytesBySegment[currentSegment] > 0;
+            if (full) {
                 compactSegment(count < MAX_COMPACTIONS_PER_APPEND);
             }
         }
@@ -77,7 +80,16 @@ final class LogCache {
         return index.removeLocation(key);
     }
 
-    /** Returns whether the log has wrapped, so that appending evicts entries. */
+    /** Uses only the start of the storage from now on, and returns its used size. The caller discards the rest. */
+    synchronized long limitStorage(long maxBytes) {
+        segmentCount = (int) Math.min(maxBytes / layout.segmentBytes(), layout.segmentCount());
+        Arrays.fill(usedBytesBySegment, segmentCount, usedBytesBySegment.length, 0);
+        currentSegment = currentSegment < segmentCount ? currentSegment : 0;
+        storageBytes = Math.min(storageBytes, (long) segmentCount * layout.segmentBytes());
+        return storageBytes;
+    }
+
+    /** Returns whether the log is reusing segments, so that appending evicts entries. */
     boolean isFull() {
         return full;
     }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,25 @@ class TieredCacheTest {
         offerEntry(0, System.nanoTime() - FileCache.MAX_AGE_NANOS, true);
 
         assertThat(path).isEmptyFile();
+    }
+
+    @Test
+    void fileShrinksAndGrowsWithItsBudget() throws IOException {
+        startHeavyLoad();
+        putEntries(0, 2 * ENTRY_COUNT, ENTRY_BYTES);
+
+        budgetBytes = TIER_BYTES / 2;
+        file.endSecond(0);
+
+        assertThat(Files.size(path)).isBetween(TIER_BYTES / 4, budgetBytes);
+        assertThat(countEntries(0, 2 * ENTRY_COUNT, ENTRY_BYTES))
+                .isBetween(TIER_BYTES * 5 / 4 / ENTRY_BYTES, TIER_BYTES * 3 / 2 / ENTRY_BYTES);
+
+        budgetBytes = 2 * TIER_BYTES;
+        file.endSecond(0);
+        IntStream.range(0, 3 * ENTRY_COUNT).forEach(index -> offerEntry(index, System.nanoTime(), true));
+
+        assertThat(Files.size(path)).isBetween(TIER_BYTES * 3 / 2, budgetBytes);
     }
 
     @Test
