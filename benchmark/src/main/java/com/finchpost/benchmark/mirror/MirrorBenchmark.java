@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.benchmark.mirror.ClosedLoopLoad.Concurrency;
 import com.finchpost.benchmark.mirror.ClosedLoopLoad.Totals;
+import com.finchpost.files.DiskUsage;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
@@ -29,7 +30,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -86,6 +89,9 @@ public final class MirrorBenchmark {
 
     /** Resident memory without the page cache, also sampled at the end of each run. */
     private double maxAnonymousMebibytes;
+
+    /** The mirror's disk bytes at the end of each run, by the number of edits until then. */
+    private final NavigableMap<Integer, Double> diskBytesByEditCount = new TreeMap<>();
 
     private MirrorBenchmark(
             Settings settings,
@@ -155,23 +161,19 @@ public final class MirrorBenchmark {
                 allServers = List.of(mirror, peerServers.startNginx(), peerServers.startNetty());
             }
             figures.putCount("records", settings.dataset().recordCount());
-            measureAnswerSizes();
-            ClusterNode origin = cluster.getOrigins().getFirst();
             long startNanos = System.nanoTime();
-            Map<String, Double> metricsBefore = fetchMetrics(origin);
+            double editCountBefore = fetchEditCount();
             for (Workload workload : settings.workloads()) {
                 measureWorkload(workload, workload.hasPeers ? allServers : List.of(mirror));
             }
-            double editCount =
-                    computeIncrease(metricsBefore, fetchMetrics(origin), "finchpost_origin_transactions_total");
-            return figures.putRounded("edits_per_s", editCount * 1e9 / (System.nanoTime() - startNanos))
-                    .putRounded("max_root_age_s", maxRootAgeSeconds)
+            double editCount = fetchEditCount() - editCountBefore;
+            figures.putRounded("edits_per_s", editCount * 1e9 / (System.nanoTime() - startNanos));
+            // Last, because a saturated mirror compresses less.
+            measureAnswerSizes();
+            reportDiskUsage();
+            return figures.putRounded("max_root_age_s", maxRootAgeSeconds)
                     .putRounded("peak_rss_mib", mirror.readMebibytes("VmHWM"))
                     .putRounded("anonymous_rss_mib", maxAnonymousMebibytes)
-                    .putRounded(
-                            "disk_mib",
-                            fetchMetrics(mirrorNode).getOrDefault("finchpost_mirror_disk_bytes", Double.NaN)
-                                    / (1 << 20))
                     .putCount("verified_answers", verifier.getVerifiedCount());
         } finally {
             edits.cancel(true);
@@ -193,6 +195,20 @@ public final class MirrorBenchmark {
                 queryCount,
                 UNLIMITED);
         checkState(totals.answerCount() == queryCount, "the mirror shed %s lookups", totals.shedCount());
+    }
+
+    /** Adds the highest samples. */
+    private void reportDiskUsage() {
+        figures.putRounded("disk_mib", Collections.max(diskBytesByEditCount.values()) / (1 << 20));
+        if (settings.coverage() == 1) {
+            long[] valueBytes = ValueBytes.countBytesAfterEdits(settings.dataset(), diskBytesByEditCount.lastKey());
+            figures.putRounded(
+                    "disk_vs_raw",
+                    diskBytesByEditCount.entrySet().stream()
+                            .mapToDouble(sample -> sample.getValue() / valueBytes[sample.getKey()])
+                            .max()
+                            .orElseThrow());
+        }
     }
 
     private void measureAnswerSizes() {
@@ -270,10 +286,7 @@ public final class MirrorBenchmark {
         Totals totals = runWorkload(workload, server, settings.runDuration());
         double kernelMicros = server.readKernelTime().minus(kernelBefore).toNanos() / 1e3;
         double cpuSeconds = server.readCpuTime().minus(cpuBefore).toNanos() / 1e9;
-        maxRootAgeSeconds = Math.max(
-                maxRootAgeSeconds,
-                fetchMetrics(mirrorNode).getOrDefault("finchpost_mirror_root_age_seconds", Double.NaN));
-        maxAnonymousMebibytes = Math.max(maxAnonymousMebibytes, mirror.readMebibytes("RssAnon"));
+        sampleMirrorState();
         core.unpinProcess(server.process());
         Run run = new Run(
                 totals.answerCount() / totals.seconds(),
@@ -283,6 +296,20 @@ public final class MirrorBenchmark {
         progress.accept("%s %s: %.0f lookups/s, core %.0f%% busy"
                 .formatted(workload, server.name(), run.lookupsPerSecond(), 100 * run.cpuUtilization()));
         return run;
+    }
+
+    private void sampleMirrorState() throws IOException {
+        Map<String, Double> metrics = fetchMetrics(mirrorNode);
+        maxRootAgeSeconds =
+                Math.max(maxRootAgeSeconds, metrics.getOrDefault("finchpost_mirror_root_age_seconds", Double.NaN));
+        maxAnonymousMebibytes = Math.max(maxAnonymousMebibytes, mirror.readMebibytes("RssAnon"));
+        diskBytesByEditCount.put((int) fetchEditCount(), (double) DiskUsage.measureBytes(
+                cluster.getNodeDirectory(mirrorNode.id()).getPath().resolve("data")));
+    }
+
+    private double fetchEditCount() {
+        return computeIncrease(
+                Map.of(), fetchMetrics(cluster.getOrigins().getFirst()), "finchpost_origin_transactions_total");
     }
 
     @CanIgnoreReturnValue

@@ -64,7 +64,7 @@ public final class ShardBenchmark {
                 .toList();
         checkState(!ranks.isEmpty(), "%s has no ready shard with records", mirrorId);
         long valueBytes = ranks.parallelStream()
-                .mapToLong(rank -> countValueBytes(dataset, rank))
+                .mapToLong(rank -> ValueBytes.countImportedBytes(dataset, rank))
                 .sum();
 
         try (EventLoops eventLoops = EventLoops.create(CLIENT_THREAD_COUNT)) {
@@ -132,13 +132,5 @@ public final class ShardBenchmark {
 
     private static Hash hashCompany(Dataset dataset, int rank) {
         return RecordKey.hashPartition(dataset.getCompany(rank));
-    }
-
-    /** Generated values are ASCII, so characters are bytes. */
-    private static long countValueBytes(Dataset dataset, int rank) {
-        return dataset.getScore(rank).length()
-                + IntStream.range(0, dataset.getReviewCount(rank))
-                        .mapToLong(index -> dataset.getReview(rank, index).length())
-                        .sum();
     }
 }
