@@ -14,10 +14,8 @@ more space before it frees any. A mirror near its quota could therefore exceed i
 | Reserve space before each commit | Chosen |
 
 `SpaceReservations` admits a commit if these fit in the quota: all files, three copies of the commit, two of the memtables, level 0
-with the base level, and 16 table files per background job. The last term follows from how RocksDB limits compactions; the file
-system does not enforce it. Table files are 1/512 of a quota below 8 GiB, which keeps that term at 6%. `DiskQuotaTest` once
-measured 1.8% above the quota on a busy machine. We suspect compaction inputs that awaited deletion, and now reserve one
-more job's share, 9% in all. The cause is not confirmed.
+with the base level, and 16 table files per background job and for one more. Table files are 1/512 of a quota below 8 GiB, which
+keeps that term at 9%.
 
 Clearing buckets and directory changes are never refused. Otherwise a mirror above its quota could neither learn its shards nor
 drop one.
@@ -38,3 +36,28 @@ The first case was expected to break 0.1.0, and did not: its large fixed reserve
 
 In the second case the mirror dropped only one shard a minute, and after four minutes 2 of its 12 remaining shards were ready. It
 forwarded the others, and logged each refused write. The effect of smaller table files on a mirror's CPU time was not measured.
+
+## A fixed reserve does not bound compaction
+
+`DiskQuotaTest` once measured 1.8% above the quota, and 0.2.0 answered by raising the reserve from 6% to 9%. Sampling RocksDB's
+properties every millisecond under that test's workload (40 MB quota, purges without pause, four processors, busy machine) showed two
+causes, neither of which has a bound:
+
+| Cause | Evidence with 0.2.0 |
+|---|---|
+| A running compaction, flush or iterator references a whole version of the file set, so files that other compactions replace meanwhile stay on disk | Such files reached 16 to 27% of the quota in ten runs. The peak stayed below 92% only because the store was not full then |
+| The purge after a drop starts at once, while the replica's 32 snapshots still hold the shard. The compaction with the range tombstone then copies all of it | With one snapshot held for 3 s, peaks of 90, **110 and 119%**. The test had no snapshot |
+
+| Option | Result |
+|---|---|
+| Raise the reserve again | Either cause can reach the size of the store |
+| Select every compaction in Java | Not built: it would replace RocksDB's level management |
+| Block in a compaction listener | Not built: a blocked compaction itself references the replaced files |
+| `SstFileManager` for compactions only, beside the write reservations | Chosen. Peaks of 88 to 89% in the three runs with a snapshot |
+
+`CompactionLimit` sets RocksDB's maximum out of reach and moves the "compaction buffer" instead, so no flush can fail. The objection in
+the first table remains true: RocksDB refuses the compaction that erases a shard. `IncrementalPurge` runs a refused key range
+without the limit, but exclusively, and only when no replaced file remains and no snapshot precedes the deletion. That step relies on
+the reserve. The three runs took 19 to 31 s instead of 12 to 15 s; a refusal pauses compaction for a second.
+
+`QuotaPolicy` now subtracts other files from the quota, and drops all displaced shards in one step.

@@ -300,6 +300,9 @@ public final class RepairService implements AutoCloseable {
                 } catch (StoreCorruptionException e) {
                     LOG.warn("Store is corrupt: {}", e.getMessage());
                     opened.reportStoreFailure();
+                } catch (DiskQuota.ExceededException e) {
+                    LOG.warn("Repair waits for disk space: {}", e.getMessage());
+                    delay = FAILURE_INTERVAL;
                 } catch (RuntimeException e) {
                     LOG.warn("Repair failed and will be retried in {} s", FAILURE_INTERVAL.toSeconds(), e);
                     opened.reportStoreFailure();

@@ -18,6 +18,7 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +52,7 @@ final class StoreWriter implements AutoCloseable {
 
     private final Replica replica;
     private final MerkleStore store;
+    private final RateLimiter failureLogLimiter = RateLimiter.create(1.0 / 60);
 
     /** The applied versions since the last resynchronisation, oldest first. Replaced under the lock. */
     private volatile List<AppliedVersion> history = List.of();
@@ -246,7 +248,9 @@ final class StoreWriter implements AutoCloseable {
                 });
             }
         } catch (StoreException e) {
-            LOG.error("Cannot store version {}: {}", header.version(), e.getMessage());
+            if (failureLogLimiter.tryAcquire()) {
+                LOG.error("Cannot store version {} (logged once a minute): {}", header.version(), e.getMessage());
+            }
             reportStoreFailure();
         }
     }
