@@ -50,7 +50,7 @@ final class AvailabilityCheck {
             findings.addChecks(1);
             findings.recordMaximum("ms, the slowest answered lookup", (lookup.end() - lookup.start()) / 1000);
         }
-        history.listEvents(Event.FailedLookup.class).forEach(lookup -> judgeFailure(lookup, findings));
+        history.listEvents(Event.FailedLookup.class).forEach(lookup -> checkFailure(lookup, findings));
         for (Event.Expectation expectation : history.listEvents(Event.Expectation.class)) {
             if (expectation.failure() == null) {
                 findings.addCount("expectations met: " + expectation.name(), 1);
@@ -65,7 +65,7 @@ final class AvailabilityCheck {
         return findings;
     }
 
-    private void judgeFailure(Event.FailedLookup lookup, Findings findings) {
+    private void checkFailure(Event.FailedLookup lookup, Findings findings) {
         if (lookup.sources().isEmpty()) {
             findings.addCount("failed lookups of clients confined to one untrusted mirror", 1);
             return;

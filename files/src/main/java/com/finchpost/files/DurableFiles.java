@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.stream.Stream;
 
 /** File operations that survive a crash or power loss once they return. */
 public final class DurableFiles {
@@ -30,6 +31,15 @@ public final class DurableFiles {
     public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
+        }
+    }
+
+    /** Calls fsync on {@code root} and on everything under it. */
+    public static void syncTree(Path root) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            for (Path path : paths.toList()) {
+                syncPath(path);
+            }
         }
     }
 

@@ -48,11 +48,7 @@ class DirectoryTest {
     void auditsFollowAMirrorThroughOutageForgeryAndReinstatement() throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 1);
                 HttpServer mirror = startMirror(cluster)) {
-            HttpResponse response = sendStatement(
-                    cluster,
-                    createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1),
-                    mirrorKey,
-                    createInvitation(cluster, 1));
+            HttpResponse response = enrolMirror(cluster, mirror);
             DirectoryEntry entry = Json.decode(response.body(), DirectoryEntry.class);
             assertThat(entry.status()).isEqualTo(Status.OFFLINE);
             assertThat(entry.shards()).hasSize(entry.shardCount());
@@ -142,11 +138,7 @@ class DirectoryTest {
         try (OriginCluster cluster =
                         OriginCluster.start(directory, OriginCluster.createSpec(1, OriginCluster.SETTINGS, false));
                 HttpServer mirror = startMirror(cluster)) {
-            HttpResponse response = sendStatement(
-                    cluster,
-                    createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1),
-                    mirrorKey,
-                    createInvitation(cluster, 1));
+            HttpResponse response = enrolMirror(cluster, mirror);
             assertThat(response.getBodyText()).contains("names a private address");
             assertThat(cluster.admin.fetchOverview().mirrors()).isEmpty();
         }
@@ -204,5 +196,13 @@ class DirectoryTest {
         return answer.verifyProof(TreeId.DIRECTORY, query).getFirst().records().stream()
                 .map(leaf -> DirectoryEntry.decode(leaf.value()))
                 .toList();
+    }
+
+    private HttpResponse enrolMirror(OriginCluster cluster, HttpServer mirror) throws Exception {
+        return sendStatement(
+                cluster,
+                createStatement(mirrorKey, "mirror", mirror.getLocalUrl(), "europe", 1),
+                mirrorKey,
+                createInvitation(cluster, 1));
     }
 }

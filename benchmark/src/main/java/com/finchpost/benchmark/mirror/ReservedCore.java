@@ -2,11 +2,10 @@ package com.finchpost.benchmark.mirror;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.finchpost.harness.cluster.Polling;
+import com.finchpost.harness.cluster.ProcessAffinity;
 import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.time.Duration;
 
 /** Keeps this process, and those that it starts later, off one CPU, on which one server at a time is measured. */
 final class ReservedCore implements Closeable {
@@ -14,10 +13,7 @@ final class ReservedCore implements Closeable {
     private final BigInteger reservedMask;
 
     ReservedCore() throws IOException {
-        allowedMask = new BigInteger(
-                MeasuredServer.readStatusField(ProcessHandle.current(), "Cpus_allowed")
-                        .replace(",", ""),
-                16);
+        allowedMask = ProcessAffinity.readOwnMask();
         checkState(allowedMask.bitCount() >= 2, "the benchmark needs at least 2 CPUs");
         reservedMask = BigInteger.ONE.shiftLeft(allowedMask.bitLength() - 1);
         unpinProcess(ProcessHandle.current());
@@ -25,27 +21,15 @@ final class ReservedCore implements Closeable {
 
     /** Moves all threads of {@code process} to the reserved CPU: I/O, storage, compaction, GC and JIT. */
     void pinProcess(ProcessHandle process) throws IOException {
-        setAffinity(process, reservedMask);
+        ProcessAffinity.setMask(process, reservedMask);
     }
 
     void unpinProcess(ProcessHandle process) throws IOException {
-        setAffinity(process, allowedMask.andNot(reservedMask));
+        ProcessAffinity.setMask(process, allowedMask.andNot(reservedMask));
     }
 
     @Override
     public void close() throws IOException {
-        setAffinity(ProcessHandle.current(), allowedMask);
-    }
-
-    /** Repeats taskset, which fails if a thread exits while it runs. */
-    private static void setAffinity(ProcessHandle process, BigInteger mask) throws IOException {
-        ProcessBuilder taskset = new ProcessBuilder(
-                        "taskset", "--all-tasks", "--pid", mask.toString(16), Long.toString(process.pid()))
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD);
-        Polling.waitUntil(
-                taskset.command() + " to succeed",
-                Duration.ofSeconds(10),
-                () -> taskset.start().onExit().join().exitValue() == 0);
+        ProcessAffinity.setMask(ProcessHandle.current(), allowedMask);
     }
 }

@@ -1,10 +1,12 @@
 package com.finchpost.benchmark.network;
 
+import com.finchpost.harness.cluster.ProcessAffinity;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadCounter;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadSchedule;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -14,9 +16,6 @@ import java.util.concurrent.FutureTask;
  * It shows how far clients amplify an overload, and whether the fleet recovers.
  */
 public final class OverloadBenchmark {
-    /** The kernel ignores the processors in this list that the machine lacks. */
-    private static final String ALL_PROCESSORS = "0-1023";
-
     private OverloadBenchmark() {}
 
     public static BenchmarkResult run(FleetSettings settings)
@@ -26,12 +25,13 @@ public final class OverloadBenchmark {
                     .flatMap(mirror -> fleet.cluster.findProcess(mirror.id()).stream())
                     .distinct()
                     .toList();
+            BigInteger allowedMask = ProcessAffinity.readOwnMask();
             LoadSchedule schedule = settings.startSchedule();
             FutureTask<Boolean> faults = new FutureTask<>(() -> {
                 schedule.waitForMeasuredShare(0.25);
-                setProcessors(processes, "0");
+                setProcessors(processes, BigInteger.ONE.shiftLeft(allowedMask.getLowestSetBit()));
                 schedule.waitForMeasuredShare(0.75);
-                setProcessors(processes, ALL_PROCESSORS);
+                setProcessors(processes, allowedMask);
                 return true;
             });
             Thread.startVirtualThread(faults);
@@ -45,18 +45,9 @@ public final class OverloadBenchmark {
         }
     }
 
-    private static void setProcessors(List<ProcessHandle> processes, String processorList)
-            throws IOException, InterruptedException {
+    private static void setProcessors(List<ProcessHandle> processes, BigInteger mask) throws IOException {
         for (ProcessHandle process : processes) {
-            String pid = Long.toString(process.pid());
-            int exitCode = new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", processorList, pid)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .redirectError(ProcessBuilder.Redirect.INHERIT)
-                    .start()
-                    .waitFor();
-            if (exitCode != 0) {
-                throw new IOException("taskset exited with code " + exitCode + " for process " + pid);
-            }
+            ProcessAffinity.setMask(process, mask);
         }
     }
 }

@@ -50,7 +50,7 @@ import java.util.stream.IntStream;
 
 /**
  * On top of the reference faults, a fifth of the fleet misses a day of edits and then returns at once, under load. The
- * day is scaled to the dataset: 300 edits a second are 43% of 60M records. Meanwhile a dishonest twin keeps serving the
+ * day is scaled to the dataset: 300 edits a second are 43% of 60M records. Meanwhile a frozen mirror keeps serving the
  * version from before the outage.
  */
 public final class RepairBenchmark {
@@ -73,7 +73,7 @@ public final class RepairBenchmark {
         this.probe = fleet.cluster.getProbe();
     }
 
-    /** {@code offlineSeconds} is the real duration of the outage. The twin is tested last, if its root has expired. */
+    /** {@code offlineSeconds} is the real duration of the outage. The frozen mirror is tested last, if its root has expired. */
     public static BenchmarkResult run(FleetSettings settings, int offlineSeconds)
             throws IOException, InterruptedException, ExecutionException {
         checkArgument(offlineSeconds >= 1, "offline time is %s s; expected at least 1", offlineSeconds);
@@ -92,9 +92,9 @@ public final class RepairBenchmark {
         double seedingBytes =
                 honest.stream().mapToDouble(this::readTransferredBytes).sum();
 
-        ClusterNode twin = honest.getLast();
+        ClusterNode frozenMirror = honest.getLast();
         List<ClusterNode> returning = honest.subList(0, (int) (RETURNING_SHARE * settings.mirrorCount()));
-        fleet.cluster.setBehavior(List.of(twin.id()), Behavior.FREEZE);
+        fleet.cluster.setBehavior(List.of(frozenMirror.id()), Behavior.FREEZE);
         long frozenNanos = System.nanoTime();
         fleet.cluster.killNodes(ClusterNode.listIds(returning));
         long warmupEditCount = (long) settings.warmupSeconds() * settings.editsPerSecond();
@@ -138,10 +138,10 @@ public final class RepairBenchmark {
                 .putRounded("origin_repair_share", (readOriginBytes() - originBytesBefore) / transferredBytes)
                 .putRounded("origin_seeding_share", seedingOriginBytes / seedingBytes);
         if (NANOSECONDS.toMillis(System.nanoTime() - frozenNanos) > Limits.MAX_ROOT_AGE_MILLIS) {
-            figures.putCount("twin_rejections", countTwinRejections(twin, Duration.ZERO, minFreshVersion))
+            figures.putCount("twin_rejections", countStaleRejections(frozenMirror, Duration.ZERO, minFreshVersion))
                     .putCount(
                             "twin_rejections_slow_clock",
-                            countTwinRejections(twin, Duration.ofDays(1), minFreshVersion));
+                            countStaleRejections(frozenMirror, Duration.ofDays(1), minFreshVersion));
         }
         figures.putCount("old_answers", oldAnswerCount.sum());
         return new BenchmarkResult(figures, report.listTimeline(), report.countWrongAnswers() + oldAnswerCount.sum());
@@ -193,8 +193,9 @@ public final class RepairBenchmark {
         throw new IllegalStateException(mirror.id() + " did not recover within " + RECOVERY_TIMEOUT);
     }
 
-    /** Looks a company up from a new client whose only mirror is {@code twin}, and counts its stale rejections. */
-    private long countTwinRejections(ClusterNode twin, Duration clockLag, long minFreshVersion) throws IOException {
+    /** Looks a company up from a new client whose only mirror is {@code frozenMirror}, and counts its stale rejections. */
+    private long countStaleRejections(ClusterNode frozenMirror, Duration clockLag, long minFreshVersion)
+            throws IOException {
         LongAdder rejectionCount = new LongAdder();
         AttemptListener listener = new AttemptListener() {
             @Override
@@ -210,14 +211,15 @@ public final class RepairBenchmark {
                 return SYSTEM.readWallMillis() - clockLag.toMillis();
             }
         };
-        Set<Integer> shards = fetchReadyShards(twin);
+        Set<Integer> shards = fetchReadyShards(frozenMirror);
         String heldCompany = IntStream.range(0, settings.dataset().getCompanyCount())
                 .mapToObj(settings.dataset()::getCompany)
                 .filter(company -> shards.contains(MissedChanges.getShard(CompanyHost.hashCompany(company))))
                 .findFirst()
                 .orElseThrow();
         ClientConfig config = fleet.cluster.getClientConfig();
-        NetworkProfile network = NetworkProfile.of(config.withNodes(config.origins(), List.of(twin.toAddress())));
+        NetworkProfile network =
+                NetworkProfile.of(config.withNodes(config.origins(), List.of(frozenMirror.toAddress())));
         try (FinchpostClient client = FinchpostClient.builder(network)
                 .inMemoryState()
                 .listener(listener)

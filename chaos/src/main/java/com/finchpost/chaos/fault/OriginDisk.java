@@ -36,11 +36,7 @@ public record OriginDisk(NodeDirectory files) {
     /** Merges {@code source} into {@code target} durably, across file systems. */
     static void moveFiles(Path source, Path target) throws IOException {
         runCommand("cp", "--archive", "--no-target-directory", source, target);
-        try (Stream<Path> paths = Files.walk(source)) {
-            for (Path path : paths.toList()) {
-                DurableFiles.syncPath(target.resolve(source.relativize(path)));
-            }
-        }
+        DurableFiles.syncTree(target);
         DurableFiles.deleteRecursively(source);
     }
 

@@ -68,8 +68,8 @@ final class KeyScenarios {
      * mirrors and clients then accept. The attacker keeps running after the recovery.
      */
     static void stealKey(ScenarioRun run) throws IOException, InterruptedException {
-        String victim = run.injector.listOrigins().getLast();
-        OriginConfig attacker = createAttacker(run, victim);
+        String compromisedNodeId = run.injector.listOrigins().getLast();
+        OriginConfig attacker = createAttacker(run, compromisedNodeId);
         run.sleepSeconds(3, 5);
         // Mirrors leave a genuine node only when it fails.
         run.killNodes(run.injector.listOrigins());
@@ -79,7 +79,7 @@ final class KeyScenarios {
                         ? null
                         : "no mirror serves a forged version");
             }
-            run.injector.startNodes(run.listOtherOrigins(List.of(victim)));
+            run.injector.startNodes(run.listOtherOrigins(List.of(compromisedNodeId)));
             run.waiter.awaitWrite();
             run.sleepSeconds(2, 6);
             rotateKey(run, true);
@@ -88,7 +88,7 @@ final class KeyScenarios {
             run.waiter.awaitClients("a client discards its forged floor", Readers::lookupAsReturningClient, version);
             run.sleepSeconds(3, 5);
         }
-        run.injector.startNodes(List.of(victim));
+        run.injector.startNodes(List.of(compromisedNodeId));
         run.waiter.awaitClients(
                 "a client discards its forged floor", Readers::lookupAsBrowser, run.waiter.awaitWrite());
     }
@@ -127,18 +127,23 @@ final class KeyScenarios {
         }
     }
 
-    /** Creates a one-node origin from a backup and the secret of {@code victim}, and declares the theft. */
-    private static OriginConfig createAttacker(ScenarioRun run, String victim)
+    /** Creates a one-node origin from a backup and the secret of {@code compromisedNodeId}, and declares the theft. */
+    private static OriginConfig createAttacker(ScenarioRun run, String compromisedNodeId)
             throws IOException, InterruptedException {
-        OriginConfig stolen = run.injector.getDisk(victim).readConfig();
+        OriginConfig stolen = run.injector.getDisk(compromisedNodeId).readConfig();
         NodeFiles files = run.cluster.getNetworkFiles().getNodeFiles("attacker");
         String peerAddress = "127.0.0.1:" + LoopbackPorts.findFreePort();
         OriginConfig config = stolen.withNode(
-                victim,
+                compromisedNodeId,
                 files.directory().toString(),
                 stolen.server(),
                 new OriginConfig.Cluster(
-                        "attacker", peerAddress, List.of(new Member(victim, peerAddress)), false, null, null));
+                        "attacker",
+                        peerAddress,
+                        List.of(new Member(compromisedNodeId, peerAddress)),
+                        false,
+                        null,
+                        null));
         RestoreScenarios.downloadBackup(run, files.getStoreDirectory());
         Files.copy(stolen.getFiles().getClusterSecretFile(), files.getClusterSecretFile());
         try (StateStore store = StateStore.open(files.getStoreDirectory())) {

@@ -17,7 +17,7 @@ public final class RepairBenchCommand implements Callable<Integer> {
             names = "--offline",
             paramLabel = "SECONDS",
             description =
-                    "Real duration of the outage. The dishonest twin is tested if outage and load last over 300 s.")
+                    "Real duration of the outage. The frozen mirror is tested if outage and load last over 300 s.")
     private int offlineSeconds = 300;
 
     @Override

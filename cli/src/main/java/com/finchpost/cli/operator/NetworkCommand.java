@@ -66,10 +66,7 @@ public final class NetworkCommand extends PrintingCommand {
     static void printStartInstructions(NetworkSpec network, NetworkFiles files, PrintWriter output) {
         for (NodeSpec node : network.origins()) {
             ServerConfig server = node.server();
-            if (node.url().startsWith("https:")
-                    && server.tls() == null
-                    && server.acme() == null
-                    && server.forwardedHeader() == null) {
+            if (node.url().startsWith("https:") && !server.usesTls() && server.forwardedHeader() == null) {
                 output.printf(
                         "Warning: %s has an https url, but its server has no tls, acme or forwarded_header.%n",
                         node.id());

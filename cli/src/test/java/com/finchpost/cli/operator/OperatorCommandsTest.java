@@ -3,7 +3,7 @@ package com.finchpost.cli.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.finchpost.cli.FinchpostCommand;
+import com.finchpost.cli.CommandResult;
 import com.finchpost.consensus.Member;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
@@ -27,8 +27,6 @@ import com.finchpost.transport.LoopbackPorts;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Sets;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -59,8 +57,6 @@ class OperatorCommandsTest {
 
     @TempDir
     private Path directory;
-
-    private record Execution(int exitCode, String output) {}
 
     @BeforeEach
     void createNetwork() throws Exception {
@@ -125,13 +121,13 @@ class OperatorCommandsTest {
         runCommand("keys rotate --recovery" + ADMIN + OFFLINE_KEYS);
         awaitSpread(runCommand("review takedown shop.example Review/10" + moderator));
         assertThat(lookupOnMirror()).contains("corrected").doesNotContain("defamatory");
-        assertThat(executeCommand("review takedown shop.example 10" + moderator).output())
+        assertThat(executeCommand("review takedown shop.example 10" + moderator).errors())
                 .contains("has no review/10");
-        Execution mistyped = executeCommand("review takedown-company shpo.example" + moderator);
+        CommandResult mistyped = executeCommand("review takedown-company shpo.example" + moderator);
         assertThat(mistyped.exitCode()).isOne();
-        assertThat(mistyped.output()).contains("shpo.example had no score or review");
+        assertThat(mistyped.errors()).contains("shpo.example had no score or review");
         assertThat(executeCommand("review add shop.example --value {\"rating\":5" + moderator)
-                        .output())
+                        .errors())
                 .contains("invalid JSON", "nothing was changed");
 
         awaitSpread(runCommand("review takedown-company shop.example" + moderator));
@@ -139,7 +135,7 @@ class OperatorCommandsTest {
         runCommand("admin revoke-credential moderator" + ADMIN);
         await().atMost(TIMEOUT)
                 .until(() -> executeCommand("review takedown-company shop.example" + moderator)
-                        .output()
+                        .errors()
                         .contains("revoked"));
     }
 
@@ -204,7 +200,7 @@ class OperatorCommandsTest {
                         + onlineVerifier);
         String restore =
                 "restore --backup @backup --spec @network.json --directory @restored --trust-root @next.trust --online-key @online.key";
-        assertThat(executeCommand(restore).output()).contains("1 trusted signatures, expected 2");
+        assertThat(executeCommand(restore).errors()).contains("1 trusted signatures, expected 2");
         runCommand("keys sign --offline-key @network/offline/offline-3.key @next.trust");
         runCommand(restore);
         long lastOldVersion = mirror.getReplica().getLatestVersion();
@@ -220,7 +216,7 @@ class OperatorCommandsTest {
         assertThat(version).isGreaterThan(lastOldVersion);
         await().atMost(TIMEOUT).until(() -> mirror.getServedVersion() >= version);
         assertThat(lookupOnMirror()).contains("after-backup", "after-restore").doesNotContain("defamatory");
-        assertThat(executeCommand("admin mirrors" + ADMIN).output()).contains("unknown or revoked");
+        assertThat(executeCommand("admin mirrors" + ADMIN).errors()).contains("unknown or revoked");
     }
 
     @Test
@@ -230,7 +226,7 @@ class OperatorCommandsTest {
         mirror.close(Duration.ZERO);
         String restore = "restore --backup @backup --spec @network.json --directory @restored" + OFFLINE_KEYS;
 
-        assertThat(executeCommand(restore).output()).contains("no mirror supplied");
+        assertThat(executeCommand(restore).errors()).contains("no mirror supplied");
         assertThat(runCommand(restore + " --accept-data-loss")).contains("Recovered version");
     }
 
@@ -278,25 +274,20 @@ class OperatorCommandsTest {
     }
 
     private String runCommand(String commandLine) {
-        Execution execution = executeCommand(commandLine);
-        assertThat(execution.exitCode()).as(execution.output()).isZero();
+        CommandResult execution = executeCommand(commandLine);
+        assertThat(execution.exitCode()).as(execution.toString()).isZero();
         return execution.output();
     }
 
     /** An argument that starts with {@code @} is a path in the test's directory. */
-    private Execution executeCommand(String commandLine) {
-        StringWriter output = new StringWriter();
-        String[] arguments = Splitter.on(' ')
+    private CommandResult executeCommand(String commandLine) {
+        Object[] arguments = Splitter.on(' ')
                 .splitToStream(commandLine)
                 .map(argument -> argument.startsWith("@")
                         ? directory.resolve(argument.substring(1)).toString()
                         : argument)
-                .toArray(String[]::new);
-        int exitCode = FinchpostCommand.createCommandLine()
-                .setOut(new PrintWriter(output))
-                .setErr(new PrintWriter(output))
-                .execute(arguments);
-        return new Execution(exitCode, output.toString());
+                .toArray();
+        return CommandResult.runCommand(arguments);
     }
 
     private NodeSpec createNodeSpec(String id) {

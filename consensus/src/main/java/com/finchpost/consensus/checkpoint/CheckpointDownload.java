@@ -6,7 +6,6 @@ import com.finchpost.consensus.checkpoint.CheckpointExports.Manifest;
 import com.finchpost.consensus.peer.Futures;
 import com.finchpost.consensus.peer.PeerClient;
 import com.finchpost.consensus.peer.PeerMethod;
-import com.finchpost.consensus.storage.DirectorySync;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.protocol.codec.Json;
 import com.google.common.io.MoreFiles;
@@ -72,7 +71,7 @@ public final class CheckpointDownload {
         for (PendingChunk chunk : window) {
             appendChunk(chunk);
         }
-        DirectorySync.syncTree(root);
+        DurableFiles.syncTree(root);
     }
 
     private static Path createFile(Path root, String name) throws IOException {

@@ -7,7 +7,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the fsyncs that Ratis omits after it creates, renames, truncates or deletes a file. Thread-safe. */
@@ -19,14 +18,6 @@ public final class DirectorySync {
 
     public DirectorySync(Path directory) {
         this.directory = directory;
-    }
-
-    public static void syncTree(Path root) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.toList()) {
-                DurableFiles.syncPath(path);
-            }
-        }
     }
 
     /** Makes the replacement of the term file and of the membership file durable. */

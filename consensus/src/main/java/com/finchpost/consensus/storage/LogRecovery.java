@@ -1,6 +1,7 @@
 package com.finchpost.consensus.storage;
 
 import com.finchpost.consensus.LogPosition;
+import com.finchpost.files.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,7 +58,7 @@ public final class LogRecovery {
             Files.move(last.file(), directory.resolve("log_inprogress_" + last.firstIndex()));
         }
         // After a process crash the files can be in the page cache only, yet Ratis counts all that it loads as flushed.
-        DirectorySync.syncTree(directory);
+        DurableFiles.syncTree(directory);
     }
 
     private static List<Segment> selectRun(List<Segment> segments, LogPosition applied) {

@@ -146,7 +146,7 @@ public record Dataset(long seed, long recordCount) {
     }
 
     private String getName(int rank) {
-        return ProseGenerator.inventWord(createRandom(Field.NAME, rank));
+        return ProseGenerator.generateWord(createRandom(Field.NAME, rank));
     }
 
     private String formatScore(int rank, RandomGenerator random) {
@@ -159,7 +159,7 @@ public record Dataset(long seed, long recordCount) {
         int textLength = (int) Math.min(
                 MAX_TEXT_LENGTH, MEDIAN_TEXT_LENGTH * StrictMath.exp(TEXT_LENGTH_SIGMA * random.nextGaussian()));
         StringBuilder json = new StringBuilder(textLength + 200).append("{\"author\":\"");
-        ProseGenerator.appendCapitalized(json, ProseGenerator.inventWord(random));
+        ProseGenerator.appendCapitalized(json, ProseGenerator.generateWord(random));
         json.append("\",\"rating\":").append(random.nextInt(1, 6));
         json.append(",\"date\":\"").append(LATEST_REVIEW_DATE.minusDays((long) (4 * Math.sqrt(reviewIndex))));
         ProseGenerator.appendProse(json.append("\",\"title\":\""), random, 24);

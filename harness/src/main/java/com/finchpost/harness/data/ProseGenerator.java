@@ -47,7 +47,7 @@ final class ProseGenerator {
         return text.append(Character.toUpperCase(word.charAt(0))).append(word, 1, word.length());
     }
 
-    static String inventWord(RandomGenerator random) {
+    static String generateWord(RandomGenerator random) {
         StringBuilder word = new StringBuilder();
         for (int syllableCount = random.nextInt(2, 4); syllableCount > 0; syllableCount--) {
             word.append(ONSETS.get(random.nextInt(ONSETS.size()))).append(RIMES.get(random.nextInt(RIMES.size())));
@@ -63,7 +63,7 @@ final class ProseGenerator {
         RandomGenerator random = new SplittableRandom(0);
         List<String> vocabulary = new ArrayList<>(readCommonWords());
         while (vocabulary.size() < VOCABULARY_SIZE) {
-            vocabulary.add(inventWord(random));
+            vocabulary.add(generateWord(random));
         }
         String[] table = new String[1 << 16];
         Arrays.setAll(table, _ -> vocabulary.get(Zipf.sampleRank(random, VOCABULARY_SIZE)));

@@ -5,7 +5,7 @@ import java.util.Locale;
 /** Why a subscription ends, and for how long the peer is then not selected. */
 enum DropReason {
     UNREACHABLE(4_000),
-    /** The peer has no room for the subscriber, or is shutting down. */
+    /** The peer has no capacity for the subscriber, or is shutting down. */
     REFUSED(10_000),
     /** Other upstreams cover the same topics. */
     REDUNDANT(10_000),

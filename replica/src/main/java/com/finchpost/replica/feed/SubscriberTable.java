@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * displace few others, whoever came first. Thread-safe.
  */
 public final class SubscriberTable implements FeedPolicy {
-    /** Exceeds the number of upstreams per mirror, so that a mesh of slow mirrors still has room for everyone. */
+    /** Exceeds the number of upstreams per mirror, so that a mesh of slow mirrors still has capacity for every subscriber. */
     static final int MIN_CAPACITY = 14;
 
     static final int MAX_CAPACITY = 64;

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** The first pass: workers take turns reading lines, then parse, sort and spill them in parallel. */
 final class SpillPhase {
-    /** Room for the largest value with every byte written as a six-character escape. */
+    /** Fits the largest value with every byte written as a six-character escape. */
     private static final int MAX_LINE_BYTES = 8 * Limits.MAX_VALUE_BYTES;
 
     private static final int CHUNK_BYTES = 256 << 10;

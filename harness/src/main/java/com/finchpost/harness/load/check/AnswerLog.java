@@ -14,7 +14,7 @@ public final class AnswerLog {
     private record PageId(int rank, int digest) {}
 
     private record VersionRange(long first, long last) {
-        VersionRange span(VersionRange other) {
+        VersionRange mergeRange(VersionRange other) {
             return new VersionRange(Math.min(first, other.first), Math.max(last, other.last));
         }
     }
@@ -26,7 +26,7 @@ public final class AnswerLog {
         versionsByPage.merge(
                 new PageId(rank, PageDigest.digestPage(page)),
                 new VersionRange(page.version(), page.version()),
-                VersionRange::span);
+                VersionRange::mergeRange);
     }
 
     /** Drops the pages that equal the import and that no edit below {@code editLimit} can have changed. */
