@@ -112,26 +112,39 @@ directory to 232 MB. The reserve is now 400 MB, within a tenth and a half of the
 quota, the peak was 300 MB. The mirror then kept 3 shards in 136 MB, fewer than fit, because the
 store's size estimates are high during a download. Shards return at one in 10 minutes.
 
-## Open: a fleet with 90% silent mirrors
+## A fleet with 90% silent mirrors
 
-`bench honest-mirror`, with edits and lookups added, exposed two weaknesses. Neither is fixed.
+In `bench honest-mirror`, the one honest, full mirror refused up to 1,400 requests per run with "no source for a queried bucket",
+and once 0.4% of the lookups failed. With silent seed peers, 20 of 141 mirrors had not synced after three minutes.
 
-**A new mirror whose seed peers are nearly all silent starts slowly while nothing is edited.** After three minutes, 20 of 141
-had not synced, and about one more did every 10 s. Those we inspected had no version, and the origin's feed answered them
-with 429. We suspect its fallback budget, which an idle stream barely refills. The scenario now takes its seed peers from the
-running mirrors, and its fleet forms in 30 s.
+Our first guess, made without a trace, was to let a full mirror wait 15 s for each delta (`experiments/complete-versions`). Four
+runs then had 71 to 8,324 refusals, and up to 10% failed lookups. Polling the mirror's status every second showed why: 8 to 16
+of its shards were starved throughout, and the origin answered it with 429 while sending only 3 of its 8.5 copies.
 
-**The honest, full mirror refused 1,344 requests in 105 s with "no source for a queried bucket",** and 39 of the 10,154 measured lookups
-failed. It served each root on time. We suspect late shard deltas in the sparse meshes, with only liars to forward to, but
-have not traced it. An earlier run had no failed lookup and a p99 of 3.9 s.
+| Cause | Change |
+|---|---|
+| Slots went to silent mirrors until the audits marked them | The fallback queue gets what the slots leave of 4.5 copies. Not of 6, which would exceed 10 with announcements |
+| After that, 16 probes for an online substitute usually found none | The last probe draws from the online holders |
+| Fairness by bytes put the full mirror behind 140 delisted liars with one shard each | Bytes count per assigned topic, and delisted mirrors go last |
+| A batch of 256 KiB overdrew the budget for several versions | A batch is limited to the remaining budget |
+| A cancelled request stayed queued, and its successor was refused | The successor replaces it |
+| An idle stream refilled the budget with 2.5 manifests a second | A minimum rate |
+| The mesh retried its best-ranked silent peers, and reached no others | Untried peers first; a larger budget while disconnected |
 
-We guessed that the mirror raises its clients' floors to versions whose deltas it lacks, and let a full mirror wait 15 s for
-each delta (`experiments/complete-versions`). That made it worse, so it is not applied. On 8-core machines:
+Separately, a full mirror now answers at its newest **complete version**. Delaying publication until the deltas arrive would be
+simpler, but it refuses every client with a higher floor, although nearly all buckets are unchanged. So the mirror publishes on time and
+only stores in lockstep. Keeping the complete version beyond the window of 32 was rejected: a faulty upstream can force a gap anyway.
 
-| | "No source" responses | Lookups answered | p99 |
+On 8 cores of a busy machine; clients in 8 regions, so 610 ms is the floor of the p99. Release 0.2.0 had only live seed peers.
+
+| | Forwarded sections | "No source" responses | p99, s |
 |---|---|---|---|
-| Unchanged, two runs | 1,437; 1,241 | 100%; 100% | 5.1; 3.6 s |
-| Waiting, four runs | 71; 697; 732; 8,324 | 100%; 99.7%; 99.7%; 90% | 2.5; 5.2; 5.2 s; infinite |
+| Release 0.2.0, three runs | 3,208; 3,400; 3,492 | 293; 533; 92 | 3.1; 3.8; 3.0 |
+| Complete versions alone, one run | 2,881 | 208 | 4.6 |
+| The table's changes alone, one run | 63 | 0 | 0.64 |
+| Both, two runs | 0; 1 | 0; 0 | 0.63; 0.94 |
+
+Complete versions gain nothing while the mirror is starved, presumably because its lag exceeds the window. They matter when the origin dies.
 
 ## Runs without enough processor time
 

@@ -162,3 +162,18 @@ We left compaction alone, apart from its [lower priority](small-mirror.md).
 After the first run we found by reading that a returning mirror could take the seeding role: one moment without a usable
 holder sufficed, and the role lasted for the whole repair. A mirror with an older copy of the shard no longer
 takes it. The two runs differ too much in load to show that this caused the 1.3%.
+
+## Ready shards that lacked edits
+
+In a chaos run, lookups failed while a full mirror that had restarted seconds earlier was the only honest node. Its status showed 16 ready shards,
+and five seconds later 12 differing buckets. A starting mirror learns its shards from its first version's directory. It had applied two
+more versions before sync subscribed to those shards, so their deltas were never fetched. Repair pinned the first version, finished, and
+reported the shards ready. The difference then waited out a grace period of 4 s, by which time every source withheld.
+
+The applier now names each shard's first delta, and passes the exact set of late shards with each commit. That replaces both the grace
+period and the starvation detector's estimate. A shard is ready only if a comparison after the pass finds nothing but late deltas.
+
+Reading this code also showed that a late delta was stored only with the next version, so never once the origin had stopped.
+
+When all mirrors had missed the last versions of an origin without a majority, they took 56 to 69 s to catch up. Each of 16 shards made the later
+ones wait 4 s for a source. Now only the first does, and five runs took 20 to 26 s.

@@ -331,13 +331,16 @@ public final class RepairService implements AutoCloseable {
         if (directory.repairBuckets()) {
             return Duration.ZERO;
         }
+        // Only the first unready shard makes the others wait; otherwise their timeouts would add up.
         boolean awaitingSource = false;
+        boolean earlierAreReady = true;
         for (ShardRepairer repairer : shardRepairers) {
             if (repairer.isReady() || !awaitingSource) {
                 if (repairer.repairBuckets()) {
                     return Duration.ZERO;
                 }
-                awaitingSource |= repairer.isSourceImminent();
+                awaitingSource |= earlierAreReady && repairer.isSourceImminent();
+                earlierAreReady &= repairer.isReady();
             }
         }
         scrubber.scrubDueBuckets(SCRUB_TIME_SLICE);
