@@ -61,3 +61,6 @@ without the limit, but exclusively, and only when no replaced file remains and n
 the reserve. The three runs took 19 to 31 s instead of 12 to 15 s; a refusal pauses compaction for a second.
 
 `QuotaPolicy` now subtracts other files from the quota, and drops all displaced shards in one step.
+Two mirrors with 500 MB quotas and 12 shards followed 50 edits/s, and each got a 280 MB file (one run, busy machine). The new one
+dropped five shards within 10 s and a sixth later, and held six ready shards from 60 s on, with 15 lines of output in all. After 130 s,
+0.2.0 had dropped three, had four of nine ready, and had logged 341 lines.
