@@ -103,6 +103,18 @@ final class Http2Protocol extends Http2ConnectionHandler implements Connection.P
         }
     }
 
+    /**
+     * Discards frames that were in flight when their stream was reset. Netty would answer each with another reset, so a
+     * few hundred refused uploads would exceed the reset limit and close the connection.
+     */
+    @Override
+    protected void onStreamError(
+            ChannelHandlerContext context, boolean outbound, Throwable cause, Http2Exception.StreamException error) {
+        if (error.error() != Http2Error.STREAM_CLOSED || connection().stream(error.streamId()) != null) {
+            super.onStreamError(context, outbound, cause, error);
+        }
+    }
+
     @Override
     public void flush(ChannelHandlerContext context) {
         flushPending = false;
