@@ -168,7 +168,7 @@ final class VersionPublisher implements AutoCloseable {
                 publishCommit(new Commit(version.root(), version.signer(), snapshot), Replica.WINDOW_SIZE, caughtUp);
             }
         }
-        feed.offerVersion(version.manifest(), version.summary(), version.deltas());
+        feed.offerVersion(version.manifest(), version.summary(), version.encodedDeltas());
     }
 
     private void publishCommit(Commit commit, int windowSize, boolean caughtUp) throws VerificationException {

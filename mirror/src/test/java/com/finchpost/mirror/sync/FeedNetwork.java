@@ -164,7 +164,8 @@ final class FeedNetwork implements AutoCloseable {
         if (unreleasedRoot != null) {
             feed.offerRoot(unreleasedRoot);
         }
-        feed.offerVersion(manifest, summary, deltas);
+        feed.offerVersion(
+                manifest, summary, deltas.stream().map(ShardDelta::encode).toList());
         previousHash = manifest.computeHash();
         unreleasedRoot = SignedRoot.sign(header, epoch.onlineKey());
     }

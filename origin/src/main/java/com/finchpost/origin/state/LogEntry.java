@@ -10,9 +10,11 @@ import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.google.common.base.Strings;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,16 +74,20 @@ public sealed interface LogEntry {
             for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
                 blocks.add(reader.readVarintPrefixed(reader.getRemaining()));
             }
-            return blocks.parallelStream()
-                    .flatMap(block -> decodeBlock(block).stream())
-                    .toList();
+            try {
+                return blocks.parallelStream()
+                        .flatMap(block -> decodeBlock(block).stream())
+                        .toList();
+            } catch (CompletionException e) {
+                throw (VerificationException) Throwables.getRootCause(e);
+            }
         }
 
         private static List<EncodedTransaction> decodeBlock(Bytes block) {
             try {
                 return readList(new ByteReader(CompressedBlock.decode(block.array(), ReplicatedLog.MAX_ENTRY_BYTES)));
             } catch (VerificationException e) {
-                throw new IllegalStateException("a compressed block of a log entry is malformed: " + e.getMessage(), e);
+                throw new CompletionException(e);
             }
         }
     }

@@ -1,7 +1,6 @@
 package com.finchpost.origin.state;
 
 import com.finchpost.origin.control.ControlState;
-import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
@@ -12,6 +11,6 @@ public record SealedVersion(
         VersionManifest manifest,
         SignedRoot root,
         VersionSummary summary,
-        List<ShardDelta> deltas,
+        List<byte[]> encodedDeltas,
         ControlState control,
         OnlineSigner signer) {}

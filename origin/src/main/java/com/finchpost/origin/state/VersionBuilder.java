@@ -106,7 +106,9 @@ final class VersionBuilder {
         List<Mutation> directoryMutations = writeControlChanges(transaction);
         TopTree topTree = transaction.computeTopTree(TreeId.DATA);
         VersionSummary summary = new VersionSummary(topTree.findChangesSince(sealedTopTree), directoryMutations);
-        List<ShardDelta> deltas = mutationsByShard.stream().map(ShardDelta::new).toList();
+        List<byte[]> deltas = mutationsByShard.parallelStream()
+                .map(mutations -> new ShardDelta(mutations).encode())
+                .toList();
         VersionHeader header = new VersionHeader(
                 signer.networkId(),
                 signer.keyEpoch(),
@@ -120,9 +122,7 @@ final class VersionBuilder {
                 header,
                 head.manifestHash(),
                 PayloadDigest.of(encodedSummary),
-                deltas.parallelStream()
-                        .map(delta -> PayloadDigest.of(delta.encode()))
-                        .toList(),
+                deltas.parallelStream().map(PayloadDigest::of).toList(),
                 signer.key());
 
         head.outcomes().putEntries(transaction, pendingOutcomes);

@@ -23,6 +23,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
@@ -96,6 +97,8 @@ class OriginStateMachineTest {
 
         assertThat(compressed.length).isLessThan(entry.encode().length / 2);
         assertThat(LogEntry.decode(compressed)).isEqualTo(entry);
+        compressed[compressed.length - 1] = 0;
+        assertThatThrownBy(() -> LogEntry.decode(compressed)).isInstanceOf(VerificationException.class);
     }
 
     @Test
@@ -125,11 +128,7 @@ class OriginStateMachineTest {
                         createSeal(2 * periodMillis),
                         put,
                         createSeal(2 * periodMillis)));
-        assertThat(versions)
-                .extracting(version -> version.deltas().stream()
-                        .mapToInt(delta -> delta.mutations().size())
-                        .sum())
-                .containsExactly(0, 1, 0, 1);
+        assertThat(versions).extracting(OriginStateMachineTest::countMutations).containsExactly(0, 1, 0, 1);
     }
 
     @Test
@@ -296,6 +295,14 @@ class OriginStateMachineTest {
         TrustPolicy policy = new TrustPolicy(
                 "test", keyEpoch, false, 1, onlineKey.getVerifierKey(), List.of(OFFLINE_KEY.getVerifierKey()));
         return KeyEpoch.of(TrustRoot.sign(policy, List.of(OFFLINE_KEY)), onlineKey, secret);
+    }
+
+    private static int countMutations(SealedVersion version) throws VerificationException {
+        int mutationCount = 0;
+        for (byte[] delta : version.encodedDeltas()) {
+            mutationCount += ShardDelta.decode(delta).mutations().size();
+        }
+        return mutationCount;
     }
 
     private static SigningKey createKey(String name) {

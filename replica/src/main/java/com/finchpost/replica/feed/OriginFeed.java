@@ -12,6 +12,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Router;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,9 @@ public final class OriginFeed {
 
     private static final int RETAINED_VERSIONS = 120;
     private static final long RETAINED_BYTES = 256L * 1024 * 1024;
+
+    /** In the common pool, compressing one version would delay the state machine's parallel work on the next. */
+    private static final ForkJoinPool COMPRESSION_POOL = new ForkJoinPool(4);
 
     private final FeedLog log;
     private final OriginPolicy policy;
@@ -48,16 +52,18 @@ public final class OriginFeed {
     /**
      * Compresses and announces a version. A version that does not follow the previous one discards the retained ones.
      *
-     * @param deltas one per shard, in shard order
+     * @param deltas one encoded {@link ShardDelta} per shard, in shard order
      */
-    public synchronized void offerVersion(VersionManifest manifest, VersionSummary summary, List<ShardDelta> deltas) {
+    public synchronized void offerVersion(VersionManifest manifest, VersionSummary summary, List<byte[]> deltas) {
         long version = manifest.getVersion();
         List<Payload> payloads = new ArrayList<>();
         payloads.add(Payload.ofSummary(manifest, summary));
-        payloads.addAll(IntStream.range(0, deltas.size())
-                .parallel()
-                .mapToObj(shard -> Payload.ofDelta(Topics.ofShard(shard), version, deltas.get(shard)))
-                .toList());
+        payloads.addAll(COMPRESSION_POOL
+                .submit(() -> IntStream.range(0, deltas.size())
+                        .parallel()
+                        .mapToObj(shard -> Payload.ofEncodedDelta(Topics.ofShard(shard), version, deltas.get(shard)))
+                        .toList())
+                .join());
         if (newestManifest == null
                 || newestManifest.getVersion() + 1 != version
                 || newestManifest.shardDeltas().size() != deltas.size()) {

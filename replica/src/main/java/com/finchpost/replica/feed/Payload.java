@@ -31,9 +31,13 @@ public record Payload(int topic, long version, Bytes content) {
     }
 
     public static Payload ofDelta(int topic, long version, ShardDelta delta) {
-        return delta.mutations().isEmpty()
+        return ofEncodedDelta(topic, version, delta.encode());
+    }
+
+    static Payload ofEncodedDelta(int topic, long version, byte[] delta) {
+        return delta.length == ShardDelta.EMPTY_DIGEST.length()
                 ? ofEmptyDelta(topic, version)
-                : new Payload(topic, version, Bytes.wrap(CompressedBlock.encode(delta.encode())));
+                : new Payload(topic, version, Bytes.wrap(CompressedBlock.encode(delta)));
     }
 
     /** Returns a payload that is never sent, because its receiver derives it from the manifest. */
