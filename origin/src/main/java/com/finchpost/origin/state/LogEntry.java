@@ -9,6 +9,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.version.VersionManifest;
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -99,6 +100,11 @@ public sealed interface LogEntry {
      */
     record Seal(long timestampMillis, long proposerVersion, Hash proposerManifestHash) implements LogEntry {
         private static final int TAG = 1;
+
+        /** Returns a seal that a follower may propose. With its manifest, a diverged follower would stop all others. */
+        public static Seal withoutManifest(long timestampMillis) {
+            return new Seal(timestampMillis, -1, VersionManifest.NO_PREVIOUS);
+        }
 
         @Override
         public byte[] encode() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.state.LogEntry;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.write.WriteRequest;
@@ -15,6 +16,7 @@ import com.finchpost.server.Response;
 import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +29,10 @@ import java.util.concurrent.atomic.LongAdder;
 public final class WriteEndpoint {
     private static final double[] LATENCY_BOUNDS_SECONDS = {0.1, 0.25, 0.5, 1, 1.25, 1.5, 2, 5, 10};
 
+    /** Mirrors retain a fixed number of versions, so the version rate must stay low. */
+    private static final int MAX_BULK_SEALS_PER_SECOND = 3;
+
+    private final RateLimiter bulkSealLimiter = RateLimiter.create(MAX_BULK_SEALS_PER_SECOND);
     private final ReplicatedState state;
     private final ClusterTime time;
     private final AtomicInteger bulkRequestCount = new AtomicInteger();
@@ -94,9 +100,9 @@ public final class WriteEndpoint {
 
     /** If this seal fails, the leader's next timed seal follows anyway. */
     private void sealOnlyBulkRequest() {
-        if (bulkRequestCount.get() == 1) {
+        if (bulkRequestCount.get() == 1 && bulkSealLimiter.tryAcquire()) {
             time.readMillis().ifPresent(millis -> {
-                var _ = state.log().append(state.machine().createSeal(millis).encode());
+                var _ = state.log().append(LogEntry.Seal.withoutManifest(millis).encode());
             });
         }
     }

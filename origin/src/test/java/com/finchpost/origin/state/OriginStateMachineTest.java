@@ -115,6 +115,13 @@ class OriginStateMachineTest {
     }
 
     @Test
+    void sealWithoutAManifestStopsNoNode() throws IOException {
+        LogEntry seal = LogEntry.Seal.withoutManifest(START_MILLIS);
+
+        assertThat(applyLog("node", List.of(seal, seal))).hasSize(2);
+    }
+
+    @Test
     void outcomeIsKeptForOneToTwoRetentionPeriods() throws IOException {
         long periodMillis = OutcomeTable.RETENTION.toMillis();
         LogEntry put = createEntry("id", Operation.ofPut("shop.example", "score", "1"));
