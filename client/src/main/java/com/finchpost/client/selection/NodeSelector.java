@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -169,8 +168,7 @@ public final class NodeSelector {
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
         return new SelectionState(
                 learnedRegion,
-                regionExpiryMillis + wallOffsetMillis,
-                slowRaceCount == 0 ? null : slowRaceCount,
+                hasProvisionalRegion() ? -slowRaceCount : regionExpiryMillis + wallOffsetMillis,
                 preferred.stream().map(NodeAddress::url).toList(),
                 Math.round(latencyMillis),
                 penalties.exportPenalties(nowMillis, wallOffsetMillis));
@@ -180,7 +178,7 @@ public final class NodeSelector {
         long nowMillis = clock.readMonotonicMillis();
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
         learnedRegion = state.region();
-        slowRaceCount = Objects.requireNonNullElse(state.slowRaceCount(), 0);
+        slowRaceCount = learnedRegion == null ? 0 : Math.clamp(-state.regionExpiresAt(), 0, MAX_SLOW_RACE_COUNT);
         regionExpiryMillis = Math.min(state.regionExpiresAt() - wallOffsetMillis, nowMillis + REGION_LIFETIME_MILLIS);
         latencyMillis = (double) state.latencyMillis();
         penalties.importPenalties(state.penalties(), directory, nowMillis, wallOffsetMillis);
@@ -213,9 +211,8 @@ public final class NodeSelector {
         if (getRegion() == null) {
             boolean isSlow = roundTripMillis > MAX_NEARBY_ROUND_TRIP_MILLIS && countRacedRegions() > 1;
             slowRaceCount = isSlow ? Math.min(slowRaceCount + 1, MAX_SLOW_RACE_COUNT) : 0;
-            boolean provisional = isSlow && slowRaceCount < MAX_SLOW_RACE_COUNT;
             learnedRegion = region;
-            regionExpiryMillis = clock.readMonotonicMillis() + (provisional ? 0 : REGION_LIFETIME_MILLIS);
+            regionExpiryMillis = clock.readMonotonicMillis() + (hasProvisionalRegion() ? 0 : REGION_LIFETIME_MILLIS);
         }
     }
 
@@ -270,13 +267,18 @@ public final class NodeSelector {
         return Optional.ofNullable(directory.getMirrorsIn(region).drawMirror(isEligible, runtime.getRandom()));
     }
 
+    private boolean hasProvisionalRegion() {
+        return slowRaceCount > 0 && slowRaceCount < MAX_SLOW_RACE_COUNT;
+    }
+
     private boolean isRemote(NodeAddress mirror) {
         return !mirror.region().equals(getRegion());
     }
 
     private long computeHedgeDelay(int latencyMultiple) {
         // A repeated race looks for a nearby mirror, so the distant winner's latency does not apply.
-        double expectedMillis = slowRaceCount > 0 && getRegion() == null ? INITIAL_LATENCY_MILLIS : latencyMillis;
+        double expectedMillis =
+                hasProvisionalRegion() && configuredRegion == null ? INITIAL_LATENCY_MILLIS : latencyMillis;
         long delayMillis = Math.round(latencyMultiple * expectedMillis) + HEDGE_MARGIN_MILLIS;
         return Math.round(Math.clamp(delayMillis, MIN_HEDGE_MILLIS, MAX_HEDGE_MILLIS) * policy.hedgeDelayFactor());
     }
