@@ -22,6 +22,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values are random, so compression leaves them verbatim and a byte search can find them in the store's files. */
 class PurgeTest {
@@ -32,8 +34,10 @@ class PurgeTest {
 
     private final Random random = new Random(1);
 
-    @Test
-    void deletedAndOverwrittenValuesLeaveTheDiskOfAnIdleStoreAfterThePurgeInterval() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedAndOverwrittenValuesLeaveTheDiskOfAnIdleStoreAfterThePurgeInterval(boolean hasQuota)
+            throws IOException {
         List<Mutation.Put> removed =
                 List.of(createPut("a", 2000), createPut("b", 100), createPut("c", 2000), createPut("d", 2000));
         Mutation.Put kept = createPut("e", 2000);
@@ -54,7 +58,8 @@ class PurgeTest {
             assertThat(isOnDisk(put.value())).isTrue();
         }
 
-        try (MerkleStore _ = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), null))) {
+        DiskQuota quota = hasQuota ? new DiskQuota(directory, 1 << 30) : null;
+        try (MerkleStore _ = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), quota))) {
             for (Mutation.Put put : removed) {
                 waitUntilPurged(put.value());
             }
