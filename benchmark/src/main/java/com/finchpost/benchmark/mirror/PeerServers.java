@@ -2,6 +2,7 @@ package com.finchpost.benchmark.mirror;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.finchpost.harness.cluster.JvmCommand;
 import com.finchpost.harness.cluster.Polling;
 import com.finchpost.transport.LoopbackPorts;
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -86,28 +87,19 @@ final class PeerServers implements AutoCloseable {
 
     MeasuredServer startNetty() throws IOException {
         int port = LoopbackPorts.findFreePort();
+        List<String> options = new ArrayList<>(JvmCommand.MIRROR_OPTIONS);
+        options.add(COMPILER_THREADS_OPTION);
         return startServer(
                 "netty",
                 port,
-                List.of(
-                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                        "--enable-native-access=ALL-UNNAMED",
-                        "--sun-misc-unsafe-memory-access=allow",
-                        "-XX:ActiveProcessorCount=1",
-                        "-XX:+UseSerialGC",
-                        "-XX:+UseCompactObjectHeaders",
-                        "-Xmn32m",
-                        "-XX:+UseTransparentHugePages",
-                        "-Dio.netty.allocator.type=pooled",
-                        COMPILER_THREADS_OPTION,
-                        "-Dio.netty.leakDetection.level=disabled",
-                        "-cp",
-                        System.getProperty("java.class.path"),
-                        BareNettyServer.class.getName(),
-                        Integer.toString(port),
-                        certificateFile.toString(),
-                        keyFile.toString(),
-                        answerDirectory.toString()));
+                JvmCommand.buildCommand(
+                        options,
+                        List.of(
+                                BareNettyServer.class.getName(),
+                                Integer.toString(port),
+                                certificateFile.toString(),
+                                keyFile.toString(),
+                                answerDirectory.toString())));
     }
 
     @Override

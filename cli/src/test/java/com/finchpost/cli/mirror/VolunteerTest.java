@@ -10,6 +10,7 @@ import com.finchpost.cli.FinchpostCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.JvmCommand;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
@@ -264,13 +265,8 @@ class VolunteerTest {
     }
 
     private Process startProcess(List<String> arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx256m",
-                "-Djava.io.tmpdir=" + directory,
-                "-cp",
-                System.getProperty("java.class.path"),
-                FinchpostCommand.class.getName()));
+        List<String> command = new ArrayList<>(JvmCommand.buildCommand(
+                List.of("-Xmx256m", "-Djava.io.tmpdir=" + directory), List.of(FinchpostCommand.class.getName())));
         command.addAll(arguments);
         processes.add(new ProcessBuilder(command)
                 .redirectErrorStream(true)

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Starts and finds the operating-system processes of a cluster. They outlive the process that started them. */
 final class ClusterProcesses {
@@ -43,26 +44,16 @@ final class ClusterProcesses {
     }
 
     void startProcess(ClusterNode node) throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:+UseCompactObjectHeaders",
-                "-Dio.netty.leakDetection.level=disabled",
-                "-Djava.io.tmpdir=" + recreateTemporaryDirectory(node),
-                "-cp",
-                System.getProperty("java.class.path")));
+        List<String> options = new ArrayList<>(List.of("-Djava.io.tmpdir=" + recreateTemporaryDirectory(node)));
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(INHERITED_OPTION.asMatchPredicate())
                 .map(option ->
                         node.role() == ClusterNode.Role.MIRROR ? option.replace("/node.aot", "/mirror.aot") : option)
-                .forEach(command::add);
-        command.addAll(listSizeOptions(node));
-        command.addAll(
+                .forEach(options::add);
+        options.addAll(listSizeOptions(node));
+        options.addAll(
                 node.role() == ClusterNode.Role.ORIGIN ? topology.originJvmOptions() : topology.mirrorJvmOptions());
-        command.addAll(listMainArguments(node));
-        ProcessBuilder builder = new ProcessBuilder(command);
+        ProcessBuilder builder = new ProcessBuilder(JvmCommand.buildCommand(options, listMainArguments(node)));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
         Process process = builder.redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(
@@ -125,15 +116,10 @@ final class ClusterProcesses {
                 .filter(other -> other.process().equals(node.process()))
                 .count();
         if (mirrorCount == 1) {
-            // The options of `mirror run` in scripts/launch. One processor selects the serial collector.
-            return List.of(
-                    "-Xms96m",
-                    "-Xmn32m",
-                    "-Xmx256m",
-                    "-XX:TrimNativeHeapInterval=5000",
-                    "-XX:+UseTransparentHugePages",
-                    "-Dio.netty.allocator.type=pooled",
-                    "-XX:ActiveProcessorCount=1");
+            return Stream.concat(
+                            JvmCommand.MIRROR_OPTIONS.stream(),
+                            Stream.of("-Xms96m", "-Xmx256m", "-XX:TrimNativeHeapInterval=5000"))
+                    .toList();
         }
         return List.of(
                 "-Xms96m",
