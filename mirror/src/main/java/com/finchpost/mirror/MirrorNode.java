@@ -72,7 +72,7 @@ public final class MirrorNode implements AutoCloseable {
         resources.register(holders::close);
         var repair = new RepairService(
                 replica,
-                config.resolvePath("store"),
+                config.resolvePath(ShardOwnership.STORE_DIRECTORY_NAME),
                 config.createDiskQuota(),
                 holders,
                 transport,

@@ -65,6 +65,8 @@ final class Http2ResponseFrames implements Http2RemoteFlowController.FlowControl
             writeDataFrame(frames, length);
         } catch (Http2Exception | RuntimeException e) {
             frames.release();
+            // The HPACK table may now have entries that the peer never receives.
+            context.close();
             throw new EncoderException(e);
         }
         context.write(frames, size() == 0 ? promise : context.newPromise());
