@@ -97,6 +97,7 @@ class SimulatedFailoverTest {
     void newClientsFindTheirRegionWhenHalfOfTheMirrorsAreSilent() {
         silentShare = 0.5;
         startFleet(175, REGIONS, 400);
+        runLookupsFor(15_000);
 
         clients.disconnectClients();
         clients.runOneLookupEach();

@@ -65,12 +65,8 @@ final class LookupSchedule extends HedgeSchedule {
             restartDelay(nowMillis);
             return 0;
         }
-        boolean foundOnlyStallingMirror = blackoutAttemptCount > 0
-                && getHedgeCount() > EARLY_HEDGE_COUNT + 1
-                && unanswered.newConnectionCount() == 1
-                && !isBusy;
         // A race between regions has already asked two distant mirrors in each.
-        blackout = (isSilent || foundOnlyStallingMirror)
+        blackout = (isSilent || (!isBusy && foundOnlyStallingMirror(unanswered)))
                 && blackoutAttemptCount + 2 * context.selector.countRacedRegions() < TOTAL_BLACKOUT_ATTEMPT_COUNT;
         totalBlackout = isSilent && !blackout && getHedgeCount() > EARLY_HEDGE_COUNT + 1;
         if (hasHandshake
@@ -153,6 +149,13 @@ final class LookupSchedule extends HedgeSchedule {
         }
         return context.retryBudget.withdrawAttempts(
                 getHedgeCount() > 1 ? 1 : Math.max(plan.firstHedgeSize(), racedRegionCount));
+    }
+
+    /** One handshake among several silent mirrors does not show congestion, once its response has had a late interval. */
+    private boolean foundOnlyStallingMirror(PendingAttempts.Unanswered unanswered) {
+        return getHedgeCount() > EARLY_HEDGE_COUNT + (blackoutAttemptCount > 0 ? 1 : 0)
+                && unanswered.newConnectionCount() == 1
+                && unanswered.connectingCount() > 1;
     }
 
     private boolean suspectsOverload() {

@@ -29,8 +29,9 @@ final class PendingAttempts {
      *
      * @param newConnectionCount those whose handshake has just shown that the node is alive
      * @param lastConnectStartMillis when the last of those attempts started, or 0
+     * @param connectingCount the other attempts, of any age, which have no connection yet
      */
-    record Unanswered(long count, long newConnectionCount, long lastConnectStartMillis) {}
+    record Unanswered(long count, long newConnectionCount, long lastConnectStartMillis, long connectingCount) {}
 
     private final SearchContext context;
     private final Map<String, Attempt> attemptsByUrl = new LinkedHashMap<>();
@@ -87,7 +88,8 @@ final class PendingAttempts {
         return new Unanswered(
                 connected.size(),
                 newlyConnected.size(),
-                newlyConnected.isEmpty() ? 0 : newlyConnected.getLast().startMillis());
+                newlyConnected.isEmpty() ? 0 : newlyConnected.getLast().startMillis(),
+                stream().filter(attempt -> !context.isConnected(attempt.node())).count());
     }
 
     boolean hasRecentOriginAttempt(long nowMillis) {
