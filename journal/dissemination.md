@@ -126,10 +126,10 @@ of its shards were starved throughout, and the origin answered it with 429 while
 | Slots went to silent mirrors until the audits marked them | The fallback queue gets what the slots leave of 4.5 copies. Not of 6, which would exceed 10 with announcements |
 | After that, 16 probes for an online substitute usually found none | The last probe draws from the online holders |
 | Fairness by bytes put the full mirror behind 140 delisted liars with one shard each | Bytes count per assigned topic, and delisted mirrors go last |
-| A batch of 256 KiB overdrew the budget for several versions | A batch is limited to the remaining budget |
+| A delisted mirror's batch of 256 KiB overdrew the budget for several versions | It is limited to the remaining budget |
 | A cancelled request stayed queued, and its successor was refused | The successor replaces it |
 | An idle stream refilled the budget with 2.5 manifests a second | A minimum rate |
-| The mesh retried its best-ranked silent peers, and reached no others | Untried peers first; a larger budget while disconnected |
+| The mesh retried its best-ranked silent peers, and reached no others | Untried peers first; a larger budget while a shard is disconnected and manifests are on time |
 
 Separately, a full mirror now answers at its newest **complete version**. Delaying publication until the deltas arrive would be
 simpler, but it refuses every client with a higher floor, although nearly all buckets are unchanged. So the mirror publishes on time and
@@ -145,6 +145,10 @@ On 8 cores of a busy machine; clients in 8 regions, so 610 ms is the floor of th
 | Both, two runs | 0; 1 | 0; 0 | 0.63; 0.94 |
 
 Complete versions gain nothing while the mirror is starved, presumably because its lag exceeds the window. They matter when the origin dies.
+
+At first every batch was limited to the remaining budget. In a run that saturated the cores, the starting mirrors then all got one manifest per
+request and none caught up, until the audits freed the slots. That run's generator stalled, and 37% of its lookups failed. With the
+overdraft restored for listed mirrors, an equally saturated run had no failure and a p99 of 1.1 s.
 
 ## Runs without enough processor time
 

@@ -55,7 +55,10 @@ final class Mesh {
     /** Overload makes peers time out, and each replacement costs a TLS handshake, so replacements have a budget. */
     private static final double SUBSCRIPTIONS_PER_SECOND = 0.5;
 
-    /** Applies while a starved topic has at most one upstream that answers. Its peers are then absent, not slow. */
+    /**
+     * Applies while a starved shard has at most one upstream that answers, although manifests arrive on time. Its holders
+     * are then absent, not overloaded.
+     */
     private static final double DISCONNECTED_SUBSCRIPTIONS_PER_SECOND = 4;
 
     private static final int SUBSCRIPTION_BURST = 16;
@@ -95,9 +98,10 @@ final class Mesh {
 
     /** Replaces closed upstreams, widens the search for starved topics, and drops links that no topic needs. */
     void updateUpstreams(Set<Integer> shards, Set<Integer> starvedTopics, long now) {
-        double rate = starvedTopics.stream().anyMatch(this::isDisconnected)
-                ? DISCONNECTED_SUBSCRIPTIONS_PER_SECOND
-                : SUBSCRIPTIONS_PER_SECOND;
+        double rate =
+                !starvedTopics.contains(Topics.GLOBAL) && starvedTopics.stream().anyMatch(this::isDisconnected)
+                        ? DISCONNECTED_SUBSCRIPTIONS_PER_SECOND
+                        : SUBSCRIPTIONS_PER_SECOND;
         spentSubscriptions = Math.max(0, spentSubscriptions - rate * (now - lastUpdateMillis) / 1000);
         subscriptionBudget = SUBSCRIPTION_BURST + MIN_SHARD_DEGREE * shards.size();
         lastUpdateMillis = now;

@@ -36,10 +36,13 @@ final class FallbackQueue {
             double usage,
             int tieBreaker,
             Map<Integer, Long> firstVersions,
-            CompletableFuture<List<Payload>> batch) {}
+            CompletableFuture<List<Payload>> batch) {
+        boolean isDelisted() {
+            return mirror.status() == DirectoryEntry.Status.DELISTED;
+        }
+    }
 
-    private static final Comparator<Waiter> SERVICE_ORDER = Comparator.comparing(
-                    (Waiter waiter) -> waiter.mirror().status() == DirectoryEntry.Status.DELISTED)
+    private static final Comparator<Waiter> SERVICE_ORDER = Comparator.comparing(Waiter::isDelisted)
             .thenComparingDouble(Waiter::usage)
             .thenComparingInt(Waiter::tieBreaker);
 
@@ -48,7 +51,7 @@ final class FallbackQueue {
     private final Map<String, Double> usageByMirror = new HashMap<>();
     private final Map<String, Waiter> waitersByMirror = new HashMap<>();
 
-    /** Negative after a payload that exceeded the remaining budget. */
+    /** Negative after a batch that exceeded the remaining budget. */
     private double budgetBytes;
 
     /** The time up to which the budget has grown at the minimum rate or faster. */
@@ -125,8 +128,9 @@ final class FallbackQueue {
             while (budgetBytes > 0 && !queue.isEmpty()) {
                 Waiter waiter = queue.remove();
                 waitersByMirror.remove(waiter.mirror().id());
-                List<Payload> batch =
-                        log.readBatch(waiter.firstVersions(), (int) Math.min(MAX_BATCH_BYTES, budgetBytes));
+                // An overdraft lets one mirror catch up and feed others, which a delisted one is not selected to do.
+                int maxBytes = waiter.isDelisted() ? (int) Math.min(MAX_BATCH_BYTES, budgetBytes) : MAX_BATCH_BYTES;
+                List<Payload> batch = log.readBatch(waiter.firstVersions(), maxBytes);
                 double byteCount = (double) Payload.sumLengths(batch);
                 budgetBytes -= byteCount;
                 usageByMirror.merge(
