@@ -60,6 +60,9 @@ the first table remains true: RocksDB refuses the compaction that erases a shard
 without the limit, but exclusively, and only when no replaced file remains and no snapshot precedes the deletion. That step relies on
 the reserve. The three runs took 19 to 31 s instead of 12 to 15 s; a refusal pauses compaction for a second.
 
+A test without continuous purges showed a third fault, also in 0.2.0: RocksDB rewrites files that a released snapshot held only after a
+later commit, and a full store refuses commits. The purge therefore waits for those snapshots before it starts.
+
 `QuotaPolicy` now subtracts other files from the quota, and drops all displaced shards in one step.
 Two mirrors with 500 MB quotas and 12 shards followed 50 edits/s, and each got a 280 MB file (one run, busy machine). The new one
 dropped five shards within 10 s and a sixth later, and held six ready shards from 60 s on, with 15 lines of output in all. After 130 s,

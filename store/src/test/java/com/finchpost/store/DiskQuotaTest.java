@@ -49,7 +49,7 @@ class DiskQuotaTest {
     void fullStoreStaysWithinItsQuotaDuringPurgesAndAcceptsRecordsAfterAShardIsDropped() {
         LongAccumulator peakBytes = new LongAccumulator(Math::max, 0);
         try (var sampler = Executors.newSingleThreadScheduledExecutor();
-                MerkleStore store = openStore()) {
+                MerkleStore store = openContinuouslyPurgedStore()) {
             var _ = sampler.scheduleWithFixedDelay(
                     () -> peakBytes.accumulate(DiskUsage.measureBytes(directory)), 0, 1, TimeUnit.MILLISECONDS);
             fillStore(store);
@@ -128,7 +128,7 @@ class DiskQuotaTest {
     }
 
     private void assertUsageStaysWithinQuota() {
-        for (int sample = 0; sample < 500; sample++) {
+        for (int sample = 0; sample < 800; sample++) {
             assertThat(DiskUsage.measureBytes(directory)).isLessThanOrEqualTo(QUOTA_BYTES);
             Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(3));
         }
@@ -138,11 +138,15 @@ class DiskQuotaTest {
         return MerkleStore.open(directory.resolve("store"), createOptions());
     }
 
-    /** Purges without pause. */
+    private MerkleStore openContinuouslyPurgedStore() {
+        StoreOptions options = createOptions();
+        return MerkleStore.open(
+                directory.resolve("store"),
+                new StoreOptions(BUCKET_BITS, options.writeBufferBytes(), Duration.ofMillis(100), options.quota()));
+    }
+
     private StoreOptions createOptions() {
-        DiskQuota quota = new DiskQuota(directory, QUOTA_BYTES);
-        long writeBufferBytes = StoreOptions.forMirror(BUCKET_BITS, quota).writeBufferBytes();
-        return new StoreOptions(BUCKET_BITS, writeBufferBytes, Duration.ofMillis(100), quota);
+        return StoreOptions.forMirror(BUCKET_BITS, new DiskQuota(directory, QUOTA_BYTES));
     }
 
     /** A backlog of compactions causes early refusals, so this continues until values fill 70% of the quota. */

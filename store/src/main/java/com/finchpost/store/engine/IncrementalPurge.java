@@ -23,6 +23,9 @@ record IncrementalPurge(Engine engine, SpaceReservations reservations) {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     void compactAllColumns() {
+        // A range that a snapshot holds would stay until a later commit, and a full store refuses commits.
+        long deletionSequence = reservations.getRangeDeletionSequence();
+        waitWhile(database -> hasSnapshotBefore(database, deletionSequence));
         // Values first, because they free the most space.
         for (Column column : List.of(Column.values()).reversed()) {
             List<byte[]> firstKeys = listFirstKeys(column);
@@ -47,9 +50,7 @@ record IncrementalPurge(Engine engine, SpaceReservations reservations) {
         if (tryCompactRange(column, fromKey, toKey, /* exclusive= */ false)) {
             return;
         }
-        while (engine.call(this::retainsDeletedData)) {
-            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-        }
+        waitWhile(this::retainsDeletedData);
         engine.run(_ -> reservations.getCompactionLimit().setSuspended(true));
         try {
             tryCompactRange(column, fromKey, toKey, /* exclusive= */ true);
@@ -63,8 +64,17 @@ record IncrementalPurge(Engine engine, SpaceReservations reservations) {
         reservations.refreshMeasurement(database);
         return reservations.getCompactionLimit().getTableBytes()
                         > database.getAggregatedLongProperty("rocksdb.live-sst-files-size")
-                || database.getLongProperty("rocksdb.oldest-snapshot-sequence")
-                        < reservations.getRangeDeletionSequence();
+                || hasSnapshotBefore(database, reservations.getRangeDeletionSequence());
+    }
+
+    private static boolean hasSnapshotBefore(RocksDB database, long sequence) throws RocksDBException {
+        return database.getLongProperty("rocksdb.oldest-snapshot-sequence") < sequence;
+    }
+
+    private void waitWhile(Engine.NativeCall<Boolean> condition) {
+        while (engine.call(condition)) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
     }
 
     /** Returns false if the {@link CompactionLimit} refused a compaction. A null key means no bound. */
