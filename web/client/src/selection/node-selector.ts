@@ -48,6 +48,7 @@ export interface WinnerTiming {
   /** The longest wait on an open connection. Winners alone would understate an overload. */
   readonly overdueMs: number;
   readonly hasRacedRegions: boolean;
+  readonly hasAskedMirror: boolean;
 }
 
 interface SelectionState {
@@ -165,7 +166,7 @@ export class NodeSelector {
     this.#penalties.delete(node.url);
     if (node.role === 'origin') {
       // The period never extends itself, so a full search of the mirrors follows each one.
-      if (!this.hasNeededOrigin) this.#originWonAt = wallMs;
+      if (timing.hasAskedMirror && !this.hasNeededOrigin) this.#originWonAt = wallMs;
       return;
     }
     this.#originWonAt = -Infinity;

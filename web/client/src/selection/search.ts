@@ -295,6 +295,7 @@ export class Search<T> {
         responseMs,
         wasConnected: progress.wasConnected,
         overdueMs,
+        hasAskedMirror: this.#mirrorAttemptCount > 0,
         hasRacedRegions: this.#candidates.rotatingRegionCount > 1,
       });
     }

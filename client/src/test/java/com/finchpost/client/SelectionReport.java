@@ -57,12 +57,14 @@ final class SelectionReport {
         mirrorsPerRegion = 20;
         printLoss("160 mirrors, restart", LOST_REGION, LOST_REGION, true);
         // 134 lookups/s for each honest mirror.
-        mirrorsPerRegion = 10;
-        clientCount = 5800;
+        mirrorsPerRegion = 3;
+        clientCount = 1650;
         for (double requestMillis : List.of(3.0, 4.0, 5.0, 8.0, 15.0)) {
             printRow("cpu %.0f ms".formatted(requestMillis), REGIONS, (fleet, clients) -> {
                 fleet.limitMirrorProcessors(new SimulatedProcessor.Settings(requestMillis, 200));
+                // The first interval is the transient after the step.
                 clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 12_000);
+                clients.runTraffic(LOOKUPS_PER_CLIENT_SECOND, 30_000);
             });
         }
     }

@@ -61,6 +61,7 @@ public final class HedgedSearch<R> {
     private final PendingAttempts pending;
     private FailureSummary failures = new FailureSummary();
     private final long startMillis;
+    private final boolean skippedMirrorSearch;
     private boolean racingRegions;
     private int followCount;
     private long pausedMillis;
@@ -75,6 +76,7 @@ public final class HedgedSearch<R> {
         this.selector = context.selector;
         runtime = context.runtime;
         startMillis = runtime.readTimerMillis();
+        skippedMirrorSearch = context.skipsMirrorSearch();
         this.purpose = purpose;
         this.plan = plan;
         this.task = task;
@@ -254,6 +256,7 @@ public final class HedgedSearch<R> {
         }
         if (isMirror && purpose == Purpose.LOOKUP && failure.isShedConnection()) {
             context.connectionBackoff.recordFailure();
+            endRegionRace(node, getElapsedMillis() / HANDSHAKE_ROUND_TRIPS);
         }
         if (isMirror && completedPassCount == 0 && hedges.takeReplacement(failure)) {
             candidates.takeReplacement(node).forEach(this::startAttempt);
@@ -306,6 +309,8 @@ public final class HedgedSearch<R> {
                     .max()
                     .orElse(0);
             selector.recordLatency(winner.node(), responseTime, winner.wasConnected(), overdueMillis);
+        } else if (!skippedMirrorSearch) {
+            context.startOriginShortcut();
         }
         pending.stream()
                 .filter(loser -> loser.hedgeNumber() < winner.hedgeNumber()

@@ -87,7 +87,6 @@ public final class SearchContext {
         return true;
     }
 
-    /** A shortcut never extends itself, so a full search of the mirrors follows each one. */
     public void recordWinner(NodeAddress winner, boolean wasConnected) {
         selector.recordSuccess(winner);
         winnerCount.incrementAndGet();
@@ -96,7 +95,12 @@ public final class SearchContext {
             if (!wasConnected) {
                 connectionBackoff.recordSuccess();
             }
-        } else if (!skipsMirrorSearch()) {
+        }
+    }
+
+    /** Called after a search of the mirrors. A shortcut never extends itself, so such a search follows each one. */
+    void startOriginShortcut() {
+        if (!hasOriginShortcut()) {
             originShortcutEndMillis = runtime.readTimerMillis() + ORIGIN_SHORTCUT_MILLIS;
         }
     }
