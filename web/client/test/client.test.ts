@@ -105,6 +105,21 @@ describe('the version floor', { concurrency: true }, () => {
     assert.equal((await second.lookupCompanies(SHOP)).version, 100n);
   });
 
+  it('passes the lower floor of another client in one update', async (context) => {
+    const fleet = new FakeFleet(1);
+    const store = new MemoryStateStore();
+    const [first, second] = await Promise.all([
+      fleet.openClient({ store }),
+      fleet.openClient({ store }),
+    ]);
+    await first.lookupCompanies(SHOP);
+    fleet.current = createVersion({ version: 101 });
+    const { mock } = context.mock.method(store, 'updateValue');
+    await second.lookupCompanies(SHOP);
+    assert.equal(mock.calls.filter((call) => call.arguments[0] === 'trust').length, 1);
+    assert.equal((await fleet.openClient({ store })).getStatus().floorVersion, 101n);
+  });
+
   it('holds in an open client whose store is restored from an older copy', async () => {
     const fleet = new FakeFleet();
     const store = new MemoryStateStore();

@@ -21,6 +21,29 @@ for (const Store of [FileStateStore, IndexedDbStateStore]) {
   });
 }
 
+it('FileStateStore applies the updates of one process in arrival order', async () => {
+  const path = join(createTemporaryDirectory(), 'state.json');
+  await Promise.all(
+    Array.from({ length: 10 }, (_, index) =>
+      new FileStateStore(path).updateValue('order', (order) => `${order ?? ''}${index}`),
+    ),
+  );
+  assert.equal(await new FileStateStore(path).readValue('order'), '0123456789');
+});
+
+it('FileStateStore loses no update that only the file lock orders', async () => {
+  const directory = createTemporaryDirectory();
+  // Each spelling of the path has its own queue, as another process would.
+  const stores = Array.from(
+    { length: 20 },
+    (_, index) => new FileStateStore(`${directory}/${'./'.repeat(index)}state.json`),
+  );
+  await Promise.all(
+    stores.map((store) => store.updateValue('count', (count) => String(Number(count ?? 0) + 1))),
+  );
+  assert.equal(await stores[0]?.readValue('count'), '20');
+});
+
 it('IndexedDbStateStore updates with strict durability', async (context) => {
   const { mock } = context.mock.method(IDBDatabase.prototype, 'transaction');
   await new IndexedDbStateStore('durability').updateValue('key', () => 'value');

@@ -7,6 +7,9 @@ const FILE_FORMAT = 1;
 /** The retries outlast the 10 s after which the lock of a killed process counts as stale. */
 const LOCK_RETRIES = { retries: 300, minTimeout: 2, maxTimeout: 50, randomize: true };
 
+/** The file lock is polled and so unfair. Within a process, updates of one path run in arrival order. */
+const lastUpdateByPath = new Map<string, Promise<unknown>>();
+
 /** A JSON file, replaced atomically under a lock that other processes respect. */
 export class FileStateStore implements StateStore {
   constructor(private readonly path: string) {}
@@ -16,6 +19,17 @@ export class FileStateStore implements StateStore {
   }
 
   async updateValue(key: string, update: ValueUpdate): Promise<void> {
+    const result = Promise.resolve(lastUpdateByPath.get(this.path)).then(() =>
+      this.#updateUnderLock(key, update),
+    );
+    const settled = result.catch(() => undefined);
+    lastUpdateByPath.set(this.path, settled);
+    await settled;
+    if (lastUpdateByPath.get(this.path) === settled) lastUpdateByPath.delete(this.path);
+    return result;
+  }
+
+  async #updateUnderLock(key: string, update: ValueUpdate): Promise<void> {
     await mkdir(dirname(this.path), { recursive: true });
     const releaseLock = await lock(this.path, { realpath: false, retries: LOCK_RETRIES });
     try {

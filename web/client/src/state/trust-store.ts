@@ -75,7 +75,7 @@ export class TrustStore {
     }
   }
 
-  /** Returns false, having loaded the stored state, if another client advanced it. */
+  /** Returns false, having loaded the stored state, if another client's change may forbid `verifier`. */
   async #compareAndSet(verifier: Verifier): Promise<boolean> {
     const text = JSON.stringify({
       format: STATE_FORMAT,
@@ -89,6 +89,11 @@ export class TrustStore {
         const stored = current === undefined ? undefined : this.#parseState(current);
         // If the store was cleared or restored, the floor in memory holds and is written back.
         if (!stored || !isAhead(stored, this.#verifier)) return text;
+        // Decided here, because other clients could overtake the answer before a second update.
+        const isSameEpoch = [stored, verifier].every(
+          ({ trustRoot }) => trustRoot.note.encoded === this.#verifier.trustRoot.note.encoded,
+        );
+        if (isSameEpoch && isAhead(verifier, stored)) return text;
         outcome.hasConflict = true;
         this.#verifier = stored;
         return undefined;
