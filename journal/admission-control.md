@@ -100,7 +100,7 @@ The client had also closed a connection first if its last response was a 503, an
 On one-core machines, a fleet of young JVMs stayed for 5 s at 2.2 attempts and 0.75 handshakes per lookup, against
 the usual 1.2 and 0.25. Each shed lookup, closed connection and hedge sent a client to a new handshake.
 
-`scripts/simulate-selection cpu` reproduces this with real clients. The mirror is a model: a FIFO queue in which a
+`scripts/simulate-selection cpu` reproduced this with real clients, then with 10 mirrors per region and the first 12 s. The mirror is a model: a FIFO queue in which a
 handshake costs 4 requests and a refusal 0.5; both ratios are assumptions. At 4 ms per request, the present
 client's traffic needs about 84% of the processors before any hedge, and at 5 ms about 105%. Origin nodes are unlimited,
 so their share is what the mirrors failed to serve. One run each:
@@ -118,3 +118,72 @@ so their share is what the mirrors failed to serve. One run each:
 With all the client's changes, shedding after 50 ms gives a p99 of 786 ms instead of 342. The average of the winners
 had hidden the overload from the client: a hedge that won on a new connection counted for a third of its time,
 and so kept the hedge delay short.
+
+## Congestion collapse on one-core hosts
+
+Release 0.2.0 answered fewer lookups at three times a fleet's share than at twice. **We had blamed TLS handshakes and
+forwarding retries.** With 12 mirrors at 3x, handshake cryptography was only 17% of a mirror's samples, compilers excluded,
+and there were about 1.1 requests per forwarded section at every load. The larger causes were these:
+
+1. **The listener accepted one connection per loop iteration.** Netty compares each accepted descriptor with the size of a read,
+   and stops. Four mirrors on one core refused nothing while their accept queues stayed full: 128 connections at 60 a second.
+   Each handshake thus served a client that had left, and the short iterations hid the overload from the timer.
+2. **Refused connections cost packets.** With 12 mirrors at 3x, the process had 37% of a host that was 99% busy. Most of the rest
+   carried packets, among them those of 300 refused connections a second.
+3. **A lookup that the origin answered still searched the mirrors first,** with four or five connection attempts.
+
+Four mirrors on one core of a busy machine, offered 1,800 lookups/s; one 20 s run each:
+
+| Change, cumulative | Answered by mirrors, per s | Connects per lookup | p50, ms |
+|---|---|---|---|
+| Release 0.2.0 | 662 | 1.61 | 381 |
+| Drain the accept queue; lookups go straight to the origin while probes look for a mirror | **431** | | 169 |
+| The connection backoff | 811 | 0.44 | 65 |
+
+The second row is worse: the kernel had dropped the excess for free, and now the loop refused it. That row was an accident.
+The delay emulator reported a shed connection as a TLS error, so the backoff never started.
+
+24 mirrors on one-core hosts, both builds on the same hosts, one 30 s window each. The new build also has that day's other changes.
+
+| Share of peak | Answered by mirrors, per s: 0.2.0 | New | p99, ms: 0.2.0 | New | Connects per lookup: 0.2.0 | New |
+|---|---|---|---|---|---|---|
+| 1x | 3,211 | 3,222 | 142 | 138 | 0.16 | 0.16 |
+| 2x | 5,934 | 6,365 | 2,726 | 226 | 1.14 | 0.21 |
+| 3x | 4,132 | 7,170 | 3,840 | 3,110 | 2.07 | 0.49 |
+
+At 3x, a mirror of 0.2.0 sent 21 Mbit/s of response bodies here, so the 4 Mbit/s of the earlier run did not recur.
+With 0.2.0, the busiest load host was saturated from 2x on. A fleet of 12 collapsed less: 3,458 answers a second at 3x, and 3,827 with the changes.
+
+A fault in our script killed five of those 12 mirrors in a run whose origin had no uplink to spare for clients. The seven that
+remained answered 2,650 lookups/s at 3.4 times their share, and 2,600 at 5.2 times. The other lookups failed.
+
+### Eight overloaded regions
+
+Those fleets had one region. In `scripts/simulate-selection cpu`, new clients carried the overload to all eight, because a race continued after
+a nearby mirror had shed its connection. That now ends the race. The origin's share of 30 s, from 12 s after a step; two honest mirrors per region:
+
+| Cost of a request; load without retries | Release 0.2.0 | With the backoff | A shed connection ends the race |
+|---|---|---|---|
+| 4 ms; 0.85 of the capacity | 0.03% | 5.8% | 0.6% |
+| 5 ms; 1.05 | 23% | 29% | 18% |
+| 8 ms; 1.7 | 100% | 66% | 59% |
+| 15 ms; 3.2 | 100% | 97% | **96%** |
+
+**The last row is still a collapse.** One connection attempt per lookup remains, and the model charges half a request for a refusal. Real
+mirrors did not collapse at 0.5 attempts per lookup and 5.2 times their share, so we think that the model overstates this cost. We did not
+overload several real regions at once.
+
+The backoff has a price just below capacity: a cold client that meets two full mirrors waits. With 7 honest mirrors per region at 4 ms, the
+simulated cold p99 rose from 1.4 to 2.8 s, before the last change.
+
+Not solved: a search that lasts 10 s starts its sweep, which ignores the backoff. The generator cancels lookups at that time, so no run
+shows what callers without a timeout do to a network whose origin is overloaded too.
+
+## A `Retry-After` for every client of the origin
+
+The 6% of failures without a response were connections closed before TLS. Two changes went in together. A handshake is charged
+its certificate chain plus 1,900 bytes instead of 4 KiB, and one that exceeds the share waits for up to 4 s, unread, instead of being closed.
+The same benchmark then had 751 lookups served, 6,516 attempts shed with `Retry-After` and no other failure (one run).
+
+Admitting every handshake at once was rejected without building it: the backlog would pass the levels of time proofs and sync.
+A connection rate that stays above half of the uplink still fills the queue.

@@ -116,6 +116,31 @@ after the loss. "10 s" is the reference traffic of those clients, at 1.3 lookups
 - The time search's change has no gain here. We kept it because a proof from a distant mirror otherwise arrives
   within about 20 ms of its hedge, and the model has no CPU delay to exceed that.
 
+## The origin's share, with half of the fleet offline
+
+On 704 running mirrors of 1,400, the origin answered 0.107% of the lookups with a region lost. **We guessed that new clients
+reached it first. The simulation showed another cause.** With 55% of the mirrors silent or faulty, 0.9% of first lookups found none
+among their distant candidates. For the next 30 s, the origin's open connection then beat every distant handshake of that client.
+
+`scripts/simulate-selection 'half silent, lost'`: the origin's share of the lost region's lookups over 10 s. That region is an eighth of all.
+
+| Change, cumulative | Share |
+|---|---|
+| Release 0.2.0 | 1.15%, so 0.14% of all |
+| The second blackout hedge has 8 mirrors; a background probe ends the origin's 30 s | 0.28% |
+| That hedge needs no budget, and also follows a lone handshake with a stalling mirror | 0.05 to 0.13% in three runs |
+
+The probes let a lookup go straight to the origin during those 30 s. With every mirror lost, the median wait fell from 541 to 154 ms,
+and the connects per lookup from 4.9 to 2.7. The first lookup's connects rose from 13 to 18.
+
+That has a cost too. A client that needed the origin once stays until a probe succeeds, even if a nearby mirror would have won. On a real,
+half-offline fleet, just after a stall of all hosts, the origin answered 17 of 126,000 lookups, against 3 for release 0.2.0.
+
+What remains are mostly, by our calculation, clients that meet two stalling mirrors. That looks exactly like congestion, so we do not widen their search.
+
+Our first version granted the 30 s after any answer from the origin. A client without known mirrors then ignored those that it had just
+learned. Only a search that asked mirrors grants it now.
+
 ## Lagging mirrors
 
 A frozen mirror's answers are acceptable for 300 s, and it answers fast, so its clients stayed and missed takedowns.

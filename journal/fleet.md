@@ -79,3 +79,9 @@ one mirror on one core queues behind its own compiler. See `journal/small-mirror
 **We planned 1,000 machines and ran 766.** Starting them took longer than estimated, and the last 208 mirror
 hosts would have left no machine time for the measurement. Their 416 mirrors stayed in the directory as
 offline ones. The first 248 mirrors seeded from the origin in about 100 s.
+
+## Release 0.2.0 on 24 one-core mirrors
+
+Its first run had a p99 of 148 ms, 162 ms, 1.7 s and 3.8 s at 1, 1.5, 2 and 3 times its share, and a warm p99 of 106 ms at 1x. At 3x the origin answered 43%,
+and we recorded 4 Mbit/s of useful output per mirror. [admission-control.md](admission-control.md#congestion-collapse-on-one-core-hosts) has the causes,
+and [tail-latency.md](tail-latency.md#the-fleets-warm-p99) those of the warm p99.

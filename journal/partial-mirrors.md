@@ -59,6 +59,8 @@ stays. A forwarding mirror relays the holder's frame and does not compress again
   0.03% of lookups succeeded and clients made 64 attempts per lookup. Forwarding could multiply each again by
   eight, and its timeouts then penalised every honest holder. Hedges now have a budget, and penalised holders
   remain a last resort. The clients gained a budget at the same time, so the gain of this one alone is unmeasured.
+- **The budget also blocked the last resort.** With 90% of the holders silent, a forward ran out of tokens and failed without asking the
+  origin, or spent six timeouts first. Unless a holder has said that it is busy, one origin node is now asked at 750 ms, without a token.
 - **Searching for ready holders in the background was quadratic.** In a new fleet nobody is ready, so every
   mirror connected to every candidate; 400 mirrors held about 225 sockets each. The background now keeps the first
   three reachable candidates, ready or not, probes once a minute instead of four times, and searches further only on demand.

@@ -64,4 +64,46 @@ a slow clock accept a frozen mirror.
 - **JIT compilation.** The mirrors' C2 threads used 1.4 to 3.5 cores during their first minute, so the warm-up is 60 s.
 - **A generator error.** It counted a lookup as warm while the same client was still connecting.
 
+## The fleet's warm p99
+
+It was 189 ms on 704 one-core mirrors. **We blamed queueing on two busy cores, and were wrong.** The cold p99 of 493 ms was the
+clue: three distant round trips and one forward. Half of that fleet was offline, and the same condition gave 183 and 487 ms in the
+simulation, which has no CPU cost. A new client's three nearby candidates were all silent one time in eight. The confirming race failed
+one time in four, and used the distant winner's latency for its threshold and hedges. Such a client stayed for a day.
+
+Now a race is slow above a fixed round trip of 100 ms, it takes four slow races to adopt a region, and a race without a handshake
+has a second hedge. Probes of the own region start 0.5 s apart instead of 10 s. We did not measure these separately.
+
+Both clients ran at the same time against one real fleet: 40 one-core mirrors of 80 listed, with an eighth of the data each, and a
+second region like it on two hosts. 126,000 lookups each, in 49 s:
+
+| Client | Answered in the other region | p99 | Warm p99 | Cold p99 |
+|---|---|---|---|---|
+| Release 0.2.0 | 1.36% | 175 | 154 | 454 |
+| New | 0.26% | 156 | 94 | 169 |
+
+The window omits the 10 s before it, in which a command that we ran on every host stalled all mirrors for 2 s (with them, the warm p99 is about
+300 ms for both clients), and the last second, in which the shutdown failed one lookup.
+
+### What remains, on one core
+
+We logged every search, slow forward, late timer and collector pause on 12 one-core mirrors at 134 lookups/s, in their second minute of load.
+The warm p99 was 87 ms, and 78 ms on other hosts, against 60 ms for a forwarded lookup's round trips.
+
+- **Version switches.** Two thirds of the warm lookups above 85 ms ended in the same 300 ms of each second. A root travels with a later version's
+  data, so at one moment every mirror applies a version, loses its hottest cache entries (30% more forwards), and most often collects garbage
+  (a median pause of 9 ms).
+- **Not causes:** in the samples that we read, no slow forward waited for a faulty holder, and hedges rarely won, since all holders are busy at that moment.
+- **The process's 33% of the core:** event loop 14, JIT compilers 11, store reads and compression 5, sync 1.6, collector 0.7. The loop handles
+  330 requests in and out and 23 handshakes a second for those 134 lookups, and its profile is flat. The tunnel and the hypervisor take another 22.
+
+Releasing roots half an interval after the data would separate two of the three costs, for twice the announcements. We did not build it, because the target is met.
+
+## The cold median
+
+`bench network` had a cold p50 of 112 ms in release 0.1.0 and 126 ms in 0.2.0. **The cause is the narrower cold race.** Just over half of the lookups are
+forwarded, so one mirror's median has four round trips. Of two mirrors, one more often holds the answer, which makes it three.
+On 20 mirrors of a busy machine, `--cold-race 1` gave 138 ms and `--cold-race 2` gave 114 ms, with p99s of 150 and 154 ms (one run each).
+With an eighth of the data per mirror and half of them offline, both gave 125 ms. We keep the 38% fewer handshakes.
+
 Not built: TCP Fast Open or QUIC would remove one round trip from cold and new clients.
