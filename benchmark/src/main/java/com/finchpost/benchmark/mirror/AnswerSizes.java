@@ -3,9 +3,12 @@ package com.finchpost.benchmark.mirror;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.proof.Answer;
-import com.finchpost.protocol.proof.BucketSection;
+import com.finchpost.protocol.proof.AnswerEncoder;
+import com.finchpost.protocol.proof.AnswerProof;
+import com.finchpost.protocol.proof.ProofCodec;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
+import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
@@ -26,14 +29,18 @@ final class AnswerSizes {
         if (values.size() == 0) {
             return;
         }
-        byte[] section = BucketSection.encode(
-                Answer.decode(body)
-                        .decodeProof(TreeId.DATA, query)
-                        .getBucketProofs()
-                        .getFirst(),
-                query);
-        int uncompressedLength =
-                body.length - section.length + CompressedBlock.decode(section, query.getMaxAnswerBytes()).length;
+        // Independent of the body's length, or poor compression would count as proof.
+        Answer answer = Answer.decode(body);
+        AnswerProof proof = answer.decodeProof(TreeId.DATA, query);
+        byte[] section = CompressedBlock.encodeUncompressed(
+                ProofCodec.forQuery(query).encode(proof.getBucketProofs().getFirst()));
+        int uncompressedLength = AnswerEncoder.encode(
+                        answer.getRoot(),
+                        TreeId.DATA,
+                        (_, _) -> TreeHashes.EMPTY_BUCKET,
+                        proof.getBuckets(),
+                        List.of(section))
+                .length;
         answerCount++;
         wireBytes += body.length;
         valueBytes += values.size();
