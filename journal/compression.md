@@ -32,6 +32,20 @@ Two smaller gains came out of the same measurements, each measured alone on a bu
 - Creating a zstd context took 13 to 15 µs, as long as compressing one review. Contexts are pooled.
 - Level 1 is within 1% of level 3 up to 16 KB and a third faster, so short sections use it.
 
+## Faster parameters
+
+`experiments/lookup-cost/CompressionCost.java`, best of seven rounds on a busy machine:
+
+| Parameters | 4 reviews | 20 reviews |
+|---|---|---|
+| Level 3 | 3,051 B, 45 µs | 13,333 B, 193 µs |
+| Level 1 | 3,054 B, 30 µs | 13,809 B, 98 µs |
+| ... with a minimum match of 7 | 3,163 B, 25 µs | 14,159 B, 88 µs |
+| ... and a table of 256 entries | 3,378 B, 20 µs | 16,306 B, 66 µs |
+
+A node uses level 1 for full pages beyond 200 compressions a second, which is above a mirror's share of the peak. The last
+two rows were not used, because larger pages also take cache capacity.
+
 ## On disk
 
 500,000 records. Disk is against raw values and includes the trie pages, about 0.08. Times are the medians of

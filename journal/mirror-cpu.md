@@ -70,12 +70,51 @@ requests/s, and every variant's best run was within 2% of the others', so the ev
 A typical answer already takes one read and one write. The write also runs the receiver's TCP path, which io_uring does not
 remove. The user time is spread over TLS, HTTP/2 and buffers, with no large part.
 
+## Resolving a few percent
+
+Separate runs cannot resolve 3% on these machines. So one saturated mirror switched each change on or off at random
+every 85 ms, for 80 s. A gain is the mean rate of the intervals with the change over that of those without, each relative
+to its neighbours, with its standard error. The machine was busy, the compiler saw both paths, and an effect that
+outlasts an interval, such as larger cache entries, is not counted.
+
+| Change | Own gain on `zipf`, % | Kept |
+|---|---|---|
+| HEADERS and DATA frames in one direct buffer, instead of four buffers that TLS copies together | +5.4 ± 1.3; +4.1 ± 1.4 on `popular` | Yes |
+| zstd level 1 beyond 200 pages a second | +2.0 ± 1.3, +4.8 ± 1.5, (−1.1 ± 2.8) | Yes |
+| Unchanged values from the outdated page | −0.6 ± 1.3 | |
+| ... with a point read for a single new value | +2.7 ± 1.5, (+5.0 ± 2.8) | Yes |
+| Unchanged companies from the outdated outline | +3.0 ± 1.5, (−4.9 ± 2.8) | Yes |
+| Flushing all connections after the event loop has read all (`experiments/lookup-cost/deferred-flush.patch`) | −5.9 ± 1.3 | No |
+| One iteration's misses in batches of eight (`experiments/lookup-cost/BatchingExecutor.java`) | −1.6 ± 1.3 | No |
+
+The figures in parentheses are from a run at 900 edits/s on an overloaded machine. Because they disagree on outlines,
+thread CPU time decided: rebuilding an outline fell from 113 to 102 µs, and a page from 415 to 338 µs.
+
+- Wrong guess: running one stage for many requests would help through the instruction cache. Neither variant did.
+- A hit without its copy from the cache was not built, because readers would have to pin segments. Allocating a further
+  12 KB per lookup cost 2.7 ± 1.5% on `popular`, which suggests what it would gain.
+
+## Compaction
+
+At 300 edits/s on 1M records, compaction takes the whole 9% that its priority allows, mostly to recompress values. Trie
+pages fill the write buffer every few seconds, so the values' level-0 files are small, and four of them cause a rewrite of
+the base level. Output of the compaction thread, one run each:
+
+| Values column | Seeding | Afterwards |
+|---|---|---|
+| **Unchanged** | 2.2 GB | 5.3 MB/s |
+| Base level of 16 instead of 64 MiB | 2.8 GB | about 3.7 MB/s |
+| 12 instead of 4 level-0 files | 2.4 GB | 4.8 MB/s |
+
+Neither was kept. Every volunteer waits for seeding, and three minutes of edits are too few to separate the steady rate from
+seeding's backlog.
+
 ## Not done
 
 - **X25519 instead of the hybrid post-quantum key exchange.** The hybrid is 20% of a cold lookup, of which X25519 is
   about a third. Lookups reveal browsing, and a mirror sees 13 handshakes a second, so it stays. The benchmark's
   client offers only X25519, because nginx here has nothing else.
-- **A lower compression level.** It trades uplink, which is scarce, for CPU, which is not. For 20 reviews, level 3
+- **A lower compression level at every load.** It trades uplink, which is scarce, for CPU, which is not. For 20 reviews, level 3
   gave 13,369 B in 220 µs, and level 1 with a minimum match of 5 gave 13,663 B in 154 µs.
 
 ## Measurement errors
@@ -86,3 +125,7 @@ remove. The user time is spread over TLS, HTTP/2 and buffers, with no large part
   runs, until they are nearly idle.
 - Edits invalidate the mirror's cache while the peers take their turn, so its runs started with a backlog of
   misses. Each run now follows an unmeasured second.
+- `page_bytes_vs_zstd` took the proof's size as the answer's minus a newly compressed section's. Bytes lost to poor
+  compression thus counted as proof, and the ratio stayed near 1.00. The proof is now encoded separately; the ratio is still 1.00.
+- On five cores of an overloaded machine, the 30 s limit ends the warm-up before the compiler is done. One such invocation
+  gave 3,100 lookups/s with 30% of the core in the compiler. Another gave 760 and shed lookups; it was not profiled.

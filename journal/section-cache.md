@@ -73,6 +73,54 @@ The forwarded path was read, not measured. Slabs add two copies and a checksum p
 rounding take about an eighth of the 64 MiB. An absence weighs at least 896 B. A store with 1/16 of 1M records is too
 small for the 16 MiB minimum of a cache file. Whether the lost capacity explains 7,200 against 9,700 lookups/s is open.
 
+## A log instead of slabs
+
+In a profile of `zipf`, finding entries took 4.6% of the CPU time and young collections 4.7%, half of that for references
+from the old generation. Caffeine's index took 224 B per entry, up to 44 MiB of heap for both tiers. Each tier is now a
+circular log with CLOCK eviction, whose index is one array with 8 B per slot.
+
+| Change | Own gain |
+|---|---|
+| The log and the flat index | Young collections from 4.7 to 2.7% of a profile; finding entries from 15 to 12% of the event loop |
+| 80 instead of 64 MiB, from the index's heap | About 0.7 points of misses, simulated. 96 MiB leaves a full-size mirror too little heap |
+| A full file admits only entries that were read | A quarter of the file writes at the same miss ratio, simulated |
+| The file is truncated to what the store leaves of 0.78x the values | Highest disk use from about 0.88x to 0.79x. It costs capacity whenever compaction is behind |
+
+With the [cheaper rebuilds and responses](mirror-cpu.md#resolving-a-few-percent), in three alternating invocations of each
+version. Each figure is a median of three runs.
+
+| | `zipf`, thousand lookups/s | vs nginx | vs Netty | Hits | Holding 1/16, thousand lookups/s | Steal time, s |
+|---|---|---|---|---|---|---|
+| Release 0.2.0 | 4.2, 4.7, 4.2 | 0.23, 0.27, 0.23 | 0.22, 0.23, 0.21 | 76-78% | 3.7, 3.6, 4.0 | 445, 308, 307 |
+| All changes | 7.8, 6.1, 12.1 | 0.36, 0.33, 0.40 | 0.34, 0.30, 0.31 | 81-83% | 6.1, 2.5, 10.4 | 107, 183, 8 |
+
+**The host was busier in every invocation of 0.2.0, so the ratio of 1.4 to 1.5 overstates the gain.** A slower core also
+lowers the ratios, since edits take a fixed time and outdate more entries per lookup. On a quiet host, 0.2.0 had 0.28 to
+0.33x nginx and 0.22 to 0.33x Netty ([above](#result)), against 0.40x and 0.31x: about 1.3 times by the medians. The 1/16
+runs, which used other cores during the main run's set-up, follow the steal time and resolve nothing.
+
+**Did 0.2.0 slow a 1/16 mirror?** Not measurably. Three alternating invocations gave 7.6, 9.0 and 8.1 thousand lookups/s for
+0.1.0, and 8.6, 6.1 and 7.4 for 0.2.0. Both forwarded 30 to 32%, so the slabs' lost capacity was not a cause. A loss of a
+tenth is not excluded.
+
+### What limits the hit ratio
+
+`experiments/lookup-cost/simulate_cache.py`, with 80 MiB of memory at 18,000 lookups/s. Events per 100 lookups:
+
+| File, MiB | A full file admits | Absent entries | Outdated entries | File writes |
+|---|---|---|---|---|
+| 130 | Every entry | 12.6 | 3.3 | 12.6 |
+| 130 | A random quarter | 14.9 | 3.1 | 3.8 |
+| 130 | **Entries that were read** | 12.1 | 3.6 | 2.9 |
+| 230 | Entries that were read | 7.0 | 3.8 | 2.2 |
+| 640 | Entries that were read | 0 | 4.1 | 1.7 |
+
+The policy hardly matters; capacity does. Only a store that keeps first pages in answer form, and nowhere else, would
+hold them all within 0.8x. That was not built. `--disk-cache-mib 640` shows roughly what it could reach: 0.48x Netty with
+89% hits, in one invocation on a busy machine, where the client kept Netty's core only 82 to 87% busy. So it would still
+miss the target. It would also add a second disk format, and a compression to most edits on every mirror, for a load
+that is 90 times a mirror's share of the peak.
+
 ## Wrong guesses
 
 - Invalidation looked like the larger cause of misses. Capacity is: 13 of the remaining 20 points. A full-size shard's
