@@ -10,7 +10,7 @@ committing each 16 MiB version. That size is part of the log format, so larger v
 
 Three nodes and the load generator share 32 cores and a disk that writes 1.05 GB/s (four direct `dd` streams).
 
-| Per edit, all nodes | Budget at 160,000/s | Estimated floor | Measured now |
+| Per edit, all nodes | Budget at 160,000/s | Estimated floor | Release 0.2.0 |
 |---|---|---|---|
 | Disk | 6.5 KB | 4.7 KB: three copies of 981 B of log, 430 B of compressed value, a leaf and an outcome | 10.9 KB |
 | CPU | 200 µs | 70 µs: mostly compressing each value twice per node, for the feed and for the store | 204 µs |
@@ -54,8 +54,7 @@ Three nodes, idle machine:
 The last row is longer and stricter than the third, so **its three changes have no demonstrated gain**, and may have a cost. We expected
 6 KB and 130,000 edits/s from them, having blamed the zeros with which Ratis preallocates its log. The rate falls with the length of the
 run, and the first table's run was too short to show it. In one slow run of about 2.7M edits, a node wrote roughly 1.2 KB of log, 1.1 KB
-of flushes and 0.6 KB of compactions per edit; trie pages were over half of each flush. The long runs were not broken down. The next
-steps would be that breakdown, smaller pages for a company's newest reviews, and compressed log entries.
+of flushes and 0.6 KB of compactions per edit; trie pages were over half of each flush.
 
 zstd level 1 for deltas took 5.4 µs per edit instead of 8.1, but costs every mirror 18% more bytes. Level 3 stays.
 
@@ -79,4 +78,69 @@ We did not look for the cause of the lower memory.
   threads, and fail if a sync or a logged commit does not wait for the flush.
 - **`multiGetAsList` returns null for a failed read,** as for an absent key. A damaged outcome would have let a transaction apply twice.
 - **96 writers collapsed the rate.** Their bodies exceeded the 64 MiB quota, so uploads were shed part of the way through and repeated. The
-  quota now grows with the heap. Writers beyond it can still cause this.
+  quota now grows with the heap. Writers beyond it still caused this in 0.2.0; see below.
+
+## Release 0.3.0: halving the bytes
+
+We recorded the final size of every file that one node created during 7M edits, and each thread's writes and CPU time (5 cores, busy
+machine, one run each). Each change affects its own row, which is how its gain is separated.
+
+| Bytes per edit on one node | 0.2.0 | After | Change |
+|---|---|---|---|
+| Raft log files | 979 | 445 | Entries of 64 KiB or more are compressed, for about 9 µs on the receiving node |
+| The same, as the kernel counts writes | 1,342 | 569 | |
+| RocksDB's write-ahead log | 2 | 1 | Already bypassed in a burst |
+| Flushes: 530 of values, the rest mostly pages | 1,190 | 1,353 | None. The second run was slower, so fewer edits shared a page |
+| Compactions | 830 | 404 | Level 0 grows to 32 files or 2 GiB |
+
+We had believed that a burst compacts every 12 flushes. But level 0 is also compacted when it reaches the base level's size, 512 MiB or about 8
+flushes. Snapshots retain the pages of up to 7, so such a compaction could drop little.
+
+Old nodes cannot apply a compressed entry. A node therefore sends each member a probe, which a new release echoes and an old one answers
+with its clock, and compresses only when all have echoed it.
+
+CPU on that node in 0.2.0, of 66 µs per edit: deltas' compression 14%, blob compression 14%, tries and outcomes 18%, compaction 9%, JSON and validation 8%,
+the write batch 8%, GC 7%. The serial part of the apply thread is only 3%.
+
+Three nodes, idle machine, 9M edits, alternating, with the same JVM options:
+
+| | Edits/s | Nodes' CPU, µs | Disk, KB |
+|---|---|---|---|
+| 0.2.0 | 80,700, 67,900, 68,900 | 188, 194, 190 | 10.4, 11.6, 10.7 |
+| 0.3.0 | 110,200, 114,500, 107,900 | 179, 181, 179 | 5.5, 5.5, 5.6 |
+
+That includes four CPU changes whose **own gains were below the noise of the busy machine**: zstd level 1 for blobs, one SHA-256 digest
+per thread, encoding each delta once, and compressing deltas outside the common pool. Together they pay for the log's compression and little more.
+
+| Not adopted | Why |
+|---|---|
+| Reusing the log's compressed blocks as the feed's deltas, to save 27 µs | Mirrors accept one zstd frame, and independently compressed blocks cannot be concatenated in one: each assumes the initial repeat offsets. It needs a new payload format, and is the largest step left |
+| Compressing a delta only when a mirror requests it | It would speed up only the benchmark, which has no mirrors |
+| LZ4 for blobs (one option in `EngineOptions`) | Single runs of 6M edits: 103,100/s and 5.0 KB with zstd; 123,800/s and 5.6 KB with LZ4; 141,800/s with LZ4 and 8 common-pool threads. The first run also paid for a new machine's page faults, so we discounted it, and kept the smaller files. The final runs suggest that this was a wrong guess; it needs alternating runs |
+| Flushing once per several commits | The retained snapshots would keep almost every overwritten page |
+| Smaller pages | More reads per lookup |
+
+### Writers beyond the body quota
+
+One node, 2 GiB heap, 1.2M edits in 1 MB requests, 5 cores of a busy machine, one run each.
+
+| | 40 writers | 600 writers |
+|---|---|---|
+| 0.2.0 | 29,100/s | Unfinished after 70 s, with 52,600 refusals and about 150 reconnections. In another run a writer failed after retrying for 60 s |
+| After | 28,600/s | 24,500/s, with 13,700 refusals and no reconnection |
+
+There were three causes. With the first two fixed, 600 writers finished, but still lost about three connections a second.
+
+1. New uploads competed with those in progress for each chunk of the quota. They are now refused earlier.
+2. The client ignored `Retry-After`, and sent its megabyte again every 150 ms.
+3. Netty answered each frame in flight for a refused upload with another reset, reached its own reset limit, and closed the connection,
+   with all the admitted writes on it.
+
+### `finchpost write`
+
+100,000 lines took 23.7, 24.7 and 24.8 s, and take 19.8, 16.8 and 19.8 s (alternating, 6 cores shared with three nodes). To keep the order,
+the command waits for each 6 MB request, and each waited for a timed seal. Sealing a lone bulk request at once gave 22.7 and 18.1 s by
+itself; the rest is from parsing the next batch meanwhile. The command itself still needs 10 s of CPU, and these versions are too small for a burst.
+
+The first version of that seal carried the proposer's manifest hash, like a timed one. A review found that a diverged follower would then
+have stopped every healthy node.
