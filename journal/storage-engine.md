@@ -58,3 +58,20 @@ replaced them, with a prefix filter on the partition so that it skips levels wit
 - **Resident memory was 591 MiB** on the first full-size mirror. Only 230 MiB was outside the heap; the
   heap had grown to its 352 MiB limit around 70 MB of live objects. `-Xmx256m -Xmn32m` gave 491 MiB at the
   same throughput.
+
+## A full-size mirror without 80 GB
+
+An import of every company's score and of one shard's reviews, with 20 bucket bits, gives a mirror the same top tree and shard as the full
+data. It takes a minute and 3.9 GB. Busy machine, one run each, at 300 edits/s:
+
+| Mirror | Seeding, s | Peak resident memory, MiB | Peak disk against raw values |
+|---|---|---|---|
+| 0.2.0, reduced import | 397 | 508 | At least 0.85 |
+| 0.3.0 in progress, reduced import, stopped before seeding ended | | 492 | |
+| The same with `MALLOC_ARENA_MAX=1` (rejected) | | 493 | |
+| 0.3.0, all 60M records | 584 | 504 | 0.74 |
+| The same store, restarted with the package's AOT cache | | 520 | |
+
+The heap always reaches its 256 MiB, and malloc has about 80 MiB in use. The AOT cache's 58 MiB count as anonymous memory, probably because
+the JVM relocates it; we have not tried to prevent that. Both seedings wrote 27 GB. The second was slower on a busier machine, and the two
+were not alternated, so a regression is not ruled out.
