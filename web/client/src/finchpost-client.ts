@@ -113,7 +113,9 @@ export class FinchpostClient {
       onAttemptFailure: options.onAttemptFailure,
     };
     this.#limiter = new RetryLimiter(clock);
-    this.#prober = new MirrorProber(this.#context, (mirror) => this.#queryMirror(mirror));
+    this.#prober = new MirrorProber(this.#context, (mirror, raisesFloor) =>
+      this.#queryMirror(mirror, raisesFloor),
+    );
     this.#time = new TrustedTime(
       clock,
       sessionHints,
@@ -207,7 +209,7 @@ export class FinchpostClient {
   #searchAnswer(
     query: Query,
     tree: TreeName,
-    policy: SearchPolicy,
+    { raisesFloor = true, ...policy }: SearchPolicy & { raisesFloor?: boolean },
     signal?: AbortSignal,
   ): Promise<AcceptedAnswer> {
     const queryContext = {
@@ -216,6 +218,7 @@ export class FinchpostClient {
       trustStore: this.trustStore,
       time: this.#time,
       selector: this.#selector,
+      raisesFloor,
     };
     if (this.#context.activeSearches.size === 0) this.#selector.resetRandomOrder();
     this.#time.prefetchSample(this.trustStore.verifier);
@@ -241,13 +244,14 @@ export class FinchpostClient {
   }
 
   /** Sends a small verifiable query that reveals nothing about the user's lookups. */
-  #queryMirror(onlyMirror: NodeEntry): Promise<AcceptedAnswer> {
+  #queryMirror(onlyMirror: NodeEntry, raisesFloor: boolean): Promise<AcceptedAnswer> {
     const query = new Query([createPrefixRange(hashPartitionKey('origin'), '', 1)]);
     return this.#searchAnswer(query, 'directory', {
       ...LOOKUP_SEARCH,
       passCount: 1,
       minDurationMs: 0,
       onlyMirror,
+      raisesFloor,
     });
   }
 }

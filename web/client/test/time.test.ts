@@ -147,6 +147,31 @@ describe('a time proof', () => {
   });
 });
 
+it('a probe of a mirror with a newer version does not raise the floor', async () => {
+  const fleet = new FakeFleet(1);
+  const clock = new AdjustableClock();
+  const client = await fleet.openClient({ clock: clock.readClock });
+  const originVersion = fleet.current;
+  const mirrorVersion = createVersion({ version: 104, timestamp: Date.now() });
+  let probeCount = 0;
+  fleet.intercept = ({ nodeId }) =>
+    nodeId === 'mirror-0' ? new Response(null, { status: 500 }) : undefined;
+  await client.lookupCompanies(SHOP);
+  await client.refreshDirectory();
+  fleet.intercept = ({ nodeId, path }) => {
+    const isProbe = nodeId === 'mirror-0' && path === '/v1/directory';
+    probeCount += Number(isProbe);
+    fleet.current = isProbe ? mirrorVersion : originVersion;
+    return nodeId === 'mirror-0' && !isProbe ? new Response(null, { status: 500 }) : undefined;
+  };
+  for (let count = 0; count < 100 && probeCount < 3; count++) {
+    fleet.timeOffsetMs = clock.wallOffsetMs = clock.monotonicOffsetMs = count * 1000;
+    await client.lookupCompanies(SHOP);
+  }
+  assert.ok(probeCount >= 3);
+  assert.equal(client.getStatus().floorVersion, 100n);
+});
+
 describe('when the root of the preferred mirror is 25 s old', () => {
   async function openAgedClient(fleet: FakeFleet) {
     const clock = new AdjustableClock();

@@ -39,6 +39,8 @@ export interface QueryContext {
   readonly trustStore: TrustStore;
   readonly time: TrustedTime;
   readonly selector: NodeSelector;
+  /** False for a probe, whose newer version could exclude the only reachable honest node. */
+  readonly raisesFloor: boolean;
 }
 
 /** Asks one node for an answer, repeating the request where the node is not at fault. */
@@ -112,13 +114,15 @@ export async function runQueryAttempt(
 }
 
 async function commitAnswer(
-  { time, trustStore }: QueryContext,
+  { time, trustStore, raisesFloor }: QueryContext,
   answer: AuthenticAnswer,
   signer: CandidateTrust,
   { node, signal }: Attempt,
 ): Promise<Pick<AnswerMetadata, 'ageMs' | 'timeSource'>> {
   const { clock, source } = await time.getClock(signer.verifier, answer.root, node);
   signal.throwIfAborted();
-  await trustStore.commitAnswer(answer, signer.chain, clock);
+  if (raisesFloor || answer.root.version <= (trustStore.verifier.floor?.version ?? 0n)) {
+    await trustStore.commitAnswer(answer, signer.chain, clock);
+  }
   return { ageMs: Math.max(0, clock() - answer.root.timestamp), timeSource: source };
 }

@@ -87,9 +87,10 @@ final class DirectoryMaintenance {
         return ended;
     }
 
+    /** Does not raise the floor, which could exclude the only honest node that the client reaches. */
     private void probeMirror(NodeAddress mirror) {
         runProbe(mirror, () -> {
-            var _ = readRange(mirror, PROBE_RANGE);
+            var _ = taskFactory.apply(Query.of(PROBE_RANGE)).fetchResponse(mirror, REQUEST_TIMEOUT);
             context.recordWinner(mirror, false);
         });
     }

@@ -14,6 +14,7 @@ import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +88,32 @@ class FailoverTest {
             clock.advanceBoth(Duration.ofSeconds(11));
             await().until(() ->
                     client.lookupCompany(COMPANY, 0).join().servedBy().region().equals("near"));
+        }
+    }
+
+    @Test
+    void probeOfANewerMirrorDoesNotRaiseTheFloor() throws IOException {
+        Node near = network.addMirrors("near", 1).getFirst();
+        Node far = network.addMirrors("far", 1).getFirst();
+        far.pinnedVersion = network.publishScore(2);
+        network.publishScore(3);
+        near.behavior = FakeNetwork.REFUSING;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        AdjustableClock clock = new AdjustableClock();
+        try (FinchpostClient client = network.configureClient().clock(clock).build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().servedBy()).isEqualTo(far.address);
+            int initialRequestCount = Collections.frequency(network.listAskedNodes("/v1/lookup"), near);
+            near.behavior = (path, response) -> CompletableFuture.completedFuture(
+                    path.equals("/v1/lookup") ? new HttpResponse(500, Map.of(), new byte[0]) : response);
+            clock.advanceBoth(Duration.ofSeconds(11));
+
+            await().until(() -> {
+                assertThat(client.lookupCompany(COMPANY, 0).join().servedBy()).isEqualTo(far.address);
+                return network.listAskedNodes("/v1/directory").contains(near)
+                        && Collections.frequency(network.listAskedNodes("/v1/lookup"), near) > initialRequestCount;
+            });
+
+            assertThat(client.getFloorVersion()).isEqualTo(2);
         }
     }
 
