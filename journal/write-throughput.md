@@ -97,7 +97,8 @@ We had believed that a burst compacts every 12 flushes. But level 0 is also comp
 flushes. Snapshots retain the pages of up to 7, so such a compaction could drop little.
 
 Old nodes cannot apply a compressed entry. A node therefore sends each member a probe, which a new release echoes and an old one answers
-with its clock, and compresses only when all have echoed it.
+with its clock, and compresses only when all have echoed it. With one of three real nodes on 0.2.0, 20,000 edits added 19 MB of log; after its
+upgrade, 9 MB.
 
 CPU on that node in 0.2.0, of 66 µs per edit: deltas' compression 14%, blob compression 14%, tries and outcomes 18%, compaction 9%, JSON and validation 8%,
 the write batch 8%, GC 7%. The serial part of the apply thread is only 3%.
