@@ -114,8 +114,9 @@ Three mutants that had been reported earlier survived at a load average of 200, 
 is reachable, and only a node that cannot prove its disk current may wait. Signing the stored state again was the
 smallest fix, but a damaged store would then sign a second root. Each version's root is stored with it instead. In a
 write burst the store lags the acknowledgements, so a file on tmpfs keeps the last applied position, and the node
-applies its log that far alone. The stored version's manifest and deltas are not kept, so mirrors that missed them
-cannot get that version until a majority returns. That remains open.
+applies its log that far alone. It also feeds that version to mirrors that missed it. `isolated-restart` did not
+exercise this, since its mirrors already had the data. `isolated-catch-up` does, and showed paused mirrors needing 56 to 69 s.
+After the next changes to the feed, which let a mirror overdraw the origin's fallback budget, they needed at most 25 s.
 
 **The last 2 s of writes are unreadable while every node that signed them is down.** This follows from two rules: a write
 is acknowledged once it is signed, and its root is withheld while its data spreads. Acknowledging after the release
@@ -123,7 +124,7 @@ would add 2 s to every write, against a target of 2 s in all. Releasing at once 
 closes the window, since the origin cannot know that an honest mirror has a version. The fix above ends it as soon as one
 such node restarts.
 
-## Open: one honest full mirror
+## One honest full mirror
 
 ```sh
 ./finchpost chaos --seed 420 --web-directory web \
@@ -131,15 +132,59 @@ such node restarts.
 ```
 
 In this order `withheld-version` directly follows `mirror-corruption`, and 13 lookups failed while the only honest
-mirror served a fresh root. It is not fixed. A second run on another machine failed 7 lookups. That mirror had restarted
-seconds earlier, and its flipped bit was outside the store. We suspect that it had not yet repaired the edits that it missed
-when it lost its last honest source; the checker does not know whether a serving mirror has every bucket.
+mirror served a fresh root. A second run on another machine failed 7 lookups. The mirror had restarted
+seconds earlier, and served versions whose deltas it lacked ([repair.md](repair.md#ready-shards-that-lacked-edits)). The seed passes since that fix.
 
 Seeds 400 to 407, 413 and 415 passed. Seeds 405 and 413 first failed because a node could not bind its port: those hosts'
 ephemeral range overlapped the harness's ports. We moved the range and repeated both seeds; the totals omit the first attempts.
 
 `wait-for-signature` had survived because the check of signing times needs the version's root, and no client had seen that
 one. The checker now also reports a write that was first sent after its version had been acknowledged.
+
+## Excuses that were wider than the limits
+
+A comparison of the checker with the five documented limits found no hidden failure, but several ways to hide one.
+
+| The checker excused | Now |
+|---|---|
+| Every node of a fault, for the whole scenario | An origin node that answers its probes is a witness, even if it is partitioned or has just restarted |
+| Any failure among partial mirrors while the origin was down | A partial mirror is a witness if serving nodes hold the other shards |
+| Every client that knew one node | Three such clients have the full timeout and are judged |
+| A 60 s failure if the witness returned after its first second | The last 30 s count |
+| Stale answers and failures on any wrong clock, until 30 s after a quorum loss | Stale answers only on a slow clock; failures only on a fast one, until 5 s after |
+| The 60 s bound during a quorum loss | It runs from the first time that any node serves the version |
+| A directed step that timed out | The run fails. It is no violation, or a mutant could be "reported" by a fault that never happened |
+
+Still excused: a mirror under any injected fault, an origin node below the client's floor, and the last 5 s of a root's
+life, by which a client's upper bound on the present can be late.
+
+`forgotten-acknowledgement` replays the vote gate model's counterexample for the expiry of acknowledgements, and exposed
+that mutant on its first run. The expiry of votes has no schedule of its own, and rests on the model.
+
+## Faults that only a saturated machine showed
+
+**A TypeScript lookup starved for 60 s** (seed 507), while two other clients of its state file succeeded in 3 to 29 s. Node.js
+had so little CPU that stateless lookups took 0.55 s. From reading, not reproduced: its wait for the unfair file lock exceeded the version
+interval, so each answer was overtaken and requested again. Acceptance now takes one update of the store, and updates within a process
+run in order. That shortens the wait but does not bound the repetitions. Holding the lock across a request would, but a stalling mirror would then block every tab.
+
+**A floor that no lookup had returned** (seeds 604 and 601; open). A Java client knew three origin nodes and one lying mirror.
+It got version N from a partitioned origin node, the other two died, and its next lookup failed with a floor of N + 4. Only the mirror had
+that version, so a background request must have accepted it. The earlier checker would have excused the partitioned node.
+A TypeScript client failed in the same way, and its next lookup used a mirror that it had just learned of, which points to the
+directory refresh. Mirror probes no longer raise the floor, but that refresh still does.
+
+**The JVM deadlocked in class loading** (seed 602), in the process that runs the schedule, before its first fault. It looked like a
+cluster that elects no leader, because that process also carries the links between the nodes. An event loop held a jar's monitor and waited for
+that of the JDK's cleaner list. An unmounted virtual thread waited for it too, and could not run, because all eight carriers
+were pinned in class loading behind the jar. `chaos` now has 64 carriers, as `lookup` already had. Nodes also load classes on virtual
+threads; none has been seen to hang. We repeated the seed.
+
+Three clusters on eight cores were too many: the load average passed 100, and scenarios took several times as long. We stopped four
+runs, seeds 608 to 611, without checking their histories.
+
+Two mutants survived a run. `ts-shared-floor` had only 15 answers for its race, so the three mutants of concurrent floors now run for 120 s.
+`wait-for-log-fsync` was reported in one of two runs, and we do not know why the other missed it. `directory-fsync` survived two runs.
 
 ## Earlier totals
 
@@ -151,3 +196,5 @@ one. The checker now also reports a write that was first sent after its version 
 | 3 with both clients, seeds 201 to 203; two ran every scenario but the long one, on 3 and on 5 nodes | 1.1 h | 182,027 | 38,759 | None |
 | `chaos record` on separate machines: 56 mirrors with power losses, and 1,400 mirrors | 12 min | 9,226 | 5,515 | None |
 | 8 at `2c0361f`, first seed 300 | 1.4 h | 169,771 | 34,307 | 1 of availability: the refused key rotation |
+| 11 for release 0.2.0, first seed 400 | 1.7 h | 406,122 | 59,359 | 13 of availability: the only honest mirror |
+| 8 with the narrower excuses, at successive commits: seeds 420, 502 and 504 to 509 | 1.3 h | | | 1 of availability: the starved TypeScript lookup |
