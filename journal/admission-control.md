@@ -183,7 +183,7 @@ shows what callers without a timeout do to a network whose origin is overloaded 
 
 The 6% of failures without a response were connections closed before TLS. Two changes went in together. A handshake is charged
 its certificate chain plus 1,900 bytes instead of 4 KiB, and one that exceeds the share waits for up to 4 s, unread, instead of being closed.
-The same benchmark then had 751 lookups served, 6,516 attempts shed with `Retry-After` and no other failure (one run).
+The same benchmark then had 751 lookups served, 6,516 attempts shed with `Retry-After` and no other failure. Three later runs had 2 other failures among 19,855.
 
 Admitting every handshake at once was rejected without building it: the backlog would pass the levels of time proofs and sync.
 A connection rate that stays above half of the uplink still fills the queue.

@@ -1,7 +1,7 @@
 # The baseline
 
 The baseline is `cd4a068f82599c1097274534b991cb06b0cb569d` (tag `baseline`). Its figures were measured
-afterwards, in two series of three runs that alternated with a candidate, on a 32-vCPU AMD EPYC virtual machine
+afterwards, in three series of three runs that alternated with a candidate, on a 32-vCPU AMD EPYC virtual machine
 that ran nothing else.
 
 ```sh
@@ -11,6 +11,21 @@ that ran nothing else.
 # Candidate: the same faulty fleet, then the fleet without faults and the central API
 ./finchpost bench network --json --warmup 50 --duration 20
 ```
+
+## The third series
+
+The candidate is `8c9382248d46`. Every run, in execution order. No lookup failed, and no answer was wrong.
+
+| Run | Seed | p50, ms | p99, ms | Warm p99, ms | Lookups per mirror CPU-second | Bytes per lookup | vCPU wait, s |
+|---|---|---|---|---|---|---|---|
+| Baseline 1 | 442567 | 95.1 | 486.3 | 451.1 | 113.1 | 12,310 | 58.1 |
+| Candidate 1 | 400399 | 63.5 | 145.5 | 83.1 | 215.0 | 9,721 | 3.9 |
+| Baseline 2 | 415831 | 128.7 | 521.5 | 518.3 | 115.3 | 11,750 | 2.8 |
+| Candidate 2 | 829209 | 63.5 | 145.5 | 82.3 | 195.7 | 9,948 | 1.5 |
+| Baseline 3 | 679989 | 146.3 | 585.5 | 563.1 | 113.6 | 12,970 | 2.7 |
+| Candidate 3 | 365964 | 63.5 | 143.9 | 83.1 | 199.5 | 9,874 | 2.2 |
+
+The median p99 is 0.28 of the baseline's. The load generators differ, as in the first series.
 
 ## The second series
 
@@ -33,7 +48,7 @@ The host had CPU contention during the third pair. The baseline made 164 attempt
 1,182,261 unavailable responses. The candidate's vCPU wait was about half as long, in a command of twice the
 duration, so this pair does not compare them under equal conditions.
 
-**The cold p50 is higher than in the first series:** 126 to 127 ms, against 110 to 113 ms. We have not isolated the cause.
+**The cold p50 is higher than in the first series:** 126 to 127 ms, against 110 to 113 ms. [tail-latency.md](tail-latency.md#the-cold-median) has the cause.
 
 ## The first series
 

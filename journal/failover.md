@@ -138,6 +138,9 @@ half-offline fleet, just after a stall of all hosts, the origin answered 17 of 1
 
 What remains are mostly, by our calculation, clients that meet two stalling mirrors. That looks exactly like congestion, so we do not widen their search.
 
+`bench blackout` with 80 mirrors on 8 processors had 0, 0, 0.017% and 0.034% at the origin in the worst 10 s of four runs; one lookup is 0.017%.
+160 mirrors were too many for those processors: the generator stalled in two runs, and the third had 0.033% and a worst p99 of 1.7 s.
+
 Our first version granted the 30 s after any answer from the origin. A client without known mirrors then ignored those that it had just
 learned. Only a search that asked mirrors grants it now.
 
