@@ -97,8 +97,9 @@ export class FinchpostClient {
     const clock = options.clock ?? readSystemClock;
     this.#hints = new HintStore(options.store);
     this.#selector = new NodeSelector(config.region ?? undefined, clock, this.#hints);
-    this.#directory = new Directory(config, clock, this.#hints, async (range) => {
-      const { results } = await this.#searchAnswer(new Query([range]), 'directory', LOOKUP_SEARCH);
+    this.#directory = new Directory(config, clock, this.#hints, async (range, source) => {
+      const policy = source ? createSingleNodePolicy(source) : LOOKUP_SEARCH;
+      const { results } = await this.#searchAnswer(new Query([range]), 'directory', policy);
       return results[0] as RangeResult;
     });
     const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
@@ -176,7 +177,7 @@ export class FinchpostClient {
 
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
     const answer = await this.#searchAnswer(query, 'data', LOOKUP_SEARCH, signal);
-    void this.#runBackgroundWork();
+    void this.#runBackgroundWork(answer.node);
     this.#prober.probeAnyRegion().catch(() => undefined);
     this.#prober.compareRoots(answer, this.trustStore.verifier).catch(() => undefined);
     return answer;
@@ -232,26 +233,27 @@ export class FinchpostClient {
   }
 
   /** Failures reach `onAttemptFailure`, and the work is retried after a later lookup. */
-  async #runBackgroundWork(): Promise<void> {
+  async #runBackgroundWork(source: NodeEntry): Promise<void> {
     const { clock } = this.#context;
     if (clock().monotonicMs < this.#nextBackgroundMs) return;
     this.#nextBackgroundMs = Infinity;
     await Promise.allSettled([
       this.#prober.probeOwnRegion(),
-      this.#directory.refreshIfDue(this.#selector.ownRegion),
+      this.#directory.refreshIfDue(this.#selector.ownRegion, source),
     ]);
     this.#nextBackgroundMs = clock().monotonicMs + BACKGROUND_INTERVAL_MS;
   }
 
   /** Sends a small verifiable query that reveals nothing about the user's lookups. */
-  #queryMirror(onlyMirror: NodeEntry, raisesFloor: boolean): Promise<AcceptedAnswer> {
+  #queryMirror(mirror: NodeEntry, raisesFloor: boolean): Promise<AcceptedAnswer> {
     const query = new Query([createPrefixRange(hashPartitionKey('origin'), '', 1)]);
     return this.#searchAnswer(query, 'directory', {
-      ...LOOKUP_SEARCH,
-      passCount: 1,
-      minDurationMs: 0,
-      onlyMirror,
+      ...createSingleNodePolicy(mirror),
       raisesFloor,
     });
   }
+}
+
+function createSingleNodePolicy(onlyNode: NodeEntry): SearchPolicy {
+  return { ...LOOKUP_SEARCH, passCount: 1, minDurationMs: 0, onlyNode };
 }

@@ -172,6 +172,25 @@ it('a probe of a mirror with a newer version does not raise the floor', async ()
   assert.equal(client.getStatus().floorVersion, 100n);
 });
 
+it('a background refresh asks no node but the one that has just answered', async () => {
+  const fleet = new FakeFleet(1);
+  const clock = new AdjustableClock();
+  const client = await fleet.openClient({ clock: clock.readClock });
+  fleet.intercept = ({ nodeId, path }) =>
+    nodeId === 'mirror-0' && path === '/v1/directory'
+      ? new Response(null, { status: 500 })
+      : undefined;
+  clock.wallOffsetMs = 8 * 86_400_000;
+  await client.lookupCompanies(SHOP);
+  await waitUntil(() => fleet.failures.length > 0);
+  // A search of all nodes would reach the origin within this time.
+  await new Promise((resolve) => setTimeout(resolve, 3000));
+  assert.deepEqual(
+    fleet.listRequests('/v1/directory').map(({ nodeId }) => nodeId),
+    ['mirror-0'],
+  );
+});
+
 describe('when the root of the preferred mirror is 25 s old', () => {
   async function openAgedClient(fleet: FakeFleet) {
     const clock = new AdjustableClock();

@@ -38,7 +38,7 @@ export class Directory {
     private readonly config: ClientConfig,
     private readonly clock: DeviceClock,
     private readonly hints: HintStore,
-    private readonly readRange: (range: Range) => Promise<RangeResult>,
+    private readonly readRange: (range: Range, source?: NodeEntry) => Promise<RangeResult>,
   ) {
     this.#configuredNodes = (['mirror', 'origin'] as const).flatMap((role) =>
       config[`${role}s`].map((node): NodeEntry => ({ ...node, role, status: 'online' })),
@@ -66,26 +66,27 @@ export class Directory {
     return this.#state.nodes.filter((node) => node.role === role);
   }
 
-  async refreshIfDue(ownRegion: string | undefined): Promise<void> {
+  /** Reads only from `source`, so that no other node can raise the version floor above it. */
+  async refreshIfDue(ownRegion: string | undefined, source: NodeEntry): Promise<void> {
     const { fullRefreshedAt, regionRefreshedAt } = this.#state;
     if (!isWithinInterval(this.clock, fullRefreshedAt, FULL_REFRESH_MS)) {
-      await this.refreshAll();
+      await this.refreshAll(source);
     } else if (ownRegion && !isWithinInterval(this.clock, regionRefreshedAt, REGION_REFRESH_MS)) {
-      await this.#refreshEntries('mirror', ownRegion);
+      await this.#refreshEntries('mirror', source, ownRegion);
       this.#state.regionRefreshedAt = this.clock().wallMs;
       this.hints.saveHint(STATE_KEY, this.#state);
     }
   }
 
-  async refreshAll(): Promise<void> {
-    await this.#refreshEntries('mirror');
-    await this.#refreshEntries('origin');
+  async refreshAll(source?: NodeEntry): Promise<void> {
+    await this.#refreshEntries('mirror', source);
+    await this.#refreshEntries('origin', source);
     this.#state.regionRefreshedAt = this.#state.fullRefreshedAt = this.clock().wallMs;
     this.hints.saveHint(STATE_KEY, this.#state);
   }
 
   /** Replaces the entries of one role, and of one region if given, once every page has verified. */
-  async #refreshEntries(role: NodeRole, region?: string): Promise<void> {
+  async #refreshEntries(role: NodeRole, source?: NodeEntry, region?: string): Promise<void> {
     const listed: NodeEntry[] = [];
     let cursor: Uint8Array | undefined;
     do {
@@ -96,6 +97,7 @@ export class Directory {
           MAX_RECORD_COUNT,
           cursor,
         ),
+        source,
       );
       listed.push(...page.records.flatMap(({ value }) => this.#parseEntry(value, role) ?? []));
       cursor = page.cursor;

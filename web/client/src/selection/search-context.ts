@@ -14,8 +14,8 @@ export interface SearchPolicy {
   readonly extraHedgeDelayMs: number;
   /** Whether wins and honest failures of mirrors affect later searches. Forgeries always do. */
   readonly ranksMirrors: boolean;
-  /** Restricts the search to one mirror. */
-  readonly onlyMirror?: NodeEntry;
+  /** Restricts the search to one node. */
+  readonly onlyNode?: NodeEntry;
 }
 
 export const LOOKUP_SEARCH: SearchPolicy = {

@@ -62,11 +62,13 @@ export class Search<T> {
     private readonly runAttempt: (attempt: Attempt) => Promise<T>,
     callerSignal?: AbortSignal,
   ) {
-    const { onlyMirror } = policy;
-    this.#mirrors = onlyMirror ? [onlyMirror] : context.directory.listNodes('mirror');
-    this.#origins = onlyMirror
-      ? []
-      : context.selector.orderByWeight(context.directory.listNodes('origin'));
+    const { onlyNode } = policy;
+    const listNodes = (role: NodeEntry['role']) =>
+      onlyNode
+        ? [onlyNode].filter((node) => node.role === role)
+        : context.directory.listNodes(role);
+    this.#mirrors = listNodes('mirror');
+    this.#origins = context.selector.orderByWeight(listNodes('origin'));
     this.#candidates = new CandidateQueue(this.#mirrors, context.selector);
     this.#signal = callerSignal
       ? AbortSignal.any([callerSignal, this.#controller.signal])
