@@ -15,6 +15,19 @@ burst of 50,000 edits while the origin was mixed. Two runs, on two builds, had n
 write p99 was 1.8 and 2.4 s. An earlier attempt stopped before the upgrade: the script required a 0.1.0 mirror with a 40 MB quota
 to hold all its assigned shards. Not covered: a new leader with old followers, and a downgrade.
 
+## From 0.2.0 to 0.3.0
+
+The same script, confined to five cores of a busy machine, one run each:
+
+| Run | Lookups | Edits |
+|---|---|---|
+| Cores shared with fault tests | **Failed**: none wrong, but 5 to 6% failed with either client, at a median of 3 to 4 s. The load ended before the upgrade | None failed |
+| Cores free | Passed: 60,312, none wrong or failed | None failed; p99 **24 s** |
+| Control, 0.2.0 to 0.2.0 | Passed | None failed; p99 3.6 s |
+
+**Open:** the slow edits all fall in the burst, with two new followers and new `write` clients; outside it the p99 was 1.2 s. Node
+restarts also took twice as long in that run as in the control, so the machine may explain it, but a regression is not excluded.
+
 ## Mistakes that looked like success
 
 Following the manual with the 0.1.0 package, these exited 0. Each is now an error, or a warning for the region.
