@@ -168,11 +168,12 @@ had so little CPU that stateless lookups took 0.55 s. From reading, not reproduc
 interval, so each answer was overtaken and requested again. Acceptance now takes one update of the store, and updates within a process
 run in order. That shortens the wait but does not bound the repetitions. Holding the lock across a request would, but a stalling mirror would then block every tab.
 
-**A floor that no lookup had returned** (seeds 604 and 601; open). A Java client knew three origin nodes and one lying mirror.
+**A floor that no lookup had returned** (seeds 604 and 601). A Java client knew three origin nodes and one lying mirror.
 It got version N from a partitioned origin node, the other two died, and its next lookup failed with a floor of N + 4. Only the mirror had
 that version, so a background request must have accepted it. The earlier checker would have excused the partitioned node.
 A TypeScript client failed in the same way, and its next lookup used a mirror that it had just learned of, which points to the
-directory refresh. Mirror probes no longer raise the floor, but that refresh still does.
+directory refresh. Mirror probes no longer raise the floor, and TypeScript's refresh now asks only the node that has just answered, as Java's did.
+Short runs of those scenarios pass, but so did most before; no schedule directs this interleaving.
 
 **The JVM deadlocked in class loading** (seed 602), in the process that runs the schedule, before its first fault. It looked like a
 cluster that elects no leader, because that process also carries the links between the nodes. An event loop held a jar's monitor and waited for
@@ -184,7 +185,7 @@ Three clusters on eight cores were too many: the load average passed 100, and sc
 runs, seeds 608 to 611, without checking their histories.
 
 Two mutants survived a run. `ts-shared-floor` had only 15 answers for its race, so the three mutants of concurrent floors now run for 120 s.
-`wait-for-log-fsync` was reported in one of two runs, and we do not know why the other missed it. `directory-fsync` survived two runs.
+`wait-for-log-fsync` was reported in one of two runs, and we do not know why the other missed it. `directory-fsync` survived three runs on two machines, so its schedule no longer exposes it; the cause is unknown.
 
 ## Earlier totals
 
