@@ -25,8 +25,8 @@ The same script, confined to five cores of a busy machine, one run each:
 | Cores free | Passed: 60,312, none wrong or failed | None failed; p99 **24 s** |
 | Control, 0.2.0 to 0.2.0 | Passed | None failed; p99 3.6 s |
 
-**Open:** the slow edits all fall in the burst, with two new followers and new `write` clients; outside it the p99 was 1.2 s. Node
-restarts also took twice as long in that run as in the control, so the machine may explain it, but a regression is not excluded.
+The slow edits all fell in the burst, and node restarts also took twice as long in that run as in the control. A repetition on
+eight cores of a quieter machine passed with 59,738 lookups and a write p99 of 1.8 s, so we attribute them to the machine.
 
 ## Mistakes that looked like success
 
