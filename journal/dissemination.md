@@ -157,3 +157,6 @@ overdraft restored for listed mirrors, an equally saturated run had no failure a
 | 400 | Load average 130 to 190 | 14.5 s | 2.5 s |
 | 400 | Load average 140 to 370 | Invalid: the generator stalled for 5 s | |
 | 1,400 | The start of another fleet | 13.2 s | 4.3 s |
+
+Release 0.3.0 measured 10.4 s at 1,400 mirrors with nothing beside it. One control run of 0.2.0 and one repetition both exceeded our
+190 s timeout before they printed figures, so a regression is neither shown nor excluded.
