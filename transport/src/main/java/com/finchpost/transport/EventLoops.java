@@ -29,6 +29,8 @@ public final class EventLoops implements AutoCloseable {
             new DefaultThreadFactory("resolver", true));
 
     private EventLoops(int threadCount) {
+        // Every node, client and tool has event loops.
+        CarrierWatchdog.startOnce();
         group = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("event-loop", true), EpollIoHandler.newFactory());
         resolver.allowCoreThreadTimeOut(true);

@@ -141,8 +141,6 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     }
 
     private FinchpostClient buildClient() throws IOException {
-        // Class loading pins a virtual thread, so concurrent first attempts can deadlock a few carriers.
-        System.setProperty("jdk.virtualThreadScheduler.parallelism", "64");
         ClientBuilder builder = FinchpostClient.builder(JsonFiles.readFile(configFile, ClientConfig.class));
         if (stateFile != null) {
             builder.stateFile(stateFile);

@@ -26,7 +26,7 @@ public final class NodeProcess {
                         linkDelayByRegion.computeIfAbsent(node.region(), topology::createLinkDelay);
                 HostedNode hosted =
                         new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, linkDelay);
-                // Virtual threads deadlock when many nodes start at once: class loading pins every carrier thread.
+                // Starting a node loads classes and opens a store, which would pin a carrier of virtual threads.
                 Thread.ofPlatform().name(node.id()).start(() -> pollControl(hosted));
             }
         }
