@@ -168,7 +168,8 @@ public final class NodeSelector {
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
         return new SelectionState(
                 learnedRegion,
-                hasProvisionalRegion() ? -slowRaceCount : regionExpiryMillis + wallOffsetMillis,
+                hasProvisionalRegion() ? 0 : regionExpiryMillis + wallOffsetMillis,
+                hasProvisionalRegion() ? slowRaceCount : null,
                 preferred.stream().map(NodeAddress::url).toList(),
                 Math.round(latencyMillis),
                 penalties.exportPenalties(nowMillis, wallOffsetMillis));
@@ -178,7 +179,7 @@ public final class NodeSelector {
         long nowMillis = clock.readMonotonicMillis();
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
         learnedRegion = state.region();
-        slowRaceCount = learnedRegion == null ? 0 : Math.clamp(-state.regionExpiresAt(), 0, MAX_SLOW_RACE_COUNT);
+        slowRaceCount = state.slowRaceCount() == null ? 0 : Math.clamp(state.slowRaceCount(), 0, MAX_SLOW_RACE_COUNT);
         regionExpiryMillis = Math.min(state.regionExpiresAt() - wallOffsetMillis, nowMillis + REGION_LIFETIME_MILLIS);
         latencyMillis = (double) state.latencyMillis();
         penalties.importPenalties(state.penalties(), directory, nowMillis, wallOffsetMillis);

@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored form of what a {@link NodeSelector} has learned. Times are wall-clock milliseconds since 1970.
  *
- * @param regionExpiresAt for a provisional region, the negated number of slow races. Earlier releases share the file and
- *     reject a new member, but read this as expired
+ * @param slowRaceCount null unless the region is provisional, because releases up to 0.3.0 reject a file with this member
  */
 public record SelectionState(
         @Nullable String region,
         long regionExpiresAt,
+        @Nullable Integer slowRaceCount,
         List<String> preferredUrls,
         long latencyMillis,
         List<StoredPenalty> penalties) {
