@@ -30,6 +30,7 @@ import {
   type SearchPolicy,
 } from './selection/search-context.js';
 import { Search } from './selection/search.js';
+import { AcceptanceLock } from './state/acceptance-lock.js';
 import { HintStore } from './state/hint-store.js';
 import { MemoryStateStore, type StateStore } from './state/state-store.js';
 import { TrustStore } from './state/trust-store.js';
@@ -80,6 +81,7 @@ export interface ClientStatus {
  */
 export class FinchpostClient {
   readonly #closeController = new AbortController();
+  readonly #store: StateStore;
   readonly #hints: HintStore;
   readonly #directory: Directory;
   readonly #selector: NodeSelector;
@@ -95,6 +97,7 @@ export class FinchpostClient {
     private readonly trustStore: TrustStore,
   ) {
     const clock = options.clock ?? readSystemClock;
+    this.#store = options.store;
     this.#hints = new HintStore(options.store);
     this.#selector = new NodeSelector(config.region ?? undefined, clock, this.#hints);
     this.#directory = new Directory(config, clock, this.#hints, async (range, source) => {
@@ -114,9 +117,7 @@ export class FinchpostClient {
       onAttemptFailure: options.onAttemptFailure,
     };
     this.#limiter = new RetryLimiter(clock);
-    this.#prober = new MirrorProber(this.#context, (mirror, raisesFloor) =>
-      this.#queryMirror(mirror, raisesFloor),
-    );
+    this.#prober = new MirrorProber(this.#context, (mirror) => this.#queryMirror(mirror));
     this.#time = new TrustedTime(
       clock,
       sessionHints,
@@ -210,7 +211,7 @@ export class FinchpostClient {
   #searchAnswer(
     query: Query,
     tree: TreeName,
-    { raisesFloor = true, ...policy }: SearchPolicy & { raisesFloor?: boolean },
+    policy: SearchPolicy,
     signal?: AbortSignal,
   ): Promise<AcceptedAnswer> {
     const queryContext = {
@@ -219,7 +220,7 @@ export class FinchpostClient {
       trustStore: this.trustStore,
       time: this.#time,
       selector: this.#selector,
-      raisesFloor,
+      lock: new AcceptanceLock(this.#store, this.#context.clock),
     };
     if (this.#context.activeSearches.size === 0) this.#selector.resetRandomOrder();
     this.#time.prefetchSample(this.trustStore.verifier);
@@ -245,12 +246,9 @@ export class FinchpostClient {
   }
 
   /** Sends a small verifiable query that reveals nothing about the user's lookups. */
-  #queryMirror(mirror: NodeEntry, raisesFloor: boolean): Promise<AcceptedAnswer> {
+  #queryMirror(mirror: NodeEntry): Promise<AcceptedAnswer> {
     const query = new Query([createPrefixRange(hashPartitionKey('origin'), '', 1)]);
-    return this.#searchAnswer(query, 'directory', {
-      ...createSingleNodePolicy(mirror),
-      raisesFloor,
-    });
+    return this.#searchAnswer(query, 'directory', createSingleNodePolicy(mirror));
   }
 }
 

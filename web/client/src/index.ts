@@ -23,7 +23,12 @@ export { type RejectionReason, VerificationError } from './protocol/verification
 export { MAX_ROOT_AGE_MS, Verifier } from './protocol/verifier.js';
 export type { NodeEntry } from './selection/directory.js';
 export { IndexedDbStateStore } from './state/indexed-db-state-store.js';
-export { MemoryStateStore, type StateStore, type ValueUpdate } from './state/state-store.js';
+export {
+  MemoryStateStore,
+  type ReleaseLock,
+  type StateStore,
+  type ValueUpdate,
+} from './state/state-store.js';
 export {
   type ClockReading,
   type DeviceClock,

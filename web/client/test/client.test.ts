@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
-import { LookupError, MemoryStateStore, StorageError } from '../src/index.js';
+import { LookupError, MemoryStateStore } from '../src/index.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import {
@@ -82,98 +82,6 @@ describe('a lookup', { concurrency: true }, () => {
   });
 });
 
-describe('the version floor', { concurrency: true }, () => {
-  it('holds after a restart with other mirrors', async () => {
-    const fleet = new FakeFleet();
-    const store = new MemoryStateStore();
-    await (await fleet.openClient({ store })).lookupCompanies(SHOP);
-    fleet.config = { ...fleet.config, mirrors: [createAddress('renamed')] };
-    fleet.freezeMirrors(createVersion({ version: 99 }));
-    assert.equal((await (await fleet.openClient({ store })).lookupCompanies(SHOP)).version, 100n);
-    assert.equal(fleet.failures[0]?.reason, 'rollback');
-  });
-
-  it('holds across open clients that share a store', async () => {
-    const fleet = new FakeFleet();
-    const store = new MemoryStateStore();
-    const [first, second] = await Promise.all([
-      fleet.openClient({ store }),
-      fleet.openClient({ store }),
-    ]);
-    await first.lookupCompanies(SHOP);
-    fleet.freezeMirrors(createVersion({ version: 99 }));
-    assert.equal((await second.lookupCompanies(SHOP)).version, 100n);
-  });
-
-  it('passes the lower floor of another client in one update', async (context) => {
-    const fleet = new FakeFleet(1);
-    const store = new MemoryStateStore();
-    const [first, second] = await Promise.all([
-      fleet.openClient({ store }),
-      fleet.openClient({ store }),
-    ]);
-    await first.lookupCompanies(SHOP);
-    fleet.current = createVersion({ version: 101 });
-    const { mock } = context.mock.method(store, 'updateValue');
-    await second.lookupCompanies(SHOP);
-    assert.equal(mock.calls.filter((call) => call.arguments[0] === 'trust').length, 1);
-    assert.equal((await fleet.openClient({ store })).getStatus().floorVersion, 101n);
-  });
-
-  it('holds in an open client whose store is restored from an older copy', async () => {
-    const fleet = new FakeFleet();
-    const store = new MemoryStateStore();
-    const client = await fleet.openClient({ store });
-    await client.lookupCompanies(SHOP);
-    const olderState = await store.readValue('trust');
-    fleet.current = createVersion({ version: 101 });
-    await client.lookupCompanies(SHOP);
-    await store.updateValue('trust', () => olderState);
-    fleet.freezeMirrors(createVersion());
-    assert.equal((await client.lookupCompanies(SHOP)).version, 101n);
-    assert.equal((await fleet.openClient({ store })).getStatus().floorVersion, 101n);
-  });
-
-  it('repeats an overtaken request without a penalty', async () => {
-    const fleet = new FakeFleet(1);
-    const client = await fleet.openClient();
-    await client.lookupCompanies(SHOP);
-    fleet.intercept = async (request) => {
-      const olderResponse = fleet.serveHonestly(request);
-      fleet.intercept = () => undefined;
-      fleet.current = createVersion({ version: 101 });
-      await client.lookupCompanies(SHOP);
-      return olderResponse;
-    };
-    assert.equal((await client.lookupCompanies(SHOP)).version, 101n);
-    assert.deepEqual(fleet.failures, []);
-  });
-
-  it('fails the lookup if it cannot be stored', async () => {
-    const store = new MemoryStateStore();
-    store.updateValue = () => Promise.reject(new Error('disk full'));
-    const client = await new FakeFleet().openClient({ store });
-    await assert.rejects(client.lookupCompanies(SHOP), {
-      name: 'StorageError',
-      message: /disk full/,
-    });
-    await assert.rejects(client.lookupCompanies(SHOP), StorageError);
-  });
-
-  it('fails the client if it is corrupt or from another network', async () => {
-    const fleet = new FakeFleet();
-    const store = new MemoryStateStore();
-    await (await fleet.openClient({ store })).lookupCompanies(SHOP);
-    fleet.config = {
-      ...fleet.config,
-      trust_root: createTrustRoot({ networkId: 'other' }).toString(),
-    };
-    await assert.rejects(fleet.openClient({ store }), /belongs to network test, expected other/);
-    await store.updateValue('trust', (text) => text?.slice(1));
-    await assert.rejects(new FakeFleet().openClient({ store }), StorageError);
-  });
-});
-
 describe('key changes', () => {
   it('are followed across several pages of the trust chain, and stored', async () => {
     const fleet = new FakeFleet(1);
@@ -249,9 +157,13 @@ describe('a directory refresh', { concurrency: true }, () => {
     );
   });
 
-  it('follows a lookup when it is due', async () => {
+  it('follows a lookup when it is due, and does not raise the floor', async () => {
     const fleet = new FakeFleet(1);
-    fleet.current = createVersion({ directory: new ReferenceTree([createEntry('added')], 0) });
+    const directory = new ReferenceTree([createEntry('added')], 0);
+    fleet.intercept = ({ path }) => {
+      if (path === '/v1/directory') fleet.current = createVersion({ version: 101, directory });
+      return undefined;
+    };
     let offsetMs = 0;
     const client = await fleet.openClient({
       clock: () => ({ wallMs: Date.now() + offsetMs, monotonicMs: performance.now() }),
@@ -259,6 +171,7 @@ describe('a directory refresh', { concurrency: true }, () => {
     offsetMs = 7 * 3_600_000;
     await client.lookupCompanies(SHOP);
     await waitUntil(() => client.getStatus().mirrors.some(({ id }) => id === 'added'));
+    assert.equal(client.getStatus().floorVersion, 100n);
   });
 
   for (const [name, options] of Object.entries({

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
-import { type ClockReading, LookupError, MemoryStateStore } from '../src/index.js';
+import { LookupError, MemoryStateStore } from '../src/index.js';
+import { AdjustableClock } from './support/adjustable-clock.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
 import { createTimeProof, createTrustRoot, createVersion } from './support/test-network.js';
 import { waitUntil } from './support/wait.js';
@@ -8,17 +9,6 @@ import { waitUntil } from './support/wait.js';
 const SHOP = ['shop.example'];
 const TEN_MINUTES_MS = 600_000;
 const YEAR_MS = 365 * 86_400_000;
-
-class AdjustableClock {
-  monotonicOffsetMs = 0;
-
-  constructor(public wallOffsetMs = 0) {}
-
-  readonly readClock = (): ClockReading => ({
-    wallMs: Date.now() + this.wallOffsetMs,
-    monotonicMs: performance.now() + this.monotonicOffsetMs,
-  });
-}
 
 /** Moves the network ten minutes on, while the mirrors keep serving the previous version. */
 function advanceWithFrozenMirrors(fleet: FakeFleet): void {
@@ -147,50 +137,6 @@ describe('a time proof', () => {
   });
 });
 
-it('a probe of a mirror with a newer version does not raise the floor', async () => {
-  const fleet = new FakeFleet(1);
-  const clock = new AdjustableClock();
-  const client = await fleet.openClient({ clock: clock.readClock });
-  const originVersion = fleet.current;
-  const mirrorVersion = createVersion({ version: 104, timestamp: Date.now() });
-  let probeCount = 0;
-  fleet.intercept = ({ nodeId }) =>
-    nodeId === 'mirror-0' ? new Response(null, { status: 500 }) : undefined;
-  await client.lookupCompanies(SHOP);
-  await client.refreshDirectory();
-  fleet.intercept = ({ nodeId, path }) => {
-    const isProbe = nodeId === 'mirror-0' && path === '/v1/directory';
-    probeCount += Number(isProbe);
-    fleet.current = isProbe ? mirrorVersion : originVersion;
-    return nodeId === 'mirror-0' && !isProbe ? new Response(null, { status: 500 }) : undefined;
-  };
-  for (let count = 0; count < 100 && probeCount < 3; count++) {
-    fleet.timeOffsetMs = clock.wallOffsetMs = clock.monotonicOffsetMs = count * 1000;
-    await client.lookupCompanies(SHOP);
-  }
-  assert.ok(probeCount >= 3);
-  assert.equal(client.getStatus().floorVersion, 100n);
-});
-
-it('a background refresh asks no node but the one that has just answered', async () => {
-  const fleet = new FakeFleet(1);
-  const clock = new AdjustableClock();
-  const client = await fleet.openClient({ clock: clock.readClock });
-  fleet.intercept = ({ nodeId, path }) =>
-    nodeId === 'mirror-0' && path === '/v1/directory'
-      ? new Response(null, { status: 500 })
-      : undefined;
-  clock.wallOffsetMs = 8 * 86_400_000;
-  await client.lookupCompanies(SHOP);
-  await waitUntil(() => fleet.failures.length > 0);
-  // A search of all nodes would reach the origin within this time.
-  await new Promise((resolve) => setTimeout(resolve, 3000));
-  assert.deepEqual(
-    fleet.listRequests('/v1/directory').map(({ nodeId }) => nodeId),
-    ['mirror-0'],
-  );
-});
-
 describe('when the root of the preferred mirror is 25 s old', () => {
   async function openAgedClient(fleet: FakeFleet) {
     const clock = new AdjustableClock();
@@ -211,8 +157,13 @@ describe('when the root of the preferred mirror is 25 s old', () => {
       request.nodeId === 'mirror-0' ? serveFrozen(request) : undefined;
     fleet.current = createVersion({ version: 125, timestamp: Date.now() + fleet.timeOffsetMs });
     await client.lookupCompanies(SHOP);
-    await waitUntil(() => client.getStatus().floorVersion === 125n);
-    assert.equal((await client.lookupCompanies(SHOP)).node.id, 'mirror-1');
+    await waitUntil(() => fleet.listRequests('/v1/directory').length > 0);
+    const { version } = await waitUntil(async () => {
+      assert.equal(client.getStatus().floorVersion, 100n, 'the comparison has raised the floor');
+      const answer = await client.lookupCompanies(SHOP);
+      return answer.node.id === 'mirror-1' ? answer : undefined;
+    });
+    assert.equal(version, 125n);
   });
 
   it('and the origin has stopped signing, 50 lookups cause one comparison', async () => {

@@ -1,4 +1,5 @@
 import { base64urlnopad } from '@scure/base';
+import { TransportError } from '../errors.js';
 import { utf8ToBytes } from '../protocol/bytes.js';
 import type { RangeResult } from '../protocol/proof-verifier.js';
 import type { Query, TreeName } from '../protocol/query.js';
@@ -8,12 +9,15 @@ import { type AuthenticAnswer, MAX_ROOT_AGE_MS } from '../protocol/verifier.js';
 import type { NodeEntry } from '../selection/directory.js';
 import type { NodeSelector } from '../selection/node-selector.js';
 import type { Attempt } from '../selection/search-context.js';
+import type { AcceptanceLock } from '../state/acceptance-lock.js';
 import type { TrustStore } from '../state/trust-store.js';
 import type { TimeSource } from '../time/time-search.js';
 import type { TrustedTime } from '../time/trusted-time.js';
 import { BehindError, type CandidateTrust } from './node-connection.js';
 
 const PATHS = { data: '/v1/lookup', directory: '/v1/directory' } as const;
+/** A node that is overtaken this often is slower than the longest retention of the lock. */
+const MAX_OVERTAKEN_COUNT = 4;
 
 /** Where an accepted answer came from, and how old it is. */
 export interface AnswerMetadata {
@@ -39,8 +43,7 @@ export interface QueryContext {
   readonly trustStore: TrustStore;
   readonly time: TrustedTime;
   readonly selector: NodeSelector;
-  /** False for a probe, whose newer version could exclude the only reachable honest node. */
-  readonly raisesFloor: boolean;
+  readonly lock: AcceptanceLock;
 }
 
 /** Asks one node for an answer, repeating the request where the node is not at fault. */
@@ -55,6 +58,7 @@ export async function runQueryAttempt(
   let sendsRoot = selector.mayLackFloor(node);
   // Every fresh root is above an expired floor, which would only reveal the last lookup's time.
   let sendsFloor = time.estimateNow() - (trust.verifier.floor?.timestamp ?? 0) <= MAX_ROOT_AGE_MS;
+  let overtakenCount = 0;
 
   for (;;) {
     const floor = sendsFloor ? trust.verifier.floor : undefined;
@@ -88,41 +92,44 @@ export async function runQueryAttempt(
         .verifyAnswer(body, query, tree)
         .finally(() => (verificationMs = performance.now() - startedMs));
     });
-    try {
-      const freshness = await attempt.suspendHedging(() =>
-        commitAnswer(context, answer, signer, attempt),
-      );
-      const { version, timestamp } = answer.root;
-      return {
-        ...freshness,
-        version,
-        signedAt: timestamp,
-        node,
-        verificationMs,
-        results: answer.results,
-      };
-    } catch (error) {
-      const isOvertaken =
-        error instanceof VerificationError &&
-        error.reason === 'rollback' &&
-        answer.root.version >= (floor?.version ?? 0n);
-      if (!isOvertaken) throw error;
-      trust = { verifier: trustStore.verifier, chain: [] };
-      sendsFloor = sendsRoot = true;
+    const freshness = await attempt.suspendHedging(() =>
+      tryAcceptAnswer(context, answer, signer, floor?.version ?? 0n, attempt),
+    );
+    if (freshness) {
+      const { root, results } = answer;
+      const { version, timestamp: signedAt } = root;
+      return { ...freshness, version, signedAt, node, verificationMs, results };
     }
+    if (++overtakenCount === MAX_OVERTAKEN_COUNT) {
+      throw new TransportError('timeout', `concurrent lookups overtook ${overtakenCount} answers`);
+    }
+    trust = { verifier: trustStore.verifier, chain: [] };
+    sendsFloor = sendsRoot = true;
   }
 }
 
-async function commitAnswer(
-  { time, trustStore, raisesFloor }: QueryContext,
+/** Returns undefined if `answer` has the requested `minVersion`, but is below the floor by now. */
+async function tryAcceptAnswer(
+  { time, trustStore, tree, lock }: QueryContext,
   answer: AuthenticAnswer,
   signer: CandidateTrust,
+  minVersion: bigint,
   { node, signal }: Attempt,
-): Promise<Pick<AnswerMetadata, 'ageMs' | 'timeSource'>> {
+): Promise<Pick<AnswerMetadata, 'ageMs' | 'timeSource'> | undefined> {
   const { clock, source } = await time.getClock(signer.verifier, answer.root, node);
-  signal.throwIfAborted();
-  if (raisesFloor || answer.root.version <= (trustStore.verifier.floor?.version ?? 0n)) {
-    await trustStore.commitAnswer(answer, signer.chain, clock);
-  }
+  const tryCommit = async () => {
+    try {
+      await trustStore.commitAnswer(answer, signer.chain, clock);
+      return true;
+    } catch (error) {
+      const isRollback = error instanceof VerificationError && error.reason === 'rollback';
+      if (isRollback && answer.root.version >= minVersion) return false;
+      throw error;
+    }
+  };
+  // A floor that no lookup has returned could exclude the only reachable honest node.
+  const raisesFloor = tree === 'data';
+  if (!raisesFloor) trustStore.checkAnswer(answer, signer.verifier, clock);
+  else if (!(await lock.runLocked(signal, tryCommit))) return undefined;
   return { ageMs: Math.max(0, clock() - answer.root.timestamp), timeSource: source };
 }

@@ -22,10 +22,7 @@ export class MirrorProber {
   /** @param queryMirror makes a mirror preferred if it gives an acceptable answer, and throws otherwise */
   constructor(
     private readonly context: SearchContext,
-    private readonly queryMirror: (
-      mirror: NodeEntry,
-      raisesFloor: boolean,
-    ) => Promise<AnswerMetadata>,
+    private readonly queryMirror: (mirror: NodeEntry) => Promise<AnswerMetadata>,
   ) {}
 
   /** While the origin answers the lookups, looks for a working mirror in any region. */
@@ -35,7 +32,7 @@ export class MirrorProber {
     selector.resetRandomOrder();
     const mirror =
       this.#listHealthyMirrors()[0] ?? selector.orderByWeight(directory.listNodes('mirror'))[0];
-    if (mirror) await this.queryMirror(mirror, false);
+    if (mirror) await this.queryMirror(mirror);
   }
 
   /** After a failover to another region, looks for a nearby mirror that works again. */
@@ -44,7 +41,7 @@ export class MirrorProber {
     const { ownRegion } = selector;
     if (selector.listPreferred(directory.listNodes('mirror'))[0]?.region === ownRegion) return;
     const mirror = this.#listHealthyMirrors().find(({ region }) => region === ownRegion);
-    if (mirror) await this.queryMirror(mirror, false);
+    if (mirror) await this.queryMirror(mirror);
   }
 
   /**
@@ -75,7 +72,7 @@ export class MirrorProber {
       this.#nextComparisonMs = nowMs + MIN_RECHECK_INTERVAL_MS * (1 + Math.random());
       return;
     }
-    if (root && (await this.queryMirror(other, true)).signedAt - signedAt > MAX_LAG_MS) {
+    if (root && (await this.queryMirror(other)).signedAt - signedAt > MAX_LAG_MS) {
       selector.recordFailure(source, 'behind', LAG_BACKOFF_MS);
     } else {
       selector.recordFailure(other, 'unavailable');

@@ -1,14 +1,28 @@
 import { mkdir, open, readFile, rename, writeFile } from 'node:fs/promises';
 import { dirname } from 'node:path';
-import { lock } from 'proper-lockfile';
-import type { StateStore, ValueUpdate } from './state-store.js';
+import { lock, type LockOptions } from 'proper-lockfile';
+import { KeyedMutex } from './keyed-mutex.js';
+import type { ReleaseLock, StateStore, ValueUpdate } from './state-store.js';
 
 const FILE_FORMAT = 1;
 /** The retries outlast the 10 s after which the lock of a killed process counts as stale. */
 const LOCK_RETRIES = { retries: 300, minTimeout: 2, maxTimeout: 50, randomize: true };
 
-/** The file lock is polled and so unfair. Within a process, updates of one path run in arrival order. */
-const lastUpdateByPath = new Map<string, Promise<unknown>>();
+/** A file lock is polled and so unfair. Within a process, it is granted in arrival order. */
+const processMutex = new KeyedMutex<string>();
+
+async function lockPath(path: string, options: LockOptions = {}): Promise<ReleaseLock> {
+  const releaseMutex = await processMutex.acquireLock(path);
+  try {
+    await mkdir(dirname(path), { recursive: true });
+    const releaseFile = await lock(path, { realpath: false, retries: LOCK_RETRIES, ...options });
+    // A lock that cannot be removed becomes stale.
+    return () => releaseFile().then(releaseMutex, releaseMutex);
+  } catch (error) {
+    await releaseMutex();
+    throw error;
+  }
+}
 
 /** A JSON file, replaced atomically under a lock that other processes respect. */
 export class FileStateStore implements StateStore {
@@ -19,19 +33,7 @@ export class FileStateStore implements StateStore {
   }
 
   async updateValue(key: string, update: ValueUpdate): Promise<void> {
-    const result = Promise.resolve(lastUpdateByPath.get(this.path)).then(() =>
-      this.#updateUnderLock(key, update),
-    );
-    const settled = result.catch(() => undefined);
-    lastUpdateByPath.set(this.path, settled);
-    await settled;
-    if (lastUpdateByPath.get(this.path) === settled) lastUpdateByPath.delete(this.path);
-    return result;
-  }
-
-  async #updateUnderLock(key: string, update: ValueUpdate): Promise<void> {
-    await mkdir(dirname(this.path), { recursive: true });
-    const releaseLock = await lock(this.path, { realpath: false, retries: LOCK_RETRIES });
+    const releaseLock = await lockPath(this.path);
     try {
       const values = await this.#readValues();
       const value = update(values[key]);
@@ -39,6 +41,11 @@ export class FileStateStore implements StateStore {
     } finally {
       await releaseLock();
     }
+  }
+
+  acquireLock(): Promise<ReleaseLock> {
+    // A paused process loses this lock, which costs at most a repeated request.
+    return lockPath(`${this.path}.acceptance`, { onCompromised: () => undefined });
   }
 
   async #readValues(): Promise<Record<string, string>> {

@@ -1,5 +1,5 @@
 import { type DBSchema, type IDBPDatabase, openDB } from 'idb';
-import type { StateStore, ValueUpdate } from './state-store.js';
+import type { ReleaseLock, StateStore, ValueUpdate } from './state-store.js';
 
 interface Schema extends DBSchema {
   state: { key: string; value: string };
@@ -23,6 +23,17 @@ export class IndexedDbStateStore implements StateStore {
       if (value !== undefined) await store.put(value, key);
     };
     await Promise.all([writeValue(), done]);
+  }
+
+  acquireLock(): Promise<ReleaseLock> {
+    return new Promise((resolve, reject) => {
+      navigator.locks
+        .request(
+          `finchpost:${this.databaseName}`,
+          () => new Promise<void>((release) => resolve(release)),
+        )
+        .catch(reject);
+    });
   }
 
   #openDatabase(): Promise<IDBPDatabase<Schema>> {

@@ -7,7 +7,16 @@ export interface StateStore {
    * undefined. Resolves only when the value is durable.
    */
   updateValue(key: string, update: ValueUpdate): Promise<void>;
+
+  /**
+   * Takes an exclusive lock among all tabs or processes that share the store, which must not block
+   * `updateValue`. Without it, a lookup can fail because theirs keep overtaking it.
+   */
+  acquireLock?(): Promise<ReleaseLock>;
 }
+
+/** Never fails. */
+export type ReleaseLock = () => void | Promise<void>;
 
 export type ValueUpdate = (current: string | undefined) => string | undefined;
 

@@ -12,8 +12,6 @@ const STATE_FORMAT = 1;
 /** Holds the current verifier, and makes each change of its trust root or floor durable. */
 export class TrustStore {
   #verifier: Verifier;
-  /** Commits run one at a time, so answers are returned in version order. */
-  #lastCommit: Promise<unknown> = Promise.resolve();
 
   private constructor(
     private readonly store: StateStore,
@@ -37,29 +35,31 @@ export class TrustStore {
     return this.#verifier;
   }
 
+  /** Applies the acceptance rules of `signer`, which verified `answer`, without raising the floor. */
+  checkAnswer(answer: AuthenticAnswer, signer: Verifier, clock: UpperBoundClock): void {
+    this.#checkConfiguredEpoch(answer.root.keyEpoch);
+    signer.acceptAnswer(answer, clock);
+  }
+
   /**
    * Accepts `answer` together with the `chain` that leads to its key epoch, and resolves once the
-   * raised floor is durable.
+   * raised floor is durable. The caller holds an `AcceptanceLock`, so commits run one at a time.
    */
-  commitAnswer(
+  async commitAnswer(
     answer: AuthenticAnswer,
     chain: readonly TrustRoot[],
     clock: UpperBoundClock,
   ): Promise<void> {
-    const commit = this.#lastCommit.then(async () => {
-      this.#checkConfiguredEpoch(answer.root.keyEpoch);
-      let accepted;
-      do {
-        const { keyEpoch } = this.#verifier.trustRoot;
-        const candidate = await this.#verifier.followTrustChain(
-          chain.filter((root) => root.keyEpoch > keyEpoch),
-          answer.root.keyEpoch,
-        );
-        accepted = candidate.acceptAnswer(answer, clock);
-      } while (!(await this.#compareAndSet(accepted)));
-    });
-    this.#lastCommit = commit.catch(() => undefined);
-    return commit;
+    this.#checkConfiguredEpoch(answer.root.keyEpoch);
+    let accepted;
+    do {
+      const { keyEpoch } = this.#verifier.trustRoot;
+      const candidate = await this.#verifier.followTrustChain(
+        chain.filter((root) => root.keyEpoch > keyEpoch),
+        answer.root.keyEpoch,
+      );
+      accepted = candidate.acceptAnswer(answer, clock);
+    } while (!(await this.#compareAndSet(accepted)));
   }
 
   /**

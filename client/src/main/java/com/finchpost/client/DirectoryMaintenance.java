@@ -1,11 +1,14 @@
 package com.finchpost.client;
 
+import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.LagMonitor;
 import com.finchpost.client.selection.NodeSelector;
 import com.finchpost.client.selection.SearchContext;
 import com.finchpost.client.state.DirectoryCache;
+import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -13,20 +16,23 @@ import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.trust.VerifiedAnswer;
 import com.finchpost.protocol.version.SignedRoot;
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The directory queries that a client makes in the background, after a lookup. Thread-safe. */
+/**
+ * The directory queries that a client makes in the background, after a lookup. None raises the floor, because a version
+ * that no lookup has returned could exclude the only honest node that the client reaches. Thread-safe.
+ */
 final class DirectoryMaintenance {
     private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryMaintenance.class);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
@@ -36,13 +42,14 @@ final class DirectoryMaintenance {
     private static final KeyRange PROBE_RANGE = KeyRange.ofPrefix(DirectoryEntry.ORIGIN_PARTITION, "", 1);
 
     private interface Probe {
-        void run() throws AttemptException, IOException, InterruptedException;
+        void run() throws AttemptException, InterruptedException;
     }
 
     private final DirectoryCache cache;
     private final NodeSelector selector;
     private final SearchContext context;
-    private final Function<Query, QueryTask> taskFactory;
+    private final NodeFetcher fetcher;
+    private final TimeSynchronizer time;
     private final Executor executor;
     private final LagMonitor lagMonitor;
     private volatile CountDownLatch comparisonEnded = new CountDownLatch(0);
@@ -52,12 +59,14 @@ final class DirectoryMaintenance {
             DirectoryCache cache,
             NodeSelector selector,
             SearchContext context,
-            Function<Query, QueryTask> taskFactory,
+            NodeFetcher fetcher,
+            TimeSynchronizer time,
             Executor executor) {
         this.cache = cache;
         this.selector = selector;
         this.context = context;
-        this.taskFactory = taskFactory;
+        this.fetcher = fetcher;
+        this.time = time;
         this.executor = executor;
         lagMonitor = new LagMonitor(selector);
     }
@@ -87,24 +96,21 @@ final class DirectoryMaintenance {
         return ended;
     }
 
-    /** Does not raise the floor, which could exclude the only honest node that the client reaches. */
     private void probeMirror(NodeAddress mirror) {
         runProbe(mirror, () -> {
-            var _ = taskFactory.apply(Query.of(PROBE_RANGE)).fetchResponse(mirror, REQUEST_TIMEOUT);
+            var _ = fetchFreshAnswer(mirror, PROBE_RANGE, REQUEST_TIMEOUT);
             context.recordWinner(mirror, false);
         });
     }
 
-    /** A slightly newer root does not raise the floor: after the origin stops, only a dishonest mirror may have it. */
     private void compareRoots(NodeAddress source, SignedRoot root, NodeAddress other) {
         runProbe(other, () -> {
-            QueryTask task = taskFactory.apply(Query.of(PROBE_RANGE));
-            VerifiedAnswer answer = task.fetchResponse(other, COMPARISON_TIMEOUT);
+            VerifiedAnswer answer = fetchFreshAnswer(other, PROBE_RANGE, COMPARISON_TIMEOUT);
             long lagMillis =
                     answer.root().header().timestampMillis() - root.header().timestampMillis();
             if (lagMillis <= LagMonitor.MAX_LAG.toMillis()) {
                 lagMonitor.recordEqualAge();
-            } else if (task.acceptResponse(other, answer)) {
+            } else {
                 lagMonitor.replaceMirror(source, other);
             }
         });
@@ -115,7 +121,7 @@ final class DirectoryMaintenance {
             probe.run();
         } catch (AttemptException e) {
             selector.recordFailure(mirror, e);
-        } catch (IOException | InterruptedException e) {
+        } catch (InterruptedException e) {
             LOGGER.debug("Probe of {} ended without an outcome", mirror.id(), e);
         }
     }
@@ -130,31 +136,34 @@ final class DirectoryMaintenance {
         } catch (AttemptException e) {
             // Moves the client to another mirror, so that one mirror cannot withhold the directory for ever.
             selector.recordFailure(source, e);
-        } catch (IOException | InterruptedException | IllegalArgumentException e) {
+        } catch (InterruptedException | IllegalArgumentException e) {
             LOGGER.debug("Directory refresh from {} failed", source.id(), e);
         }
     }
 
     private List<DirectoryEntry> readEntries(NodeAddress source, Hash partitionHash, String prefix)
-            throws AttemptException, IOException, InterruptedException {
+            throws AttemptException, InterruptedException {
         KeyRange range = KeyRange.ofPrefix(partitionHash, prefix, Limits.MAX_QUERY_RECORDS);
         List<DirectoryEntry> entries = new ArrayList<>();
         for (Bytes cursor = range.low(); cursor != null; ) {
-            RangeResult page = readRange(source, range.withLow(cursor));
+            RangeResult page = fetchFreshAnswer(source, range.withLow(cursor), REQUEST_TIMEOUT)
+                    .results()
+                    .getFirst();
             page.records().forEach(leaf -> entries.add(DirectoryEntry.decode(leaf.value())));
             cursor = page.cursor();
         }
         return entries;
     }
 
-    private RangeResult readRange(NodeAddress node, KeyRange range)
-            throws AttemptException, IOException, InterruptedException {
-        QueryTask task = taskFactory.apply(Query.of(range));
-        while (true) {
-            VerifiedAnswer answer = task.fetchResponse(node, REQUEST_TIMEOUT);
-            if (task.acceptResponse(node, answer)) {
-                return answer.results().getFirst();
-            }
+    private VerifiedAnswer fetchFreshAnswer(NodeAddress node, KeyRange range, Duration timeout)
+            throws AttemptException, InterruptedException {
+        VerifiedAnswer answer = fetcher.fetchAnswer(node, TreeId.DIRECTORY, Query.of(range), timeout);
+        try {
+            AcceptanceRules.checkFreshness(
+                    answer.root().header(), time.awaitClock(node, answer.root()).millis());
+            return answer;
+        } catch (VerificationException e) {
+            throw AttemptException.ofRejection(e);
         }
     }
 }

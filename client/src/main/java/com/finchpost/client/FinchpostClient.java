@@ -7,6 +7,8 @@ import com.finchpost.client.selection.NodeSelector;
 import com.finchpost.client.selection.SearchContext;
 import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.client.selection.SearchPlan;
+import com.finchpost.client.selection.SearchRuntime;
+import com.finchpost.client.state.AcceptanceLock;
 import com.finchpost.client.state.DirectoryCache;
 import com.finchpost.client.state.StateFile;
 import com.finchpost.client.state.TrustStore;
@@ -48,6 +50,7 @@ public final class FinchpostClient implements Closeable {
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final @Nullable EventLoops ownedEventLoops;
     private final HttpTransport transport;
+    private final SearchRuntime runtime;
     private final TrustStore trust;
     private final NodeFetcher fetcher;
     private final SearchContext searchContext;
@@ -59,6 +62,7 @@ public final class FinchpostClient implements Closeable {
         var directoryCache = new DirectoryCache(options.network.directory(), stateFile, options.clock);
         var selector = new NodeSelector(
                 directoryCache.getDirectory(), options.region, options.racePolicy, options.clock, options.runtime);
+        runtime = options.runtime;
         trust = new TrustStore(options.network.trustRoot(), stateFile, selector);
         if (options.transport == null) {
             ownedEventLoops = EventLoops.create(1);
@@ -71,8 +75,7 @@ public final class FinchpostClient implements Closeable {
         searchContext = new SearchContext(selector, transport::isConnected, options.listener);
         time = new TimeSynchronizer(searchContext, fetcher, options.clock, executor);
         Optional.ofNullable(trust.getState().floor()).ifPresent(time::observeRoot);
-        maintenance = new DirectoryMaintenance(
-                directoryCache, selector, searchContext, query -> createTask(TreeId.DIRECTORY, query), executor);
+        maintenance = new DirectoryMaintenance(directoryCache, selector, searchContext, fetcher, time, executor);
     }
 
     public static ClientBuilder builder(ClientConfig config) {
@@ -144,13 +147,10 @@ public final class FinchpostClient implements Closeable {
     private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {
         SearchPlan plan = searchContext.planSearch();
         time.renewIfDue(plan);
-        var winner = new HedgedSearch<>(searchContext, Purpose.LOOKUP, plan, createTask(tree, query)).run();
+        var task = new QueryTask(fetcher, time, new AcceptanceLock(trust, runtime), tree, query);
+        var winner = new HedgedSearch<>(searchContext, Purpose.LOOKUP, plan, task).run();
         SignedRoot root = winner.response().root();
         maintenance.startDueTasks(winner.node(), root, time.measureAgeMillis(root));
         return new QueryResult(root, winner.response().results(), winner.node());
-    }
-
-    private QueryTask createTask(TreeId tree, Query query) {
-        return new QueryTask(fetcher, time, trust, tree, query);
     }
 }

@@ -3,20 +3,38 @@ package com.finchpost.client;
 import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.SearchTask;
-import com.finchpost.client.state.TrustStore;
+import com.finchpost.client.state.AcceptanceLock;
 import com.finchpost.client.time.TimeSynchronizer;
-import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.time.Duration;
 
-/** The one path from a query to an accepted answer, for lookups and directory reads alike. */
-public record QueryTask(NodeFetcher fetcher, TimeSynchronizer time, TrustStore trust, TreeId tree, Query query)
-        implements SearchTask<VerifiedAnswer> {
+/** The one path from a query to an answer that raises the floor. Each search needs its own instance. */
+public final class QueryTask implements SearchTask<VerifiedAnswer> {
+    /** A node that is overtaken this often is slower than the longest retention of the {@link AcceptanceLock}. */
+    private static final int MAX_OVERTAKEN_COUNT = 4;
+
+    private final NodeFetcher fetcher;
+    private final TimeSynchronizer time;
+    private final AcceptanceLock lock;
+    private final TreeId tree;
+    private final Query query;
+    private final Multiset<NodeAddress> overtakenNodes = HashMultiset.create();
+
+    public QueryTask(NodeFetcher fetcher, TimeSynchronizer time, AcceptanceLock lock, TreeId tree, Query query) {
+        this.fetcher = fetcher;
+        this.time = time;
+        this.lock = lock;
+        this.tree = tree;
+        this.query = query;
+    }
+
     @Override
     public VerifiedAnswer fetchResponse(NodeAddress node, Duration timeout)
             throws AttemptException, InterruptedException {
@@ -28,14 +46,22 @@ public record QueryTask(NodeFetcher fetcher, TimeSynchronizer time, TrustStore t
     public boolean acceptResponse(NodeAddress node, VerifiedAnswer answer)
             throws AttemptException, IOException, InterruptedException {
         try {
-            trust.acceptAnswer(answer, time.awaitClock(node, answer.root()));
-            return true;
-        } catch (VerificationException e) {
-            // Both checks passed in fetchResponse, so a concurrent lookup has overtaken this one.
-            if (e.getReason() == RejectionReason.ROLLBACK || e.getReason() == RejectionReason.OLD_EPOCH) {
-                return false;
+            if (lock.tryAcceptAnswer(answer, time.awaitClock(node, answer.root()))) {
+                return true;
             }
+        } catch (VerificationException e) {
             throw AttemptException.ofRejection(e);
         }
+        overtakenNodes.add(node);
+        if (overtakenNodes.count(node) % MAX_OVERTAKEN_COUNT == 0) {
+            throw AttemptException.ofUnavailable(
+                    "concurrent lookups overtook " + MAX_OVERTAKEN_COUNT + " answers", Duration.ZERO);
+        }
+        return false;
+    }
+
+    @Override
+    public void releaseResources() {
+        lock.releaseRetainedLock();
     }
 }

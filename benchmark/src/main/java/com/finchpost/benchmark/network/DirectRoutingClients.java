@@ -14,6 +14,8 @@ import com.finchpost.client.selection.NodeSelector;
 import com.finchpost.client.selection.RacePolicy;
 import com.finchpost.client.selection.SearchContext;
 import com.finchpost.client.selection.SearchPlan;
+import com.finchpost.client.selection.SearchRuntime;
+import com.finchpost.client.state.AcceptanceLock;
 import com.finchpost.client.state.TrustStore;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.harness.load.LoadRecorder;
@@ -129,7 +131,8 @@ final class DirectRoutingClients implements SimulatedClient.Factory {
             SearchPlan plan = context.planSearch();
             time.renewIfDue(plan);
             var query = new CompanyQuery(List.of(company), CompanyKeys.DEFAULT_PAGE_SIZE, null);
-            var task = new QueryTask(fetcher, time, trust, TreeId.DATA, query.getQuery());
+            var task = new QueryTask(
+                    fetcher, time, new AcceptanceLock(trust, SearchRuntime.SYSTEM), TreeId.DATA, query.getQuery());
             var winner = new HedgedSearch<>(context, AttemptListener.Purpose.LOOKUP, plan, task).run();
             NodeAddress holder = winner.node();
             selectors.forEach(selector -> selector.recordSuccess(holder));

@@ -120,6 +120,7 @@ public final class HedgedSearch<R> {
             }
         } finally {
             var _ = pending.cancelAttempts(_ -> true);
+            task.releaseResources();
         }
     }
 

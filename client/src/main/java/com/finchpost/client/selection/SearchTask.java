@@ -19,4 +19,7 @@ public interface SearchTask<R> {
             throws AttemptException, IOException, InterruptedException {
         return true;
     }
+
+    /** Called when the search ends, whatever its outcome. */
+    default void releaseResources() {}
 }

@@ -159,10 +159,11 @@ public final class DirectoryCache {
 
     private void writeStored(StoredDirectory stored) {
         StateFile cacheFile = file;
-        try {
-            if (cacheFile != null) {
-                cacheFile.runLocked(() -> cacheFile.writeValue(stored));
-            }
+        if (cacheFile == null) {
+            return;
+        }
+        try (var _ = cacheFile.acquireLock()) {
+            cacheFile.writeValue(stored);
         } catch (IOException e) {
             LOGGER.debug("Cannot write the directory cache", e);
         }

@@ -8,7 +8,9 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.protocol.codec.Json;
 import com.google.common.base.Strings;
-import com.google.common.util.concurrent.Striped;
+import com.google.common.collect.MapMaker;
+import com.google.common.io.Closer;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.channels.FileChannel;
@@ -16,17 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.concurrent.locks.Lock;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
 
 /** A JSON file that threads and processes replace atomically and durably, under an exclusive lock. */
 public final class StateFile {
     /** File locks belong to a process, so its threads need a lock of their own, whichever client they serve. */
-    private static final Striped<Lock> PROCESS_LOCKS = Striped.lazyWeakLock(1024);
-
-    /** Work that is done under the lock. */
-    interface LockedAction<E extends Exception> {
-        void run() throws IOException, E;
-    }
+    private static final ConcurrentMap<Path, Semaphore> PROCESS_LOCKS =
+            new MapMaker().weakValues().makeMap();
 
     private final Path path;
 
@@ -61,15 +60,20 @@ public final class StateFile {
         return new StateFile(path.resolveSibling(path.getFileName() + suffix));
     }
 
-    <E extends Exception> void runLocked(LockedAction<E> action) throws IOException, E {
-        Lock processLock = PROCESS_LOCKS.get(path);
-        processLock.lock();
-        // The lock is on a separate file, because the state file is replaced by renaming.
-        try (FileChannel channel = FileChannel.open(resolveSibling(".lock").path, CREATE, WRITE);
-                var _ = channel.lock()) {
-            action.run();
-        } finally {
-            processLock.unlock();
+    /** Blocks until the caller has the exclusive lock. Any thread may close the result, once. */
+    Closeable acquireLock() throws IOException {
+        Semaphore processLock = PROCESS_LOCKS.computeIfAbsent(path, _ -> new Semaphore(1, true));
+        processLock.acquireUninterruptibly();
+        Closer lock = Closer.create();
+        lock.register(processLock::release);
+        try {
+            // The lock is on a separate file, because the state file is replaced by renaming.
+            var _ = lock.register(FileChannel.open(resolveSibling(".lock").path, CREATE, WRITE))
+                    .lock();
+            return lock;
+        } catch (IOException | RuntimeException e) {
+            lock.close();
+            throw e;
         }
     }
 

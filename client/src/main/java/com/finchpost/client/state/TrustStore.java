@@ -12,10 +12,12 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.trust.TrustState;
 import com.finchpost.protocol.trust.VerifiedAnswer;
 import com.finchpost.protocol.version.SignedRoot;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ public final class TrustStore {
     private final TrustRoot configuredRoot;
     private final @Nullable StateFile file;
     private final NodeSelector selector;
+
+    /** Replaces the lock of {@link #file} if that is null. */
+    private final Semaphore memoryLock = new Semaphore(1, true);
 
     /** Written under this object's monitor. */
     private volatile TrustState state;
@@ -69,21 +74,28 @@ public final class TrustStore {
         return verified;
     }
 
-    /** Checks freshness against {@code clock} and the version floor, and returns when the raised floor is durable. */
-    public synchronized void acceptAnswer(VerifiedAnswer answer, InstantSource clock)
-            throws VerificationException, IOException {
-        if (file == null) {
-            state = new AcceptanceRules(state, clock).acceptRoot(answer);
-            return;
+    /** Blocks until no other search can accept an answer. Any thread may close the result, once. */
+    Closeable acquireLock() throws IOException {
+        if (file != null) {
+            return file.acquireLock();
         }
-        StateFile stateFile = file;
-        stateFile.runLocked(() -> {
-            mergeStoredState(stateFile);
-            state = new AcceptanceRules(state, clock).acceptRoot(answer);
-            if (!state.equals(lastWrittenState)) {
-                writeState(stateFile);
-            }
-        });
+        memoryLock.acquireUninterruptibly();
+        return memoryLock::release;
+    }
+
+    /**
+     * Checks freshness against {@code clock} and the version floor, and returns when the raised floor is durable. The
+     * caller holds the lock of {@link #acquireLock}.
+     */
+    synchronized void acceptAnswer(VerifiedAnswer answer, InstantSource clock)
+            throws VerificationException, IOException {
+        if (file != null) {
+            mergeStoredState(file);
+        }
+        state = new AcceptanceRules(state, clock).acceptRoot(answer);
+        if (file != null && !state.equals(lastWrittenState)) {
+            writeState(file);
+        }
     }
 
     /** Moves to the key epoch that signed {@code root}. The next acceptance stores it. */
@@ -101,13 +113,14 @@ public final class TrustStore {
     }
 
     /** Stores what the selector has learned since the floor last rose. */
-    public synchronized void saveSelection() throws IOException {
-        StateFile stateFile = file;
-        if (stateFile != null) {
-            stateFile.runLocked(() -> {
-                mergeStoredState(stateFile);
-                writeState(stateFile);
-            });
+    public void saveSelection() throws IOException {
+        if (file != null) {
+            try (var _ = file.acquireLock()) {
+                synchronized (this) {
+                    mergeStoredState(file);
+                    writeState(file);
+                }
+            }
         }
     }
 
