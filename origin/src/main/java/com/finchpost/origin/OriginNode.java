@@ -184,7 +184,12 @@ public final class OriginNode implements AutoCloseable {
         Router router = server.getRouter();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        LogCompression compression = new LogCompression(state.log());
+        LogCompression compression = new LogCompression(
+                state.log(),
+                () -> state.machine()
+                        .getStore()
+                        .map(store -> store.layout().shardCount())
+                        .orElse(1));
         tasks.startTask("compression-probe", LogCompression.PROBE_INTERVAL, compression::probeMembers);
         new WriteEndpoint(state, time, compression, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
                 .registerRoutes(router);

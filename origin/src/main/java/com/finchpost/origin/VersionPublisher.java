@@ -168,7 +168,10 @@ final class VersionPublisher implements AutoCloseable {
                 publishCommit(new Commit(version.root(), version.signer(), snapshot), Replica.WINDOW_SIZE, caughtUp);
             }
         }
-        feed.offerVersion(version.manifest(), version.summary(), version.encodedDeltas());
+        feed.offerVersion(
+                version.manifest(),
+                version.summary(),
+                shard -> version.deltas().get(shard).compressContent());
     }
 
     private void publishCommit(Commit commit, int windowSize, boolean caughtUp) throws VerificationException {

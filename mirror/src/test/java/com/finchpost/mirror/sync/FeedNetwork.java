@@ -3,6 +3,7 @@ package com.finchpost.mirror.sync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.testing.TestNetwork;
@@ -165,7 +166,9 @@ final class FeedNetwork implements AutoCloseable {
             feed.offerRoot(unreleasedRoot);
         }
         feed.offerVersion(
-                manifest, summary, deltas.stream().map(ShardDelta::encode).toList());
+                manifest,
+                summary,
+                shard -> CompressedBlock.encode(deltas.get(shard).encode()));
         previousHash = manifest.computeHash();
         unreleasedRoot = SignedRoot.sign(header, epoch.onlineKey());
     }

@@ -71,7 +71,8 @@ public record EncodedTransaction(
         List<Condition> conditions =
                 transaction.listPreconditions().stream().map(Condition::of).toList();
         ByteWriter content = MutationCodec.createWriter(mutations);
-        writeContent(content, conditions, mutations);
+        writeConditions(content, conditions);
+        MutationCodec.writeMutations(content, mutations);
         return new EncodedTransaction(Bytes.ofUtf8(id), content.digestBytes(), conditions, mutations, content.size());
     }
 
@@ -86,24 +87,33 @@ public record EncodedTransaction(
     }
 
     void write(ByteWriter writer) {
-        writeContent(writer.writeU8Prefixed(id).writeHash(contentHash), conditions, mutations);
+        writeWithoutMutations(writer);
+        MutationCodec.writeMutations(writer, mutations);
+    }
+
+    void writeWithoutMutations(ByteWriter writer) {
+        writeConditions(writer.writeU8Prefixed(id).writeHash(contentHash), conditions);
     }
 
     static EncodedTransaction read(ByteReader reader) throws VerificationException {
         Bytes id = reader.readU8Prefixed();
         Hash contentHash = reader.readHash();
         int contentOffset = reader.getPosition();
-        List<Condition> conditions = new ArrayList<>();
-        for (int remaining = reader.readVarint(Limits.MAX_TRANSACTION_OPERATIONS); remaining > 0; remaining--) {
-            conditions.add(Condition.read(reader));
-        }
+        List<Condition> conditions = readConditions(reader);
         List<Mutation> mutations = MutationCodec.readMutations(reader);
         return new EncodedTransaction(id, contentHash, conditions, mutations, reader.getPosition() - contentOffset);
     }
 
-    private static void writeContent(ByteWriter writer, List<Condition> conditions, List<Mutation> mutations) {
+    static List<Condition> readConditions(ByteReader reader) throws VerificationException {
+        List<Condition> conditions = new ArrayList<>();
+        for (int remaining = reader.readVarint(Limits.MAX_TRANSACTION_OPERATIONS); remaining > 0; remaining--) {
+            conditions.add(Condition.read(reader));
+        }
+        return conditions;
+    }
+
+    private static void writeConditions(ByteWriter writer, List<Condition> conditions) {
         writer.writeVarint(conditions.size());
         conditions.forEach(condition -> condition.write(writer));
-        MutationCodec.writeMutations(writer, mutations);
     }
 }

@@ -11,11 +11,8 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.version.VersionManifest;
 import com.google.common.base.Strings;
-import com.google.common.base.Throwables;
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry names the credential that requested it by {@code tokenHash}, because the proposing node may not have
  * applied that credential's revocation yet.
  */
-public sealed interface LogEntry {
+public sealed interface LogEntry permits LogEntry.Transactions, ShardedTransactions, LogEntry.Seal, LogEntry.Control {
     int FORMAT = 1;
 
     byte[] encode();
@@ -32,33 +29,23 @@ public sealed interface LogEntry {
     /** Transactions that apply in order. The reply is an {@link Outcome} for each. */
     record Transactions(String tokenHash, List<EncodedTransaction> transactions) implements LogEntry {
         private static final int TAG = 0;
+
+        /** Only release 0.3.0 writes this form: a list of compressed lists. */
         private static final int COMPRESSED_TAG = 3;
-        private static final int TRANSACTIONS_PER_BLOCK = 200;
 
         @Override
         public byte[] encode() {
-            return writeHeader(TAG).writeBytes(encodeList(transactions)).toByteArray();
-        }
-
-        /** Returns blocks that decode in parallel. Releases up to 0.2.0 cannot apply this form. */
-        public byte[] encodeCompressed() {
-            List<byte[]> blocks = Lists.partition(transactions, TRANSACTIONS_PER_BLOCK).parallelStream()
-                    .map(part -> CompressedBlock.encode(encodeList(part)))
-                    .toList();
-            ByteWriter writer = writeHeader(COMPRESSED_TAG).writeVarint(blocks.size());
-            blocks.forEach(block -> writer.writeVarintPrefixed(Bytes.wrap(block)));
-            return writer.toByteArray();
-        }
-
-        private ByteWriter writeHeader(int tag) {
-            return new ByteWriter().writeU8(FORMAT).writeU8(tag).writeU8Prefixed(Bytes.ofUtf8(tokenHash));
-        }
-
-        private static byte[] encodeList(List<EncodedTransaction> transactions) {
-            ByteWriter writer = new ByteWriter(Long.BYTES + EncodedTransaction.sumEncodedBytes(transactions))
+            ByteWriter writer = writeHeader(TAG, EncodedTransaction.sumEncodedBytes(transactions))
                     .writeVarint(transactions.size());
             transactions.forEach(transaction -> transaction.write(writer));
             return writer.toByteArray();
+        }
+
+        ByteWriter writeHeader(int tag, int expectedContentBytes) {
+            return new ByteWriter(Long.BYTES + tokenHash.length() + expectedContentBytes)
+                    .writeU8(FORMAT)
+                    .writeU8(tag)
+                    .writeU8Prefixed(Bytes.ofUtf8(tokenHash));
         }
 
         private static List<EncodedTransaction> readList(ByteReader reader) throws VerificationException {
@@ -71,25 +58,13 @@ public sealed interface LogEntry {
         }
 
         private static List<EncodedTransaction> readBlocks(ByteReader reader) throws VerificationException {
-            List<Bytes> blocks = new ArrayList<>();
+            List<EncodedTransaction> transactions = new ArrayList<>();
             for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
-                blocks.add(reader.readVarintPrefixed(reader.getRemaining()));
+                byte[] block = reader.readVarintPrefixed(reader.getRemaining()).array();
+                transactions.addAll(
+                        readList(new ByteReader(CompressedBlock.decode(block, ReplicatedLog.MAX_ENTRY_BYTES))));
             }
-            try {
-                return blocks.parallelStream()
-                        .flatMap(block -> decodeBlock(block).stream())
-                        .toList();
-            } catch (CompletionException e) {
-                throw (VerificationException) Throwables.getRootCause(e);
-            }
-        }
-
-        private static List<EncodedTransaction> decodeBlock(Bytes block) {
-            try {
-                return readList(new ByteReader(CompressedBlock.decode(block.array(), ReplicatedLog.MAX_ENTRY_BYTES)));
-            } catch (VerificationException e) {
-                throw new CompletionException(e);
-            }
+            return transactions;
         }
     }
 
@@ -141,6 +116,7 @@ public sealed interface LogEntry {
             case Transactions.TAG -> new Transactions(reader.readU8Prefixed().toUtf8(), Transactions.readList(reader));
             case Transactions.COMPRESSED_TAG ->
                 new Transactions(reader.readU8Prefixed().toUtf8(), Transactions.readBlocks(reader));
+            case ShardedTransactions.TAG -> ShardedTransactions.read(reader);
             case Seal.TAG -> new Seal(reader.readLong(), reader.readLong(), reader.readHash());
             case Control.TAG ->
                 new Control(Strings.emptyToNull(reader.readU8Prefixed().toUtf8()), readCommand(reader));

@@ -107,7 +107,9 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
         try {
             return switch (LogEntry.decode(entry)) {
-                case LogEntry.Transactions batch -> applyTransactions(position, batch);
+                case LogEntry.Transactions batch -> applyTransactions(position, batch, List.of());
+                case ShardedTransactions sharded ->
+                    applyTransactions(position, sharded.getBatch(), sharded.getRunsByShard());
                 case LogEntry.Control wrapper -> applyCommand(wrapper);
                 case LogEntry.Seal seal -> {
                     checkSameHistory(seal);
@@ -196,9 +198,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private byte[] applyTransactions(LogPosition position, LogEntry.Transactions batch) throws VerificationException {
+    private byte[] applyTransactions(LogPosition position, LogEntry.Transactions batch, List<MutationRun> runsByShard)
+            throws VerificationException {
         List<Outcome> outcomes = control.findCredential(batch.tokenHash()).isPresent()
-                ? getBuilder().applyTransactions(batch.transactions())
+                ? getBuilder().applyTransactions(batch.transactions(), runsByShard)
                 : Collections.nCopies(batch.transactions().size(), new Outcome(Outcome.Kind.CREDENTIAL_REVOKED, 0));
         ByteWriter reply = new ByteWriter();
         outcomes.forEach(outcome -> outcome.write(reply));

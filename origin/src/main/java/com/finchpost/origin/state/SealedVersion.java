@@ -11,6 +11,6 @@ public record SealedVersion(
         VersionManifest manifest,
         SignedRoot root,
         VersionSummary summary,
-        List<byte[]> encodedDeltas,
+        List<EncodedDelta> deltas,
         ControlState control,
         OnlineSigner signer) {}

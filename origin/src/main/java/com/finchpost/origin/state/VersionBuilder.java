@@ -9,7 +9,6 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.PayloadDigest;
-import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
@@ -17,6 +16,7 @@ import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +31,7 @@ final class VersionBuilder {
     private final StateStore store;
     private final VersionCommitter committer;
     private final ClusterSecret secret;
-    private final List<List<Mutation>> mutationsByShard;
+    private final List<EncodedDelta.Builder> deltaBuilders;
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
     private final Map<Bytes, Bytes> pendingOutcomes = new HashMap<>();
@@ -49,7 +49,7 @@ final class VersionBuilder {
         this.committer = committer;
         this.store = store;
         this.secret = secret;
-        mutationsByShard = Stream.<List<Mutation>>generate(ArrayList::new)
+        deltaBuilders = Stream.generate(EncodedDelta.Builder::new)
                 .limit(store.layout().shardCount())
                 .toList();
         sealedControl = store.readControlState();
@@ -75,7 +75,11 @@ final class VersionBuilder {
         return pendingBytes;
     }
 
-    List<Outcome> applyTransactions(List<EncodedTransaction> candidates) throws VerificationException {
+    /** Applies one log entry. {@code runsByShard} is empty, or holds all mutations of {@code candidates}. */
+    List<Outcome> applyTransactions(List<EncodedTransaction> candidates, List<MutationRun> runsByShard)
+            throws VerificationException {
+        deltaBuilders.forEach(EncodedDelta.Builder::startEntry);
+        int appliedCount = 0;
         Map<Bytes, Bytes> sealedOutcomes = head.outcomes()
                 .findEntries(committer.getTransaction(), Lists.transform(candidates, EncodedTransaction::id));
         List<Outcome> outcomes = new ArrayList<>();
@@ -88,7 +92,12 @@ final class VersionBuilder {
                 // A refusal is stored too: otherwise a delayed duplicate could apply after the caller saw "refused".
                 pendingOutcomes.put(candidate.id(), OutcomeTable.encodeEntry(candidate, outcomes.getLast()));
                 pendingBytes += candidate.getEncodedBytes();
+                appliedCount += outcomes.getLast().kind() == Outcome.Kind.APPLIED ? 1 : 0;
             }
+        }
+        // Outside a burst there is time to compress each delta as a whole, which makes it smaller.
+        if (appliedCount == candidates.size() && runsByShard.size() == deltaBuilders.size() && committer.isInBurst()) {
+            Streams.forEachPair(deltaBuilders.stream(), runsByShard.stream(), EncodedDelta.Builder::reuseRun);
         }
         return outcomes;
     }
@@ -106,8 +115,8 @@ final class VersionBuilder {
         List<Mutation> directoryMutations = writeControlChanges(transaction);
         TopTree topTree = transaction.computeTopTree(TreeId.DATA);
         VersionSummary summary = new VersionSummary(topTree.findChangesSince(sealedTopTree), directoryMutations);
-        List<byte[]> deltas = mutationsByShard.parallelStream()
-                .map(mutations -> new ShardDelta(mutations).encode())
+        List<EncodedDelta> deltas = deltaBuilders.parallelStream()
+                .map(EncodedDelta.Builder::buildDelta)
                 .toList();
         VersionHeader header = new VersionHeader(
                 signer.networkId(),
@@ -122,7 +131,7 @@ final class VersionBuilder {
                 header,
                 head.manifestHash(),
                 PayloadDigest.of(encodedSummary),
-                deltas.parallelStream().map(PayloadDigest::of).toList(),
+                deltas.parallelStream().map(EncodedDelta::computeDigest).toList(),
                 signer.key());
 
         head.outcomes().putEntries(transaction, pendingOutcomes);
@@ -138,7 +147,6 @@ final class VersionBuilder {
         StoredVersion.write(transaction, root, manifest, encodedSummary);
 
         sealedTopTree = topTree;
-        mutationsByShard.forEach(List::clear);
         pendingOutcomes.clear();
         pendingBytes = 0;
         return new SealedVersion(manifest, root, summary, deltas, control, signer);
@@ -162,9 +170,9 @@ final class VersionBuilder {
         }
         for (Mutation mutation : candidate.mutations()) {
             deferredMutations.add(mutation);
-            mutationsByShard
+            deltaBuilders
                     .get(store.layout().getShardOfPartition(mutation.partitionHash()))
-                    .add(mutation);
+                    .addMutation(mutation);
         }
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
     }

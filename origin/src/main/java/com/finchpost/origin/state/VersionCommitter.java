@@ -113,7 +113,7 @@ final class VersionCommitter implements AutoCloseable {
         transaction.close();
     }
 
-    private boolean isInBurst() {
+    boolean isInBurst() {
         return latestMillis < burstEndMillis;
     }
 

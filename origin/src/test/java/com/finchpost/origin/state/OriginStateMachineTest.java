@@ -16,6 +16,7 @@ import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
@@ -23,6 +24,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
@@ -46,6 +48,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginStateMachineTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -83,22 +87,33 @@ class OriginStateMachineTest {
                 .hasToString("382d52716e8d44cf604757e17f07806da03291c8b85e5cfa8dfb567cc4f22a19");
     }
 
-    @Test
-    void compressedEntryIsSmallerAndDecodesToTheSameTransactions() throws VerificationException {
-        LogEntry.Transactions entry = new LogEntry.Transactions(
-                WRITER.tokenHash(),
-                IntStream.range(0, 1_001)
-                        .mapToObj(index -> EncodedTransaction.of(
-                                "id-" + index,
-                                Transaction.of(Operation.ofPut("shop.example", "score", "text ".repeat(index)))))
-                        .toList());
+    /** The log has repeated ids and failed preconditions, whose mutations are in a fragment but not in a delta. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16, 32})
+    void shardedEntriesYieldTheSameManifestsAndMatchingDeltas(int shardCount)
+            throws IOException, VerificationException {
+        Random random = new Random(1);
+        List<LogEntry> log = new ArrayList<>(List.of(createSeal(0), createFullVersion("full")));
+        for (int index = 0; index < 200; index++) {
+            log.add(
+                    index % 20 == 19
+                            ? createSeal(0)
+                            : ShardedTransactionsTest.createBatch(WRITER.tokenHash(), 4, random));
+        }
+        List<LogEntry> shardedLog = log.stream()
+                .map(entry -> entry instanceof LogEntry.Transactions batch && random.nextInt(5) > 0
+                        ? ShardedTransactions.of(batch, shardCount)
+                        : entry)
+                .toList();
 
-        byte[] compressed = entry.encodeCompressed();
+        List<SealedVersion> versions = applyLog("sharded", shardedLog);
 
-        assertThat(compressed.length).isLessThan(entry.encode().length / 2);
-        assertThat(LogEntry.decode(compressed)).isEqualTo(entry);
-        compressed[compressed.length - 1] = 0;
-        assertThatThrownBy(() -> LogEntry.decode(compressed)).isInstanceOf(VerificationException.class);
+        assertThat(Lists.transform(versions, SealedVersion::manifest))
+                .isEqualTo(Lists.transform(applyLog("plain", log), SealedVersion::manifest));
+        for (SealedVersion version : versions) {
+            assertThat(Lists.transform(decompressDeltas(version), PayloadDigest::of))
+                    .isEqualTo(version.manifest().shardDeltas());
+        }
     }
 
     @Test
@@ -306,10 +321,18 @@ class OriginStateMachineTest {
 
     private static int countMutations(SealedVersion version) throws VerificationException {
         int mutationCount = 0;
-        for (byte[] delta : version.encodedDeltas()) {
+        for (byte[] delta : decompressDeltas(version)) {
             mutationCount += ShardDelta.decode(delta).mutations().size();
         }
         return mutationCount;
+    }
+
+    private static List<byte[]> decompressDeltas(SealedVersion version) throws VerificationException {
+        List<byte[]> deltas = new ArrayList<>();
+        for (EncodedDelta delta : version.deltas()) {
+            deltas.add(CompressedBlock.decode(delta.compressContent(), Integer.MAX_VALUE));
+        }
+        return deltas;
     }
 
     private static SigningKey createKey(String name) {

@@ -32,13 +32,15 @@ class LogCompressionTest {
             new ArrayList<>(List.of(new Member("a", "a.test:1"), new Member("b", "b.test:1")));
     private final Map<String, UnaryOperator<byte[]>> runningMembers =
             new HashMap<>(Map.of("a", UnaryOperator.identity()));
-    private final LogCompression compression = new LogCompression(Reflection.newProxy(
-            ReplicatedLog.class,
-            (_, method, arguments) -> method.getName().equals("getStatus")
-                    ? new LogStatus("a", 1, "a", members, 0, 0, LogStatus.GateState.OPEN, null)
-                    : CompletableFuture.completedFuture((byte[]) arguments[1])
-                            .thenApply(request -> requireNonNull(runningMembers.get(arguments[0]))
-                                    .apply(request))));
+    private final LogCompression compression = new LogCompression(
+            Reflection.newProxy(
+                    ReplicatedLog.class,
+                    (_, method, arguments) -> method.getName().equals("getStatus")
+                            ? new LogStatus("a", 1, "a", members, 0, 0, LogStatus.GateState.OPEN, null)
+                            : CompletableFuture.completedFuture((byte[]) arguments[1])
+                                    .thenApply(request -> requireNonNull(runningMembers.get(arguments[0]))
+                                            .apply(request))),
+            () -> 16);
 
     @Test
     void entriesAreCompressedOnlyWhileEveryMemberIsKnownToApplyThem() {

@@ -1,6 +1,7 @@
 package com.finchpost.protocol.codec;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.primitives.Bytes.concat;
 
 import com.finchpost.protocol.VerificationException;
 import com.google.common.primitives.Ints;
@@ -37,19 +38,34 @@ public record BlockFragment(byte[] encoded, int contentLength) {
 
     /** With {@code fast}, a full page of reviews takes half the time and 4% more bytes. */
     public static BlockFragment compress(byte[] content, boolean fast) {
-        if (content.length >= CompressedBlock.MIN_COMPRESSIBLE_BYTES) {
-            byte[] blocks = extractBlocks(CompressedBlock.compressFrame(content, fast));
-            if (blocks.length + FRAMING_BYTES < content.length) {
-                return new BlockFragment(blocks, content.length);
+        return content.length < CompressedBlock.MIN_COMPRESSIBLE_BYTES
+                ? new BlockFragment(content, content.length)
+                : selectShorter(extractBlocks(CompressedBlock.compressFrame(content, fast)), content);
+    }
+
+    static BlockFragment selectShorter(byte[] blocks, byte[] content) {
+        return new BlockFragment(blocks.length + FRAMING_BYTES < content.length ? blocks : content, content.length);
+    }
+
+    /** Returns the {@link CompressedBlock} of the contents of {@code fragments}, which {@link JoinableFragments} made. */
+    public static byte[] joinFragments(List<BlockFragment> fragments) throws VerificationException {
+        int length = fragments.stream().mapToInt(BlockFragment::contentLength).sum();
+        ByteWriter blocks = new ByteWriter(fragments.stream()
+                .mapToInt(fragment -> BLOCK_HEADER_BYTES + fragment.encoded.length)
+                .sum());
+        fragments.forEach(fragment -> fragment.writeBlocks(blocks));
+        if (blocks.size() + FRAMING_BYTES >= length) {
+            // A frame must be shorter than its content.
+            blocks.clear();
+            for (BlockFragment fragment : fragments) {
+                blocks.writeBytes(fragment.decompress());
             }
         }
-        return new BlockFragment(content, content.length);
+        return new BlockFragment(blocks.toByteArray(), length).encodeBlock();
     }
 
     public byte[] decompress() throws VerificationException {
-        ByteWriter block = new ByteWriter(MAX_SECTION_HEADER_BYTES + FRAMING_BYTES + encoded.length);
-        embedBetween(new byte[0], new byte[0]).forEach(block::writeBytes);
-        return CompressedBlock.decode(block.toByteArray(), contentLength);
+        return CompressedBlock.decode(encodeBlock(), contentLength);
     }
 
     /**
@@ -80,6 +96,22 @@ public record BlockFragment(byte[] encoded, int contentLength) {
                 head.writeBytes(prefix).toByteArray(),
                 encoded,
                 tail.writeBytes(suffix).toByteArray());
+    }
+
+    private byte[] encodeBlock() {
+        return concat(embedBetween(new byte[0], new byte[0]).toArray(byte[][]::new));
+    }
+
+    private void writeBlocks(ByteWriter writer) {
+        if (encoded.length < contentLength) {
+            writer.writeBytes(encoded);
+            return;
+        }
+        for (int offset = 0; offset < contentLength; offset += MAX_RAW_BLOCK_BYTES) {
+            int length = Math.min(MAX_RAW_BLOCK_BYTES, contentLength - offset);
+            writeLittleEndian(writer, length << BLOCK_SIZE_SHIFT, BLOCK_HEADER_BYTES);
+            writer.writeBytes(encoded, offset, length);
+        }
     }
 
     /** Returns the blocks of a single-segment frame, with the last-block flag cleared. */

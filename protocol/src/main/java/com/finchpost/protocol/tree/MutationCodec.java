@@ -26,29 +26,40 @@ public final class MutationCodec {
 
     public static void writeMutations(ByteWriter writer, List<Mutation> mutations) {
         writer.writeVarint(mutations.size());
-        for (Mutation mutation : mutations) {
-            switch (mutation) {
-                case Mutation.Put put -> put.key().write(writer.writeU8(PUT)).writeVarintPrefixed(put.value());
-                case Mutation.Delete delete -> delete.key().write(writer.writeU8(DELETE));
-                case Mutation.DeletePartition delete ->
-                    writer.writeU8(DELETE_PARTITION).writeHash(delete.partitionHash());
-            }
+        mutations.forEach(mutation -> writeMutation(writer, mutation));
+    }
+
+    /** Returns what {@link #writeMutations} writes after the count. */
+    public static byte[] encodeWithoutCount(List<Mutation> mutations) {
+        ByteWriter writer = createWriter(mutations);
+        mutations.forEach(mutation -> writeMutation(writer, mutation));
+        return writer.toByteArray();
+    }
+
+    public static void writeMutation(ByteWriter writer, Mutation mutation) {
+        switch (mutation) {
+            case Mutation.Put put -> put.key().write(writer.writeU8(PUT)).writeVarintPrefixed(put.value());
+            case Mutation.Delete delete -> delete.key().write(writer.writeU8(DELETE));
+            case Mutation.DeletePartition delete ->
+                writer.writeU8(DELETE_PARTITION).writeHash(delete.partitionHash());
         }
     }
 
     public static List<Mutation> readMutations(ByteReader reader) throws VerificationException {
         List<Mutation> mutations = new ArrayList<>();
         for (int remaining = reader.readVarint(reader.getRemaining()); remaining > 0; remaining--) {
-            int tag = reader.readU8();
-            mutations.add(
-                    switch (tag) {
-                        case PUT ->
-                            new Mutation.Put(RecordKey.read(reader), reader.readVarintPrefixed(Limits.MAX_VALUE_BYTES));
-                        case DELETE -> new Mutation.Delete(RecordKey.read(reader));
-                        case DELETE_PARTITION -> new Mutation.DeletePartition(reader.readHash());
-                        default -> throw VerificationException.malformed("unknown mutation tag " + tag);
-                    });
+            mutations.add(readMutation(reader));
         }
         return mutations;
+    }
+
+    public static Mutation readMutation(ByteReader reader) throws VerificationException {
+        int tag = reader.readU8();
+        return switch (tag) {
+            case PUT -> new Mutation.Put(RecordKey.read(reader), reader.readVarintPrefixed(Limits.MAX_VALUE_BYTES));
+            case DELETE -> new Mutation.Delete(RecordKey.read(reader));
+            case DELETE_PARTITION -> new Mutation.DeletePartition(reader.readHash());
+            default -> throw VerificationException.malformed("unknown mutation tag " + tag);
+        };
     }
 }

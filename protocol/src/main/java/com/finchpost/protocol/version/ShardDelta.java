@@ -1,5 +1,7 @@
 package com.finchpost.protocol.version;
 
+import static com.google.common.primitives.Bytes.concat;
+
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
@@ -27,8 +29,11 @@ public record ShardDelta(List<Mutation> mutations) {
     }
 
     public byte[] encode() {
-        ByteWriter writer = MutationCodec.createWriter(mutations).writeU8(FORMAT);
-        MutationCodec.writeMutations(writer, mutations);
-        return writer.toByteArray();
+        return concat(encodeHeader(mutations.size()), MutationCodec.encodeWithoutCount(mutations));
+    }
+
+    /** Returns the bytes that precede the mutations. */
+    public static byte[] encodeHeader(int mutationCount) {
+        return new ByteWriter().writeU8(FORMAT).writeVarint(mutationCount).toByteArray();
     }
 }

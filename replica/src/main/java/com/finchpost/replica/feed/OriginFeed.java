@@ -1,6 +1,7 @@
 package com.finchpost.replica.feed;
 
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +54,20 @@ public final class OriginFeed {
     /**
      * Compresses and announces a version. A version that does not follow the previous one discards the retained ones.
      *
-     * @param deltas one encoded {@link ShardDelta} per shard, in shard order
+     * @param deltaCompressor returns a shard's {@link ShardDelta} as a compressed block; called on several threads
      */
-    public synchronized void offerVersion(VersionManifest manifest, VersionSummary summary, List<byte[]> deltas) {
+    public synchronized void offerVersion(
+            VersionManifest manifest, VersionSummary summary, IntFunction<byte[]> deltaCompressor) {
+        List<PayloadDigest> deltas = manifest.shardDeltas();
         long version = manifest.getVersion();
         List<Payload> payloads = new ArrayList<>();
         payloads.add(Payload.ofSummary(manifest, summary));
         payloads.addAll(COMPRESSION_POOL
                 .submit(() -> IntStream.range(0, deltas.size())
                         .parallel()
-                        .mapToObj(shard -> Payload.ofEncodedDelta(Topics.ofShard(shard), version, deltas.get(shard)))
+                        .mapToObj(shard -> deltas.get(shard).equals(ShardDelta.EMPTY_DIGEST)
+                                ? Payload.ofEmptyDelta(Topics.ofShard(shard), version)
+                                : new Payload(Topics.ofShard(shard), version, Bytes.wrap(deltaCompressor.apply(shard))))
                         .toList())
                 .join());
         if (newestManifest == null

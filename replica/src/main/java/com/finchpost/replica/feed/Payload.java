@@ -31,13 +31,9 @@ public record Payload(int topic, long version, Bytes content) {
     }
 
     public static Payload ofDelta(int topic, long version, ShardDelta delta) {
-        return ofEncodedDelta(topic, version, delta.encode());
-    }
-
-    static Payload ofEncodedDelta(int topic, long version, byte[] delta) {
-        return delta.length == ShardDelta.EMPTY_DIGEST.length()
+        return delta.mutations().isEmpty()
                 ? ofEmptyDelta(topic, version)
-                : new Payload(topic, version, Bytes.wrap(CompressedBlock.encode(delta)));
+                : new Payload(topic, version, Bytes.wrap(CompressedBlock.encode(delta.encode())));
     }
 
     /** Returns a payload that is never sent, because its receiver derives it from the manifest. */
