@@ -6,7 +6,7 @@ import com.finchpost.store.engine.EngineBatch;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 /** A transaction's uncommitted changes to the metadata. */
 final class MetadataUpdate {
     private static final int KEYS_PER_READ = 512;
-    private static final int MIN_PARALLEL_CHANGES = 8192;
+    private static final int MIN_PARALLEL_CHANGES = 32_768;
     private static final int HEAP_BYTES_PER_CHANGE = 256;
 
     private final StoreSnapshot base;
     private final List<Bytes> deletedPrefixes = new ArrayList<>();
 
-    /** Changes made after the prefix deletions. An empty optional is a deletion. */
-    private final Map<Bytes, Optional<Bytes>> changes = new HashMap<>();
+    /** Changes made after the prefix deletions. An empty optional is a deletion. Their order is often nearly that of the keys. */
+    private final Map<Bytes, Optional<Bytes>> changes = new LinkedHashMap<>();
 
     MetadataUpdate(StoreSnapshot base) {
         this.base = base;
@@ -83,10 +83,11 @@ final class MetadataUpdate {
         for (Bytes prefix : deletedPrefixes) {
             batch.deleteRange(Column.METADATA, MetadataKeys.encodeKey(prefix), MetadataKeys.encodeUpperBound(prefix));
         }
-        ParallelTasks.processItems(
-                changes.entrySet(),
+        ParallelTasks.writeItems(
+                List.copyOf(changes.entrySet()),
                 MIN_PARALLEL_CHANGES,
-                change -> batch.putOrDelete(
+                batch,
+                (change, part) -> part.putOrDelete(
                         Column.METADATA,
                         MetadataKeys.encodeKey(change.getKey()),
                         change.getValue().orElse(null)));

@@ -1,12 +1,19 @@
 package com.finchpost.store;
 
+import com.finchpost.store.engine.EngineBatch;
+import com.google.common.collect.Lists;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Spreads a transaction's work over the common pool. */
 final class ParallelTasks {
+    private static final int MIN_GROUP_COUNT = 32;
+
     private ParallelTasks() {}
 
     /**
@@ -29,5 +36,19 @@ final class ParallelTasks {
         if (!failures.isEmpty()) {
             throw failures.remove();
         }
+    }
+
+    /** Adds to {@code batch} what {@code writer} writes for each item. Groups of items are written and sorted in parallel. */
+    static <T> void writeItems(
+            List<T> items, int minParallelCount, EngineBatch batch, BiConsumer<T, EngineBatch> writer) {
+        List<Map.Entry<List<T>, EngineBatch>> groups =
+                Lists.partition(items, minParallelCount / MIN_GROUP_COUNT).stream()
+                        .map(group -> Map.entry(group, new EngineBatch()))
+                        .toList();
+        processItems(groups, MIN_GROUP_COUNT, group -> {
+            group.getKey().forEach(item -> writer.accept(item, group.getValue()));
+            group.getValue().sortChanges();
+        });
+        groups.forEach(group -> batch.addAll(group.getValue()));
     }
 }

@@ -8,6 +8,7 @@ import com.finchpost.store.engine.EngineBatch;
 import com.finchpost.store.engine.KeySpace;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
+import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -117,7 +118,9 @@ final class TreeUpdate {
             KeySpace.deleteBuckets(
                     batch, base.id(), uneditedHashes.getBucketBits(), range.fromBucket(), range.toBucket());
         }
-        processBuckets(buckets.values(), bucket -> bucket.writeChanges(batch));
+        List<BucketUpdate> sortedBuckets =
+                ImmutableSortedMap.copyOf(buckets).values().asList();
+        ParallelTasks.writeItems(sortedBuckets, MIN_PARALLEL_BUCKETS, batch, BucketUpdate::writeChanges);
     }
 
     private BucketUpdate selectBucket(Mutation mutation) {

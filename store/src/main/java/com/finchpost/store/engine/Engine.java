@@ -232,6 +232,7 @@ public final class Engine implements AutoCloseable {
         closeLock.writeLock().lock();
         try {
             List.copyOf(openSnapshots).forEach(this::releaseSnapshot);
+            writer.releaseBurstBuffer();
             rocksDb.close();
             closeOptions(reservations == null ? null : reservations.getCompactionLimit());
         } finally {

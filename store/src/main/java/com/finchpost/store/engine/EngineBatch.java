@@ -1,40 +1,32 @@
 package com.finchpost.store.engine;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.TreeId;
-import com.google.common.collect.Maps;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
  * The operations of one atomic write. Range deletions apply first, whenever they were added, and a key's last change
- * wins. Several threads may add operations.
+ * wins. One thread adds the operations; after that, several may read them.
  */
 public final class EngineBatch {
     /** A tag, a column id and two lengths. */
     private static final int OPERATION_OVERHEAD_BYTES = 12;
 
     /** A null {@code value} is a deletion. */
-    record Change(Bytes key, @Nullable Bytes value) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    record Change(byte[] key, @Nullable Bytes value) {}
 
     private record RangeDeletion(Column column, Bytes fromKey, Bytes toKey) {}
 
-    private final Queue<RangeDeletion> rangeDeletions = new ConcurrentLinkedQueue<>();
-    private final Map<Column, Map<Bytes, Change>> changes =
-            Maps.toMap(List.of(Column.values()), _ -> new ConcurrentHashMap<>());
+    private final List<RangeDeletion> rangeDeletions = new ArrayList<>();
+    private final Map<Column, ColumnChanges> changes = new EnumMap<>(Column.class);
+    private long byteCount;
 
     public void put(Column column, byte[] key, byte[] value) {
         putOrDelete(column, key, Bytes.wrap(value));
@@ -42,8 +34,8 @@ public final class EngineBatch {
 
     /** Deletes the entry if {@code value} is null. */
     public void putOrDelete(Column column, byte[] key, @Nullable Bytes value) {
-        Change change = new Change(Bytes.wrap(key), value);
-        getChanges(column).put(change.key(), change);
+        openColumn(column).addChange(new Change(key, value));
+        byteCount += OPERATION_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length());
     }
 
     /** Deletes from {@code fromKey} up to, but excluding, {@code toKey} without reading the entries. */
@@ -51,51 +43,48 @@ public final class EngineBatch {
         rangeDeletions.add(new RangeDeletion(column, Bytes.wrap(fromKey), Bytes.wrap(toKey)));
     }
 
+    /** Adds the operations of {@code part}. Parts that are sorted in advance leave this batch only a merge. */
+    public void addAll(EngineBatch part) {
+        rangeDeletions.addAll(part.rangeDeletions);
+        part.changes.forEach((column, partChanges) -> openColumn(column).addAll(partChanges));
+        byteCount += part.byteCount;
+    }
+
+    public void sortChanges() {
+        changes.values().forEach(ColumnChanges::sortByKey);
+    }
+
     /** Returns null if the batch does not affect {@code key}. */
     @Nullable
     Change findChange(Column column, Bytes key) {
-        Change change = getChanges(column).get(key);
+        ColumnChanges columnChanges = changes.get(column);
+        Change change = columnChanges == null ? null : columnChanges.findLastChange(key.array());
         if (change != null) {
             return change;
         }
         for (RangeDeletion range : rangeDeletions) {
             if (range.column() == column && range.fromKey().compareTo(key) <= 0 && key.compareTo(range.toKey()) < 0) {
-                return new Change(key, null);
+                return new Change(key.array(), null);
             }
         }
         return null;
     }
 
-    /** Writes in key order, which spares the memtable a search per entry. */
-    void writeTo(Engine engine, WriteOptions options) {
+    /** Writes through {@code buffer} in key order, which spares the memtable a search per entry. */
+    void writeTo(Engine engine, WriteOptions options, WriteBatch buffer) {
         engine.run(database -> {
-            try (WriteBatch batch = new WriteBatch(estimateBytes())) {
-                for (RangeDeletion range : rangeDeletions) {
-                    batch.deleteRange(
-                            engine.getHandle(range.column()),
-                            range.fromKey().array(),
-                            range.toKey().array());
-                }
-                for (Column column : Column.values()) {
-                    copyChanges(getChanges(column).values(), engine.getHandle(column), batch);
-                }
-                database.write(options, batch);
+            buffer.clear();
+            for (RangeDeletion range : rangeDeletions) {
+                buffer.deleteRange(
+                        engine.getHandle(range.column()),
+                        range.fromKey().array(),
+                        range.toKey().array());
             }
+            for (Map.Entry<Column, ColumnChanges> entry : changes.entrySet()) {
+                entry.getValue().copyTo(buffer, engine.getHandle(entry.getKey()));
+            }
+            database.write(options, buffer);
         });
-    }
-
-    private static void copyChanges(Collection<Change> changes, ColumnFamilyHandle handle, WriteBatch batch)
-            throws RocksDBException {
-        Change[] sorted = changes.toArray(Change[]::new);
-        Arrays.parallelSort(sorted, (first, second) -> first.key().compareTo(second.key()));
-        for (Change change : sorted) {
-            Bytes value = change.value();
-            if (value == null) {
-                batch.delete(handle, change.key().array());
-            } else {
-                batch.put(handle, change.key().array(), value.array());
-            }
-        }
     }
 
     boolean hasRangeDeletions() {
@@ -103,24 +92,18 @@ public final class EngineBatch {
     }
 
     boolean hasDataPages() {
-        return getChanges(Column.PAGES).values().stream()
-                .anyMatch(change -> change.value() != null
-                        && KeySpace.PAGES.decodeBucketIndex(
-                                        TreeId.DATA, 0, change.key().array())
-                                == 0);
+        ColumnChanges pages = changes.get(Column.PAGES);
+        return pages != null
+                && pages.sortByKey().stream()
+                        .anyMatch(change -> change.value() != null
+                                && KeySpace.PAGES.decodeBucketIndex(TreeId.DATA, 0, change.key()) == 0);
     }
 
     int estimateBytes() {
-        long byteCount = changes.values().stream()
-                .flatMap(columnChanges -> columnChanges.values().stream())
-                .mapToLong(change -> OPERATION_OVERHEAD_BYTES
-                        + change.key().length()
-                        + requireNonNullElse(change.value(), Bytes.EMPTY).length())
-                .sum();
         return Math.clamp(byteCount, 0, Integer.MAX_VALUE);
     }
 
-    private Map<Bytes, Change> getChanges(Column column) {
-        return requireNonNull(changes.get(column));
+    private ColumnChanges openColumn(Column column) {
+        return changes.computeIfAbsent(column, _ -> new ColumnChanges());
     }
 }

@@ -1,16 +1,20 @@
 package com.finchpost.store.engine;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.finchpost.store.Durability;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
+import org.rocksdb.WriteBatch;
 
 /**
  * Serialises the writes of one engine, so that a crash at any point leaves a prefix of them. Thread-safe.
@@ -28,6 +32,9 @@ public final class EngineWriter {
     @GuardedBy("this")
     private boolean purging;
 
+    /** Kept for a whole burst, because faulting in its pages costs more than filling them. Used under the lock. */
+    private volatile @Nullable WriteBatch burstBuffer;
+
     EngineWriter(Engine engine) {
         this.engine = engine;
     }
@@ -42,9 +49,14 @@ public final class EngineWriter {
         if (inBurst) {
             flushMemtables(/* wait= */ true);
             setMode(/* burst= */ false, purging);
+            engine.run(_ -> releaseBurstBuffer());
         }
-        batch.writeTo(
-                engine, durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE);
+        try (WriteBatch buffer = new WriteBatch(batch.estimateBytes())) {
+            batch.writeTo(
+                    engine,
+                    durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE,
+                    buffer);
+        }
     }
 
     /** Atomically applies {@code batch} and starts its flush. */
@@ -52,8 +64,21 @@ public final class EngineWriter {
         if (!inBurst) {
             setMode(/* burst= */ true, purging);
         }
-        batch.writeTo(engine, SharedResources.UNLOGGED_WRITE);
+        engine.run(_ -> {
+            WriteBatch buffer = requireNonNullElseGet(burstBuffer, () -> new WriteBatch(batch.estimateBytes()));
+            burstBuffer = buffer;
+            batch.writeTo(engine, SharedResources.UNLOGGED_WRITE, buffer);
+        });
         flushMemtables(/* wait= */ false);
+    }
+
+    /** The caller holds the engine's close lock, so that this never overlaps another use of the buffer. */
+    void releaseBurstBuffer() {
+        WriteBatch buffer = burstBuffer;
+        burstBuffer = null;
+        if (buffer != null) {
+            buffer.close();
+        }
     }
 
     /** Makes all completed writes survive power loss. */
