@@ -41,6 +41,10 @@ public sealed interface LogEntry permits LogEntry.Transactions, ShardedTransacti
             return writer.toByteArray();
         }
 
+        public byte[] encodeCompressed() {
+            return ShardedTransactions.of(this, 1).encode();
+        }
+
         ByteWriter writeHeader(int tag, int expectedContentBytes) {
             return new ByteWriter(Long.BYTES + tokenHash.length() + expectedContentBytes)
                     .writeU8(FORMAT)
