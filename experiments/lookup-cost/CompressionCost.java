@@ -16,7 +16,7 @@ public final class CompressionCost {
 
     /** Level, minimum match length and hash table bits; 0 is the level's default. */
     private static final int[][] PARAMETERS = {
-        {3, 0, 0}, {1, 0, 0}, {1, 7, 0}, {1, 7, 12}, {1, 7, 10}, {1, 7, 8}, {1, 7, 6}
+        {3, 0, 0}, {1, 0, 0}, {1, 0, 12}, {1, 0, 11}, {1, 0, 10}, {1, 6, 12}, {1, 6, 11}, {1, 7, 0}, {1, 7, 8}
     };
 
     public static void main(String[] arguments) {

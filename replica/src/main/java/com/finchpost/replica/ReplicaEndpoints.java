@@ -7,6 +7,7 @@ import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.replica.lookup.BatchingExecutor;
 import com.finchpost.replica.lookup.LookupHandler;
 import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.lookup.SectionLoader;
@@ -54,8 +55,14 @@ public final class ReplicaEndpoints {
             SectionSource forwarder,
             Supplier<ReadyShards> readyShards) {
         Router router = server.getRouter();
-        SectionLoader sections =
-                new SectionLoader(replica, forwarder, cache, runtime.getDiskExecutor(), server.getMetrics());
+        SectionLoader sections = new SectionLoader(
+                replica,
+                forwarder,
+                cache,
+                Boolean.getBoolean("nobatch")
+                        ? runtime.getDiskExecutor()
+                        : new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
+                server.getMetrics());
         addQueryRoute(
                 router,
                 ReadPaths.LOOKUP,

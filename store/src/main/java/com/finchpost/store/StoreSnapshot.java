@@ -69,6 +69,15 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
         return getTree(tree).readAdjacentValues(leaves);
     }
 
+    /**
+     * Rebuilds a partition from its first {@code valueCount} values outside the pages and from {@code lastLeaf}, with one
+     * seek and no page read. Returns null unless the result has {@code subtreeHash}.
+     */
+    public @Nullable RebuiltPartition rebuildPartition(
+            TreeId tree, int valueCount, TrieLeaf lastLeaf, Hash subtreeHash) {
+        return getTree(tree).rebuildPartition(valueCount, lastLeaf, subtreeHash);
+    }
+
     /** Estimates the uncompressed size of the store's values, except those that are inlined or not yet flushed. */
     public long estimateValueBytes() {
         return engineSnapshot.estimateValueBytes();

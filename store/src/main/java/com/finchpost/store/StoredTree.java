@@ -1,7 +1,10 @@
 package com.finchpost.store;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.engine.Column;
@@ -10,12 +13,15 @@ import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.engine.KeySpace;
 import com.finchpost.store.trie.PageDecoder;
 import com.finchpost.store.trie.PageSource;
+import com.finchpost.store.trie.TrieEditor;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +101,22 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
             values.add(inlineValue != null ? inlineValue : verifyValue(leaf, storedValues.poll()));
         }
         return values;
+    }
+
+    @Nullable
+    RebuiltPartition rebuildPartition(int valueCount, TrieLeaf lastLeaf, Hash subtreeHash) {
+        byte[] firstKey =
+                KeySpace.encodeValueKey(id, new RecordKey(lastLeaf.key().partitionHash(), Bytes.EMPTY));
+        TrieEditor editor = new TrieEditor(lastLeaf);
+        Map<Hash, Bytes> valuesByHash = new HashMap<>();
+        for (Map.Entry<byte[], byte[]> entry : snapshot.readAdjacentEntries(firstKey, valueCount)) {
+            Bytes value = Bytes.wrap(entry.getValue());
+            TrieLeaf leaf = TrieLeaf.of(KeySpace.decodeValueKey(entry.getKey()), value);
+            editor.putLeaf(leaf);
+            valuesByHash.put(leaf.valueHash(), value);
+        }
+        TrieNode subtree = requireNonNull(editor.getRoot());
+        return subtree.hash().equals(subtreeHash) ? new RebuiltPartition(subtree, valuesByHash) : null;
     }
 
     private Bytes verifyValue(TrieLeaf leaf, byte @Nullable [] value) {

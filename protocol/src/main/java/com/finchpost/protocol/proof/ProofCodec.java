@@ -36,10 +36,13 @@ public final class ProofCodec {
     }
 
     public static ProofCodec forQuery(Query subQuery) {
-        return new ProofCodec(subQuery.ranges().stream()
-                .map(KeyRange::partitionHash)
-                .distinct()
-                .toList());
+        List<Hash> partitions = new ArrayList<>(1);
+        for (KeyRange range : subQuery.ranges()) {
+            if (!partitions.contains(range.partitionHash())) {
+                partitions.add(range.partitionHash());
+            }
+        }
+        return new ProofCodec(partitions);
     }
 
     public byte[] encode(ProofNode proof) {

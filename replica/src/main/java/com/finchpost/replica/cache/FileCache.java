@@ -50,6 +50,7 @@ public final class FileCache implements Closeable {
     private final Semaphore writePermits = new Semaphore(MAX_PENDING_BYTES);
     private volatile @Nullable CacheFile file;
     private volatile boolean writing;
+    private volatile boolean lacksBudget;
 
     /** Cancelled by {@link #close}. */
     private volatile Future<?> timer = new CompletableFuture<>();
@@ -87,6 +88,7 @@ public final class FileCache implements Closeable {
             return;
         }
         long maxBytes = budgetBytes.getAsLong();
+        lacksBudget = maxBytes < MIN_FILE_BYTES;
         try {
             CacheFile current = file;
             if (current != null
@@ -117,7 +119,7 @@ public final class FileCache implements Closeable {
 
     /** Writes an evicted entry in the background, or drops it. An entry that was never read displaces no other. */
     void offerEntry(byte[] segment, int offset, int length, boolean wasRead) {
-        evictionCount.incrementAndGet();
+        recordEviction();
         CacheFile current = file;
         if (current != null
                 && writing
@@ -134,6 +136,17 @@ public final class FileCache implements Closeable {
                 }
             });
         }
+    }
+
+    /** Counts an entry that memory has no room for towards the load at which the file is written. */
+    void recordEviction() {
+        evictionCount.incrementAndGet();
+    }
+
+    /** Returns whether the file cannot grow. */
+    boolean isFull() {
+        CacheFile current = file;
+        return current == null ? lacksBudget : current.entries().isFull();
     }
 
     /** Returns whether {@code key} had an entry. */

@@ -1,6 +1,7 @@
 package com.finchpost.replica.cache;
 
 import com.finchpost.protocol.codec.Hash;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * waits for the disk.
  */
 public final class TieredCache {
+    private static final int MISSES_PER_ADMISSION = 16;
+
     private final LogCache memory;
     private final @Nullable FileCache file;
 
@@ -23,6 +26,22 @@ public final class TieredCache {
     public @Nullable CacheEntry findEntry(Hash key, Predicate<Hash> filter) {
         CacheEntry entry = memory.findEntry(key, filter);
         return entry != null || file == null ? entry : file.findEntry(key, filter);
+    }
+
+    /**
+     * Returns whether an entry with a new key is worth building. In a full cache, it displaces one that is read about as
+     * often, so only a sample is admitted. A popular key soon gets into that sample.
+     */
+    public boolean tryAdmitKey() {
+        if (!memory.isFull()
+                || (file != null && !file.isFull())
+                || ThreadLocalRandom.current().nextInt(MISSES_PER_ADMISSION) == 0) {
+            return true;
+        }
+        if (file != null) {
+            file.recordEviction();
+        }
+        return false;
     }
 
     public void putEntry(Hash key, CacheEntry entry) {

@@ -12,6 +12,10 @@ import com.finchpost.protocol.proof.ProofCodec;
 import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.RebuiltPartition;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.trie.TrieLeaf;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +29,11 @@ import org.jspecify.annotations.Nullable;
  * outline   = u8 partition_count || partition_hash... || node
  * node      = hash || u8 left_partition_count || u16 left_length || node || node     over several partitions
  *           | hash || u16 length || first_leaf_proof || u16 length || last_leaf_path || last_leaf
+ *             || u8 value_count
  * last_leaf = u8 length || sort_key || (0x00 || value_hash | 0x01 || u8 length || value)
  * </pre>
+ *
+ * <p>{@code value_count} is the number of records before the last if they are few and none is inlined, otherwise 0.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record BucketOutline(byte[] encoded) {
@@ -62,10 +69,26 @@ record BucketOutline(byte[] encoded) {
     /** Returns the encoded node of one partition. */
     byte[] copyNode(int partitionIndex) {
         int offset = findNodeOffset(partitionIndex);
-        int keyOffset = skipPrefixed(skipPrefixed(offset + Hash.BYTES));
+        return Arrays.copyOfRange(encoded, offset, findValueCountOffset(offset) + 1);
+    }
+
+    /** Reads a small partition without its pages. Returns null for any other, and if the stored values are damaged. */
+    @Nullable
+    RebuiltPartition rebuildPartition(int partitionIndex, StoreSnapshot snapshot) {
+        int offset = findNodeOffset(partitionIndex);
+        int valueCount = encoded[findValueCountOffset(offset)];
+        return valueCount > 0
+                        && readLastLeaf(partitionIndex, skipPrefixed(offset + Hash.BYTES))
+                                instanceof ProofNode.ValueLeaf last
+                ? snapshot.rebuildPartition(
+                        TreeId.DATA, valueCount, TrieLeaf.of(last.key(), last.value()), Hash.read(encoded, offset))
+                : null;
+    }
+
+    private int findValueCountOffset(int nodeOffset) {
+        int keyOffset = skipPrefixed(skipPrefixed(nodeOffset + Hash.BYTES));
         int tagOffset = keyOffset + 1 + (encoded[keyOffset] & 0xFF);
-        int valueBytes = encoded[tagOffset] == 0 ? Hash.BYTES : 1 + (encoded[tagOffset + 1] & 0xFF);
-        return Arrays.copyOfRange(encoded, offset, tagOffset + 1 + valueBytes);
+        return tagOffset + 1 + (encoded[tagOffset] == 0 ? Hash.BYTES : 1 + (encoded[tagOffset + 1] & 0xFF));
     }
 
     private int findNodeOffset(int partitionIndex) {

@@ -22,6 +22,10 @@ final class OutlineBuilder {
 
     private static final int MAX_NODE_BYTES = 0xFFFF;
 
+    // A rebuild reads every value of its partition, so these limits are about one page of reviews.
+    private static final int MAX_REBUILD_VALUES = 20;
+    private static final int MAX_REBUILD_BYTES = 48 * 1024;
+
     private final List<Hash> partitionHashes = new ArrayList<>();
 
     private final BucketOutline outdated;
@@ -77,7 +81,24 @@ final class OutlineBuilder {
         } else {
             writer.writeU8(1).writeU8Prefixed(lastLeaf.inlineValue());
         }
-        return writer.toByteArray();
+        return writer.writeU8(countRebuildValues(node)).toByteArray();
+    }
+
+    /** Returns the outline's {@code value_count} of a partition. */
+    private static int countRebuildValues(TrieNode subtree) {
+        int valueCount = subtree.leafCount() - 1;
+        if (valueCount > MAX_REBUILD_VALUES) {
+            return 0;
+        }
+        int valueBytes = 0;
+        for (int rank = 0; rank < valueCount; rank++) {
+            TrieLeaf leaf = TrieSearch.getLeaf(subtree, rank);
+            valueBytes += leaf.valueLength();
+            if (leaf.inlineValue() != null || valueBytes > MAX_REBUILD_BYTES) {
+                return 0;
+            }
+        }
+        return valueCount;
     }
 
     private byte @Nullable [] encodeBranch(TrieBranch branch) {

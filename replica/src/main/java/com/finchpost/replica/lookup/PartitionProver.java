@@ -11,8 +11,6 @@ import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.ProofNode.ValueLeaf;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeHashes;
-import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.SubtreeProof;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
@@ -42,7 +40,7 @@ final class PartitionProver {
     private PartitionProver() {}
 
     static PartitionProof provePartition(
-            StoreSnapshot snapshot,
+            Function<List<TrieLeaf>, List<Bytes>> valueReader,
             TrieNode subtree,
             Query query,
             @Nullable PartitionProof outdated,
@@ -60,7 +58,7 @@ final class PartitionProver {
             if (outdated != null) {
                 prover.reuseValues(outdated.fragment(), codec);
             }
-            prover.readValues(snapshot);
+            prover.readValues(valueReader);
             fragment = compressor.apply(codec.encodeNodes(prover.replacePlaceholders(fragmentNodes)));
         }
         byte[] suffix =
@@ -97,7 +95,7 @@ final class PartitionProver {
     }
 
     /** Reads each range's result from its first missing value to its last. */
-    private void readValues(StoreSnapshot snapshot) {
+    private void readValues(Function<List<TrieLeaf>, List<Bytes>> valueReader) {
         Predicate<TrieLeaf> isMissing = leaf -> !valuesByHash.containsKey(leaf.valueHash());
         for (List<TrieLeaf> result : rangeResults) {
             int start = Iterables.indexOf(result, isMissing);
@@ -106,7 +104,7 @@ final class PartitionProver {
             }
             List<TrieLeaf> leaves =
                     result.subList(start, result.size() - Iterables.indexOf(result.reversed(), isMissing));
-            List<Bytes> values = snapshot.readAdjacentValues(TreeId.DATA, leaves);
+            List<Bytes> values = valueReader.apply(leaves);
             for (int index = 0; index < leaves.size(); index++) {
                 valuesByHash.put(leaves.get(index).valueHash(), values.get(index));
             }

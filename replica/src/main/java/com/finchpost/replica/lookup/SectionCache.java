@@ -16,12 +16,13 @@ import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.cache.CacheEntry;
 import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.store.RebuiltPartition;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import com.google.common.base.Suppliers;
-import com.google.common.util.concurrent.RateLimiter;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,14 +42,16 @@ final class SectionCache {
     private static final int PARTITION_PROOF = 1;
     private static final int OUTLINE = 2;
 
-    /** Above a mirror's share of the network's peak. Beyond this rate, CPU time is scarcer than the uplink. */
-    private static final int MAX_SLOW_COMPRESSIONS_PER_SECOND = 200;
+    /** Under heavy load, a fragment of up to this size is compressed and cached only if the cache admits its key. */
+    private static final int MAX_SHORT_FRAGMENT_BYTES = 12 * 1024;
 
     private final TieredCache entries;
-    private final RateLimiter slowCompressions = RateLimiter.create(MAX_SLOW_COMPRESSIONS_PER_SECOND);
+    private final BooleanSupplier heavyLoad;
 
-    SectionCache(TieredCache entries) {
+    /** Calls {@code heavyLoad} once for each partition proof that it builds. */
+    SectionCache(TieredCache entries, BooleanSupplier heavyLoad) {
         this.entries = entries;
+        this.heavyLoad = heavyLoad;
     }
 
     /** Returns a section if all of it is cached. Does not block. */
@@ -85,21 +88,31 @@ final class SectionCache {
         if (section != null) {
             return section;
         }
-        TrieNode subtree = requireNonNull(TrieSearch.findPartition(trie.get(), getPartitionHash(query)));
-        Hash key = computeKey(PARTITION_PROOF, query);
-        CacheEntry outdated = entries.findEntry(key, _ -> true);
-        PartitionProof proof = PartitionProver.provePartition(
-                snapshot,
-                subtree,
-                query,
-                outdated == null ? null : PartitionProof.fromEntry(outdated),
-                this::compressFragment);
-        entries.putEntry(key, proof.toEntry(subtree.hash()));
-        return outline.encodeSection(outline.findPartition(getPartitionHash(query)), proof);
+        int index = outline.findPartition(getPartitionHash(query));
+        return outline.encodeSection(index, readPartitionProof(snapshot, trie, outline, index, query));
     }
 
-    private BlockFragment compressFragment(byte[] content) {
-        return BlockFragment.compress(content, !slowCompressions.tryAcquire());
+    private PartitionProof readPartitionProof(
+            StoreSnapshot snapshot, Supplier<TrieNode> trie, BucketOutline outline, int partitionIndex, Query query) {
+        Hash key = computeKey(PARTITION_PROOF, query);
+        CacheEntry outdated = entries.findEntry(key, _ -> true);
+        boolean heavy = heavyLoad.getAsBoolean();
+        int minCachedBytes = !heavy || outdated != null || entries.tryAdmitKey() ? 0 : MAX_SHORT_FRAGMENT_BYTES + 1;
+        RebuiltPartition rebuilt = outdated == null ? outline.rebuildPartition(partitionIndex, snapshot) : null;
+        PartitionProof proof = PartitionProver.provePartition(
+                rebuilt != null ? rebuilt::getValues : leaves -> snapshot.readAdjacentValues(TreeId.DATA, leaves),
+                rebuilt != null
+                        ? rebuilt.subtree()
+                        : requireNonNull(TrieSearch.findPartition(trie.get(), getPartitionHash(query))),
+                query,
+                outdated == null ? null : PartitionProof.fromEntry(outdated),
+                content -> content.length >= minCachedBytes
+                        ? BlockFragment.compress(content, heavy)
+                        : new BlockFragment(content, content.length));
+        if (proof.fragment().contentLength() >= minCachedBytes) {
+            entries.putEntry(key, proof.toEntry(outline.getSubtreeHash(partitionIndex)));
+        }
+        return proof;
     }
 
     private @Nullable List<byte[]> assembleSection(BucketOutline outline, Query query) {

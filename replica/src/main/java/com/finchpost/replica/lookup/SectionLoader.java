@@ -50,7 +50,8 @@ public final class SectionLoader {
         this.replica = replica;
         this.forwarder = forwarder;
         this.diskExecutor = diskExecutor;
-        cache = new SectionCache(entries);
+        var loadDetector = new HeavyLoadDetector();
+        cache = new SectionCache(entries, () -> loadDetector.recordProof(System.nanoTime()));
         hitCount = createCounter(metrics, "cache");
         coalescedCount = createCounter(metrics, "coalesced");
         storeCount = createCounter(metrics, "store");

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,16 @@ class TieredCacheTest {
 
         assertThat(countEntries(0, 1, ENTRY_BYTES)).isZero();
         assertThat(countEntries(1, 1, ENTRY_BYTES)).isEqualTo(1);
+    }
+
+    @Test
+    void everyKeyIsAdmittedUntilBothTiersAreFull() {
+        startHeavyLoad();
+        putEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+        assertThat(Stream.generate(cache::tryAdmitKey).limit(1000)).containsOnly(true);
+
+        putEntries(ENTRY_COUNT, ENTRY_COUNT, ENTRY_BYTES);
+        assertThat(Stream.generate(cache::tryAdmitKey).limit(1000)).contains(true, false);
     }
 
     @Test

@@ -16,6 +16,7 @@ import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.cache.CacheEntry;
 import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SectionCacheTest extends OriginTestBase {
     private static final int SORT_KEY_COUNT = 6;
 
-    private final SectionCache cache = new SectionCache(new TieredCache(32 << 20, null));
+    private SectionCache cache = new SectionCache(new TieredCache(32 << 20, null), random::nextBoolean);
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 12, 3 * OutlineBuilder.MAX_PARTITIONS})
@@ -100,6 +101,53 @@ class SectionCacheTest extends OriginTestBase {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fullCacheSkipsShortProofsOnlyUnderHeavyLoad(boolean heavyLoad) throws VerificationException {
+        TieredCache entries = new TieredCache(1 << 20, null);
+        cache = new SectionCache(entries, () -> heavyLoad);
+        IntStream.range(0, 200)
+                .forEach(index -> entries.putEntry(
+                        Hash.digest(new byte[index]), new CacheEntry(createPartition(0), new byte[10_000])));
+        origin.sealVersion(List.of(createPut(0, 1, "short ".repeat(500)), createPut(1, 1, "long ".repeat(5000))));
+
+        int skippedCount = 0;
+        for (int limit = 1; limit <= 20; limit++) {
+            Query longQuery = Query.of(KeyRange.ofPrefix(createPartition(1), "", limit));
+            assertThat(List.of(verifySection(longQuery), verifySection(longQuery)))
+                    .containsExactly(false, true);
+            Query shortQuery = Query.of(KeyRange.ofPrefix(createPartition(0), "", limit));
+            assertThat(verifySection(shortQuery)).isFalse();
+            while (!verifySection(shortQuery)) {
+                assertThat(++skippedCount)
+                        .as("misses before all queries are admitted")
+                        .isLessThan(5000);
+            }
+        }
+
+        assertThat(skippedCount > 0).isEqualTo(heavyLoad);
+    }
+
+    @Test
+    void smallPartitionIsRebuiltOnlyFromTheValuesOfItsOutline() throws VerificationException {
+        origin.sealVersion(List.of(
+                createPut(0, 1, "first ".repeat(100)), createPut(0, 2, "second ".repeat(100)), createPut(0, 3, "4.1")));
+        assertThat(verifySection(createFullQuery(0))).isFalse();
+        try (StoreSnapshot original = origin.getStore().openSnapshot()) {
+            BucketOutline outline = OutlineBuilder.buildOutline(
+                    requireNonNull(original.getTrie(TreeId.DATA, 0)), BucketOutline.OVERSIZED);
+            assertThat(outline.rebuildPartition(0, original)).isNotNull();
+
+            Mutation.Put edit = createPut(0, 2, "edited ".repeat(100));
+            for (Mutation mutation : List.of(edit, new Mutation.Delete(edit.key()))) {
+                origin.sealVersion(List.of(mutation));
+                try (StoreSnapshot edited = origin.getStore().openSnapshot()) {
+                    assertThat(outline.rebuildPartition(0, edited)).isNull();
+                }
+            }
+        }
+    }
+
     @Test
     void partitionTooDeepForAnOutlineIsServed() throws VerificationException {
         origin.sealVersion(IntStream.range(0, 255 * Byte.SIZE)
@@ -125,7 +173,7 @@ class SectionCacheTest extends OriginTestBase {
     private static PartitionProof provePartition(
             StoreSnapshot trieSource, StoreSnapshot valueSource, @Nullable PartitionProof outdated) {
         return PartitionProver.provePartition(
-                valueSource,
+                leaves -> valueSource.readAdjacentValues(TreeId.DATA, leaves),
                 requireNonNull(trieSource.getTrie(TreeId.DATA, 0)),
                 createFullQuery(0),
                 outdated,

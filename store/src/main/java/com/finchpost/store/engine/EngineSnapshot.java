@@ -5,9 +5,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -101,19 +103,28 @@ public final class EngineSnapshot implements AutoCloseable {
             byte[] value = get(Column.VALUES, firstKey);
             return new ArrayDeque<>(value == null ? List.of() : List.of(value));
         }
+        return scanPartition(firstKey, count, RocksIterator::value);
+    }
+
+    /** Returns the keys and values of up to {@code count} consecutive entries of one partition, from {@code firstKey}. */
+    public Queue<Map.Entry<byte[], byte[]>> readAdjacentEntries(byte[] firstKey, int count) {
+        return scanPartition(firstKey, count, iterator -> Map.entry(iterator.key(), iterator.value()));
+    }
+
+    private <T> Queue<T> scanPartition(byte[] firstKey, int count, Function<RocksIterator, T> entryReader) {
         prepareIteration();
         return engine.call(database -> {
-            Queue<byte[]> values = new ArrayDeque<>(count);
+            Queue<T> entries = new ArrayDeque<>(count);
             try (RocksIterator iterator = database.newIterator(engine.getHandle(Column.VALUES), readOptions)) {
                 for (iterator.seek(firstKey); iterator.isValid(); iterator.next()) {
-                    values.add(iterator.value());
-                    if (values.size() == count) {
+                    entries.add(entryReader.apply(iterator));
+                    if (entries.size() == count) {
                         break;
                     }
                 }
                 iterator.status();
             }
-            return values;
+            return entries;
         });
     }
 

@@ -1,5 +1,6 @@
 package com.finchpost.store.engine;
 
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
@@ -73,6 +74,11 @@ public enum KeySpace {
         recordKey.partitionHash().write(key, 1);
         System.arraycopy(sortKey, 0, key, PARTITION_PREFIX_BYTES, sortKey.length);
         return key;
+    }
+
+    public static RecordKey decodeValueKey(byte[] key) {
+        return new RecordKey(
+                Hash.read(key, 1), Bytes.wrap(Arrays.copyOfRange(key, PARTITION_PREFIX_BYTES, key.length)));
     }
 
     private byte encodeTag(TreeId tree) {

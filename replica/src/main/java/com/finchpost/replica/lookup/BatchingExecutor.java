@@ -1,14 +1,17 @@
+package com.finchpost.replica.lookup;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 
 /**
- * Rejected: as the disk executor of SectionLoader, collects the misses of one event loop iteration and runs them in
- * batches. Tasks must not throw. See journal/mirror-cpu.md.
+ * Collects the tasks of one event loop iteration and runs them in batches, so that a store read finds its code in the
+ * CPU's caches. Tasks must not throw. Thread-safe.
  */
 public final class BatchingExecutor implements Executor {
-    private static final int MAX_BATCH_SIZE = 8;
+    /** Bounds the delay of a task whose predecessors wait for the disk. */
+    static final int MAX_BATCH_SIZE = 8;
 
     private final Executor eventLoops;
     private final Executor target;
