@@ -57,11 +57,15 @@ public final class HolderTable implements AutoCloseable {
     private final HttpTransport transport;
     private final Map<String, Holder> holdersByUrl = new ConcurrentHashMap<>();
     private final Map<Integer, SearchWindow> searchWindows = new ConcurrentHashMap<>();
+    private final ProbeBudget probeBudget = new ProbeBudget();
     private final ScheduledFuture<?> refreshTask;
     private volatile HolderRanking ranking;
 
     @GuardedBy("this")
     private long rankedRevision;
+
+    /** Used only by {@link #refreshTask}. */
+    private int lastWarmedShard;
 
     /** The usable holders that a search found, and the candidates whose first probe has not ended. */
     public record Selection(List<Holder> usable, List<Holder> unprobed) {}
@@ -178,8 +182,10 @@ public final class HolderTable implements AutoCloseable {
     private void refreshHolders() {
         updateRanking();
         peers.getOrigins().forEach(this::probeIfDue);
-        for (int shard = 0; shard < ranking.getShardCount(); shard++) {
-            HolderRanking.Candidates candidates = ranking.getCandidates(shard);
+        probeBudget.startRound();
+        for (int count = 0; count < ranking.getShardCount() && !probeBudget.isExhausted(); count++) {
+            lastWarmedShard = (lastWarmedShard + 1) % ranking.getShardCount();
+            HolderRanking.Candidates candidates = ranking.getCandidates(lastWarmedShard);
             int regionalCount = warmCandidates(candidates.regional(), WARM_HOLDER_COUNT);
             if (regionalCount < MIN_REGIONAL_HOLDERS) {
                 warmCandidates(candidates.remote(), WARM_HOLDER_COUNT - regionalCount);
@@ -197,7 +203,12 @@ public final class HolderTable implements AutoCloseable {
         for (int index = 0;
                 index < Math.min(candidates.size(), PREFERRED_CANDIDATE_COUNT) && warmCount < count;
                 index++) {
-            Holder holder = probeIfDue(candidates.get(index));
+            DirectoryEntry entry = candidates.get(index);
+            Holder holder = getHolder(entry);
+            if (!probeBudget.isExhausted() && holder.tryStartProbe()) {
+                probeBudget.recordProbe();
+                sendProbe(entry, holder);
+            }
             if (holder.acceptsLookups() && (holder.isReachable() || !holder.isProbed())) {
                 warmCount++;
             }
@@ -245,36 +256,47 @@ public final class HolderTable implements AutoCloseable {
 
     @CanIgnoreReturnValue
     private Holder probeIfDue(DirectoryEntry entry) {
-        Holder holder = holdersByUrl.computeIfAbsent(
+        Holder holder = getHolder(entry);
+        if (holder.tryStartProbe()) {
+            sendProbe(entry, holder);
+        }
+        return holder;
+    }
+
+    private Holder getHolder(DirectoryEntry entry) {
+        return holdersByUrl.computeIfAbsent(
                 entry.url(),
                 url -> new Holder(
                         url,
                         entry.region().equals(peers.getOwnRegion())
                                 ? ASSUMED_REGIONAL_LATENCY
                                 : ASSUMED_REMOTE_LATENCY));
-        if (holder.tryStartProbe()) {
-            boolean warm = transport.isConnected(entry.url());
-            long startNanos = System.nanoTime();
-            HttpRequest request = HttpRequest.get(entry.url() + ReadyShards.PATH)
-                    .withTimeout(PROBE_TIMEOUT)
-                    .withMaxResponseBytes(ReadyShards.MAX_ENCODED_BYTES);
-            var _ = transport
-                    .send(request)
-                    .thenApply(response -> Json.decode(response.body(), ReadyShards.class))
-                    .whenComplete((ready, _) -> {
-                        if (ready != null && warm) {
-                            holder.recordLatency(System.nanoTime() - startNanos);
+    }
+
+    private void sendProbe(DirectoryEntry entry, Holder holder) {
+        boolean warm = transport.isConnected(entry.url());
+        long startNanos = System.nanoTime();
+        HttpRequest request = HttpRequest.get(entry.url() + ReadyShards.PATH)
+                .withTimeout(PROBE_TIMEOUT)
+                .withMaxResponseBytes(ReadyShards.MAX_ENCODED_BYTES);
+        var _ = transport
+                .send(request)
+                .thenApply(response -> Json.decode(response.body(), ReadyShards.class))
+                .whenComplete((ready, _) -> {
+                    if (ready != null && warm) {
+                        holder.recordLatency(System.nanoTime() - startNanos);
+                    }
+                    if (ready != null && hasRecentVersion(ready)) {
+                        boolean allReady = entry.shards().stream()
+                                .allMatch(shard -> ready.containsShard(shard, entry.shardCount()));
+                        holder.finishProbe(true, ready, allReady && warm);
+                        if (allReady) {
+                            probeBudget.recordSuccess();
                         }
-                        if (ready != null && hasRecentVersion(ready)) {
-                            boolean allReady = entry.shards().stream()
-                                    .allMatch(shard -> ready.containsShard(shard, entry.shardCount()));
-                            holder.finishProbe(true, ready, allReady && warm);
-                        } else {
-                            holder.finishProbe(ready != null, null, false);
-                        }
-                    });
-        }
-        return holder;
+                    } else {
+                        holder.finishProbe(ready != null, null, false);
+                    }
+                });
     }
 
     private boolean isReady(Holder holder, int shard) {
