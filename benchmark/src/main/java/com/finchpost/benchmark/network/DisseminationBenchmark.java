@@ -8,6 +8,7 @@ import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.mirror.sync.SyncConfig;
 import com.finchpost.origin.config.OriginSettings;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,17 @@ import org.jspecify.annotations.Nullable;
 public final class DisseminationBenchmark {
     /** A mirror of one shard has up to 200 open files, mostly connections to and from holders of other shards. */
     private static final int MIRRORS_PER_PROCESS = 80;
+
+    /** From this many mirrors per processor on, the default JVM options would saturate the machine. */
+    private static final int DENSE_MIRRORS_PER_PROCESSOR = 20;
+
+    /** Each process has about one processor, on which the optimising compiler needs minutes; see journal/dissemination.md. */
+    private static final List<String> DENSE_JVM_OPTIONS = List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-XX:-UseG1GC",
+            "-XX:+UseParallelGC",
+            "-XX:+UseTransparentHugePages",
+            "-XX:ActiveProcessorCount=2");
 
     private DisseminationBenchmark() {}
 
@@ -30,6 +42,10 @@ public final class DisseminationBenchmark {
                 .mirrorsPerProcess(MIRRORS_PER_PROCESS)
                 .originSettings(originSettings)
                 .mirrorCustomizer(config -> config.sync(syncConfig));
+        if (settings.mirrorCount()
+                >= DENSE_MIRRORS_PER_PROCESSOR * Runtime.getRuntime().availableProcessors()) {
+            spec.originJvmOptions(DENSE_JVM_OPTIONS).mirrorJvmOptions(DENSE_JVM_OPTIONS);
+        }
         try (Fleet fleet = Fleet.start(faultyCounts == null ? spec.referenceFaults() : spec.faulty(faultyCounts))) {
             LoadSchedule schedule = settings.startSchedule();
             try (var fleetMonitor = new FleetMonitor(fleet.cluster, schedule);

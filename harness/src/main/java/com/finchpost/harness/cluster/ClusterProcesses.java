@@ -121,10 +121,11 @@ final class ClusterProcesses {
                             Stream.of("-Xms96m", "-Xmx256m", "-XX:TrimNativeHeapInterval=5000"))
                     .toList();
         }
+        long heapMebibytes = MIRROR_BASE_HEAP_MEBIBYTES + HEAP_MEBIBYTES_PER_MIRROR * mirrorCount;
         return List.of(
-                "-Xms96m",
+                "-Xms" + heapMebibytes / 2 + "m",
                 "-XX:+UseG1GC",
-                "-Xmx" + (MIRROR_BASE_HEAP_MEBIBYTES + HEAP_MEBIBYTES_PER_MIRROR * mirrorCount) + "m",
+                "-Xmx" + heapMebibytes + "m",
                 "-XX:ActiveProcessorCount=" + Math.min(mirrorCount, Math.min(4, availableProcessors)));
     }
 }

@@ -7,11 +7,13 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The main class of a test cluster's processes. Its arguments are the cluster's directory and the process name. */
 public final class NodeProcess {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int NODES_PER_POLL_INTERVAL = 50;
 
     private NodeProcess() {}
 
@@ -20,25 +22,26 @@ public final class NodeProcess {
         ClusterTopology topology = ClusterTopology.readDirectory(directory);
         NodeRuntime runtime = NodeRuntime.create();
         Map<String, ChannelCustomizer> linkDelayByRegion = new HashMap<>();
-        for (ClusterNode node : topology.nodes()) {
-            if (node.process().equals(arguments[1])) {
-                ChannelCustomizer linkDelay =
-                        linkDelayByRegion.computeIfAbsent(node.region(), topology::createLinkDelay);
-                HostedNode hosted =
-                        new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, linkDelay);
-                // Starting a node loads classes and opens a store, which would pin a carrier of virtual threads.
-                Thread.ofPlatform().name(node.id()).start(() -> pollControl(hosted));
-            }
+        List<ClusterNode> nodes = topology.nodes().stream()
+                .filter(node -> node.process().equals(arguments[1]))
+                .toList();
+        Duration pollInterval = POLL_INTERVAL.multipliedBy(Math.ceilDiv(nodes.size(), NODES_PER_POLL_INTERVAL));
+        for (ClusterNode node : nodes) {
+            ChannelCustomizer linkDelay = linkDelayByRegion.computeIfAbsent(node.region(), topology::createLinkDelay);
+            HostedNode hosted =
+                    new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, linkDelay);
+            // Starting a node loads classes and opens a store, which would pin a carrier of virtual threads.
+            Thread.ofPlatform().name(node.id()).start(() -> pollControl(hosted, pollInterval));
         }
         Thread.currentThread().join();
     }
 
     /** Ends the process on any failure, which includes the deletion of the cluster's directory. */
-    private static void pollControl(HostedNode node) {
+    private static void pollControl(HostedNode node, Duration interval) {
         try {
             while (true) {
                 node.applyControl();
-                Thread.sleep(POLL_INTERVAL);
+                Thread.sleep(interval);
             }
         } catch (Throwable e) {
             System.err.print(Thread.currentThread().getName() + " failed: " + Throwables.getStackTraceAsString(e));
