@@ -23,26 +23,10 @@ public record MirrorRecord(
 
     MirrorRecord withStatus(DirectoryEntry.Status status, long nowMillis, String reason) {
         return new MirrorRecord(
-                copyEntry(status, entry.shards()),
-                enrolment,
-                status == entry.status() ? statusSinceMillis : nowMillis,
-                reason);
+                entry.withStatus(status), enrolment, status == entry.status() ? statusSinceMillis : nowMillis, reason);
     }
 
     MirrorRecord withShards(List<Integer> shards) {
-        return new MirrorRecord(copyEntry(entry.status(), shards), enrolment, statusSinceMillis, statusReason);
-    }
-
-    private DirectoryEntry copyEntry(DirectoryEntry.Status status, List<Integer> shards) {
-        return new DirectoryEntry(
-                entry.id(),
-                entry.region(),
-                entry.url(),
-                entry.weight(),
-                status,
-                entry.key(),
-                entry.operator(),
-                entry.shardCount(),
-                shards);
+        return new MirrorRecord(entry.withShards(shards), enrolment, statusSinceMillis, statusReason);
     }
 }

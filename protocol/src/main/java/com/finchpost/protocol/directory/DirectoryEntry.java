@@ -39,6 +39,14 @@ public record DirectoryEntry(
         return Json.decode(value.array(), DirectoryEntry.class);
     }
 
+    public DirectoryEntry withStatus(Status newStatus) {
+        return new DirectoryEntry(id, region, url, weight, newStatus, key, operator, shardCount, shards);
+    }
+
+    public DirectoryEntry withShards(List<Integer> newShards) {
+        return new DirectoryEntry(id, region, url, weight, status, key, operator, shardCount, newShards);
+    }
+
     public RecordKey toKey(Hash partitionHash) {
         return new RecordKey(partitionHash, Bytes.ofUtf8(region + "/" + id));
     }

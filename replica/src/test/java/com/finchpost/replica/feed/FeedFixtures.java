@@ -35,18 +35,7 @@ final class FeedFixtures {
     static List<DirectoryEntry> setStatus(
             List<DirectoryEntry> entries, DirectoryEntry.Status status, Predicate<DirectoryEntry> filter) {
         return entries.stream()
-                .map(entry -> filter.test(entry)
-                        ? new DirectoryEntry(
-                                entry.id(),
-                                entry.region(),
-                                entry.url(),
-                                entry.weight(),
-                                status,
-                                entry.key(),
-                                entry.operator(),
-                                entry.shardCount(),
-                                entry.shards())
-                        : entry)
+                .map(entry -> filter.test(entry) ? entry.withStatus(status) : entry)
                 .toList();
     }
 
