@@ -54,7 +54,6 @@ class LogEntryFuzzTest {
     @MethodSource("listEntries")
     @FuzzTest
     void fuzzLogEntry(byte[] input) {
-        // A compressed entry, with tag 3, has many valid encodings.
-        assertRoundTrip(input, LogEntry::decode, entry -> input[1] == 3 ? input : entry.encode());
+        assertRoundTrip(input, LogEntry::decode, LogEntry::encode);
     }
 }
