@@ -2,8 +2,10 @@ package com.finchpost.chaos.scenario;
 
 import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.LinkMode;
+import com.finchpost.chaos.workload.Expectations;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.fault.Behavior;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,6 +13,8 @@ import java.util.List;
 
 /** Faults of the origin's processes, links and clocks. Each method undoes its fault before it returns. */
 final class OriginScenarios {
+    private static final Duration MAX_PROPAGATION_DELAY = Duration.ofSeconds(60);
+
     private OriginScenarios() {}
 
     static void killMinority(ScenarioRun run) throws IOException, InterruptedException {
@@ -139,7 +143,12 @@ final class OriginScenarios {
         long version = restartOriginsInIsolation(run);
         run.injector.startNodes(mirrors);
         run.injector.sendSignal("CONT", mirrors);
+        Stopwatch stopwatch = Stopwatch.createStarted();
         run.waiter.awaitVersion("mirrors catch up without a majority", run.cluster.getMirrors(), version);
+        if (stopwatch.stop().elapsed().compareTo(MAX_PROPAGATION_DELAY) > 0) {
+            new Expectations(run.history)
+                    .recordFailure("returning mirrors catch up within 60 s", "they took " + stopwatch);
+        }
         run.injector.getLinks().healLinks(true);
     }
 
