@@ -8,7 +8,7 @@ public final class Breakpoint {
     private final CompletableFuture<Boolean> released = new CompletableFuture<>();
     private volatile boolean reached;
 
-    /** None but {@code FSYNC} is entered with the Raft server's lock. */
+    /** None but the fsyncs is entered with the Raft server's lock. */
     public enum Location {
         PROPOSAL("org.apache.ratis.server.impl.RaftServerProxy", "submitClientRequestAsync"),
         /** A stalled leader sends heartbeats, but neither commits nor resigns. */
@@ -20,7 +20,9 @@ public final class Breakpoint {
         LOG_APPEND("org.apache.ratis.server.raftlog.segmented.SegmentedRaftLog", "appendImpl"),
         LOG_APPLY("org.apache.ratis.server.impl.RaftServerImpl", "applyLogToStateMachine"),
         SEAL("com.finchpost.origin.OriginNode", "proposeSeal"),
-        FSYNC("sun.nio.ch.FileChannelImpl", "force");
+        FSYNC("sun.nio.ch.FileChannelImpl", "force"),
+        /** Like {@link #FSYNC}, but only if the channel's file is a directory. */
+        DIRECTORY_FSYNC("sun.nio.ch.FileChannelImpl", "force");
 
         final String className;
         final String methodName;

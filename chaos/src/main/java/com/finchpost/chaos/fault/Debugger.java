@@ -3,17 +3,23 @@ package com.finchpost.chaos.fault;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.jdi.Bootstrap;
+import com.sun.jdi.IncompatibleThreadStateException;
 import com.sun.jdi.Method;
+import com.sun.jdi.ObjectReference;
 import com.sun.jdi.ReferenceType;
+import com.sun.jdi.StringReference;
 import com.sun.jdi.VMDisconnectedException;
 import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.AttachingConnector;
 import com.sun.jdi.connect.IllegalConnectorArgumentsException;
+import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.ClassPrepareEvent;
 import com.sun.jdi.event.Event;
 import com.sun.jdi.event.EventSet;
 import com.sun.jdi.request.EventRequest;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** Sets {@link Breakpoint}s in one JVM through its debug agent, so that the product needs no hooks. */
 final class Debugger {
@@ -58,6 +64,16 @@ final class Debugger {
         breakpoint.runOnRelease(request::disable);
     }
 
+    private static boolean isDirectoryChannel(BreakpointEvent event) {
+        try {
+            ObjectReference channel = event.thread().frame(0).thisObject();
+            return channel.getValue(channel.referenceType().fieldByName("path")) instanceof StringReference path
+                    && Files.isDirectory(Path.of(path.value()));
+        } catch (IncompatibleThreadStateException e) {
+            throw new IllegalStateException("the thread at a breakpoint is not suspended", e);
+        }
+    }
+
     private void readEvents() {
         try {
             while (true) {
@@ -76,6 +92,9 @@ final class Debugger {
             events.resume();
         } else if (event instanceof ClassPrepareEvent loaded) {
             requestBreakpoint(loaded.referenceType(), breakpoint);
+            events.resume();
+        } else if (breakpoint.getLocation() == Breakpoint.Location.DIRECTORY_FSYNC
+                && !isDirectoryChannel((BreakpointEvent) event)) {
             events.resume();
         } else {
             breakpoint.markReached();

@@ -8,18 +8,22 @@ import com.finchpost.harness.cluster.NodeDirectory;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
 import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Inspects the files of an origin node, and damages them while the node is stopped. */
 public record OriginDisk(NodeDirectory files) {
+    private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_)?(\\d+)");
+
     public OriginConfig readConfig() throws IOException {
         return OriginConfig.readFile(files.getOriginConfigFile());
     }
@@ -42,15 +46,28 @@ public record OriginDisk(NodeDirectory files) {
 
     /** Makes each write of the term file fail until the result is closed. The node may be running. */
     public Closeable failTermWrites() throws IOException {
-        Path temporaryFile = listLogFiles("raft-meta").getFirst().resolveSibling("raft-meta.tmp");
+        Path temporaryFile = findSegmentDirectory().resolve("raft-meta.tmp");
         Files.createDirectories(temporaryFile.resolve("child"));
         return () -> DurableFiles.deleteRecursively(temporaryFile);
     }
 
     /** Damages each of the three newest log segments, so that intact entries follow a gap. */
     public void damageSegments(RandomGenerator random) throws IOException {
-        for (Path segment : Iterables.limit(listLogFiles("log_"), 3)) {
+        for (Path segment :
+                Iterables.limit(mapSegmentsByFirstIndex().descendingMap().values(), 3)) {
             damageTail(segment, 200, random);
+        }
+    }
+
+    /** Returns the first log index of the newest segment. The node may be running. */
+    public long readNewestSegmentIndex() throws IOException {
+        return mapSegmentsByFirstIndex().lastKey();
+    }
+
+    /** Deletes the segments whose first log index is above {@code firstIndex}. */
+    public void deleteSegmentsAfter(long firstIndex) throws IOException {
+        for (Path segment : mapSegmentsByFirstIndex().tailMap(firstIndex, false).values()) {
+            Files.delete(segment);
         }
     }
 
@@ -61,16 +78,7 @@ public record OriginDisk(NodeDirectory files) {
     }
 
     public void tearLogTail(RandomGenerator random) throws IOException {
-        damageTail(listLogFiles("log_").getFirst(), 20_000, random);
-    }
-
-    /** Returns the files whose names start with {@code prefix}, the newest first. */
-    private List<Path> listLogFiles(String prefix) throws IOException {
-        try (Stream<Path> paths = Files.walk(getLogDirectory())) {
-            return paths.filter(path -> path.getFileName().toString().startsWith(prefix))
-                    .sorted(Comparator.comparingLong(path -> -path.toFile().lastModified()))
-                    .toList();
-        }
+        damageTail(mapSegmentsByFirstIndex().lastEntry().getValue(), 20_000, random);
     }
 
     /** Cuts off, zeroes or randomises fewer than {@code maxBytes} at the end of {@code segment}. */
@@ -93,6 +101,24 @@ public record OriginDisk(NodeDirectory files) {
     public boolean isTransferringCheckpoint() {
         String[] names = getLogDirectory().resolve("transfer").toFile().list();
         return names != null && names.length > 0;
+    }
+
+    /** Reads only names, because a running node renames and deletes segments. */
+    private NavigableMap<Long, Path> mapSegmentsByFirstIndex() throws IOException {
+        NavigableMap<Long, Path> segments = new TreeMap<>();
+        for (Path file : MoreFiles.listFiles(findSegmentDirectory())) {
+            Matcher name = SEGMENT_NAME.matcher(file.getFileName().toString());
+            if (name.lookingAt()) {
+                segments.put(Long.valueOf(name.group(1)), file);
+            }
+        }
+        return segments;
+    }
+
+    private Path findSegmentDirectory() throws IOException {
+        return MoreFiles.listFiles(getLogDirectory().resolve("ratis"))
+                .getFirst()
+                .resolve("current");
     }
 
     private Path getLogDirectory() {

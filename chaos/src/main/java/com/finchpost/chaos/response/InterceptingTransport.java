@@ -15,7 +15,13 @@ public record InterceptingTransport(HttpTransport delegate, ResponseFault fault,
         implements HttpTransport {
     @Override
     public CompletableFuture<HttpResponse> send(HttpRequest request) {
-        CompletableFuture<HttpResponse> original = delegate.send(request);
+        CompletableFuture<HttpResponse> original = delegate.send(new HttpRequest(
+                request.method(),
+                fault.rewriteUrl(request.url()),
+                request.headers(),
+                request.body(),
+                request.timeout(),
+                request.maxResponseBytes()));
         CompletableFuture<HttpResponse> delivered = new CompletableFuture<>();
         long delayMillis = fault.drawDelayMillis();
         Executor executor = delayMillis == 0

@@ -19,6 +19,11 @@ public interface ResponseFault {
         return 0;
     }
 
+    /** Returns the URL that receives a request for {@code url}. */
+    default String rewriteUrl(String url) {
+        return url;
+    }
+
     /** Returns the body that replaces that of a 200 response to {@code path}. */
     default byte[] rewriteBody(String path, byte[] body) throws VerificationException {
         return body;

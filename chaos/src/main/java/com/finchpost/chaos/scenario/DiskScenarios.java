@@ -1,10 +1,7 @@
 package com.finchpost.chaos.scenario;
 
-import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.chaos.fault.OriginDisk;
-import com.finchpost.chaos.workload.Writers;
-import com.finchpost.origin.admin.AdminClient;
 import java.io.IOException;
 import java.util.List;
 
@@ -119,68 +116,6 @@ final class DiskScenarios {
             run.injector.getLoopDisk(node).releaseSpace();
         }
         run.waiter.superviseNodes(nodes);
-    }
-
-    static void cutPower(ScenarioRun run) throws IOException, InterruptedException {
-        awaitRecentWrite(run);
-        stopWithoutPower(run);
-        run.injector.startNodes(run.injector.listOrigins());
-    }
-
-    /** Continues without the leader, whose own copy would otherwise hide a follower that acknowledged before its fsync. */
-    static void cutPowerAndOverrideGate(ScenarioRun run) throws IOException, InterruptedException {
-        List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, false);
-        awaitRecentWrite(run);
-        stopWithoutPower(run);
-        continueWithMajority(run, majority);
-    }
-
-    /** A majority's fsyncs stall before the power fails, first without the leader and then with it. Only that majority returns. */
-    static void cutPowerDuringFsync(ScenarioRun run) throws IOException, InterruptedException {
-        for (boolean includesLeader : List.of(false, true)) {
-            run.waiter.awaitReadyOrigins();
-            List<String> majority = run.declareFaulty(run.selectOrigins(run.getMinoritySize() + 1, includesLeader));
-            Writers writers = run.workload.getWriters();
-            // Without writes, a batch that the leader sends again has no new entry.
-            try (var _ = includesLeader ? writers.pauseOrderedWriters() : writers.pauseAllWriters()) {
-                for (String node : majority) {
-                    run.setBreakpoint(node, Breakpoint.Location.FSYNC);
-                }
-                // Long enough for the leader to send a batch again, twice.
-                run.sleepSeconds(8, 9);
-                stopWithoutPower(run);
-            }
-            continueWithMajority(run, majority);
-        }
-    }
-
-    private static void continueWithMajority(ScenarioRun run, List<String> majority)
-            throws IOException, InterruptedException {
-        run.injector.startNodes(majority);
-        for (String node : majority) {
-            run.waiter.awaitStart(node);
-        }
-        try (AdminClient admin = run.openAdminClient()) {
-            for (String node : majority) {
-                admin.overrideGate(run.cluster.getNode(node).url());
-            }
-        }
-        run.waiter.awaitWrite();
-        run.injector.startNodes(run.injector.listOrigins());
-    }
-
-    private static void awaitRecentWrite(ScenarioRun run) throws IOException, InterruptedException {
-        run.sleepSeconds(0, 3);
-        run.waiter.awaitWrite();
-    }
-
-    private static void stopWithoutPower(ScenarioRun run) throws IOException {
-        List<String> origins = run.injector.listOrigins();
-        run.killNodes(origins);
-        for (String origin : origins) {
-            run.injector.getLoopDisk(origin).cutPower();
-            run.injector.getDisk(origin).deleteRuntimeDirectory();
-        }
     }
 
     private static List<String> selectMinorityOrAll(ScenarioRun run) throws IOException, InterruptedException {

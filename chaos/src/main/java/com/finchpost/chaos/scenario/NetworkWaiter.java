@@ -78,9 +78,10 @@ final class NetworkWaiter {
     }
 
     void awaitStart(String originId) throws IOException, InterruptedException {
-        awaitCondition(
+        awaitNodes(
                 "a node with a damaged disk starts",
-                () -> injector.fetchStatus(originId).isPresent() ? null : originId + " reports no status");
+                List.of(cluster.getNode(originId)),
+                node -> injector.fetchStatus(node.id()).isPresent());
     }
 
     void awaitBreakpoint(Breakpoint breakpoint) throws IOException, InterruptedException {

@@ -46,9 +46,11 @@ public enum Scenario {
     FILE_SIZE_LIMIT(DiskScenarios::limitFileSize),
     ELECTION_WRITE_ERROR(DiskScenarios::failWritesDuringElection),
     FULL_DISK(DiskScenarios::fillDisk, Trait.LOOP_DISKS),
-    POWER_LOSS(DiskScenarios::cutPower, Trait.LOOP_DISKS),
-    POWER_LOSS_OVERRIDE(DiskScenarios::cutPowerAndOverrideGate, Trait.LOOP_DISKS),
-    POWER_LOSS_DURING_FSYNC(DiskScenarios::cutPowerDuringFsync, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
+    POWER_LOSS(PowerLossScenarios::cutPower, Trait.LOOP_DISKS),
+    POWER_LOSS_OVERRIDE(PowerLossScenarios::cutPowerAndOverrideGate, Trait.LOOP_DISKS),
+    POWER_LOSS_DURING_FSYNC(PowerLossScenarios::cutPowerDuringFsync, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
+    POWER_LOSS_DURING_DIRECTORY_FSYNC(
+            PowerLossScenarios::cutPowerDuringDirectoryFsync, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
     EVERY_BEHAVIOR(MirrorScenarios::applyEveryBehavior, Trait.CONTROLS_MIRRORS),
     ALL_MIRRORS_LIE(MirrorScenarios::makeAllMirrorsLie, Trait.CONTROLS_MIRRORS),
     MIRROR_KILL(MirrorScenarios::killMirrors, Trait.CONTROLS_MIRRORS),
@@ -57,6 +59,8 @@ public enum Scenario {
     MIRROR_PAUSE(MirrorScenarios::pauseMirrors, Trait.CONTROLS_MIRRORS),
     MIRROR_CLOCK(MirrorScenarios::skewMirrorClocks, Trait.CONTROLS_MIRRORS),
     WITHHELD_VERSION(MirrorScenarios::withholdNewestVersion, Trait.CONTROLS_MIRRORS),
+    OVERTAKEN_TAB(FloorScenarios::overtakeTab, Trait.CONTROLS_MIRRORS),
+    BACKGROUND_REQUESTS(FloorScenarios::answerOnlyBackgroundRequests, Trait.CONTROLS_MIRRORS),
     CLIENT_SLEEP(MirrorScenarios::suspendClients, Trait.CONTROLS_MIRRORS);
 
     private final ImmutableSet<Trait> traits;

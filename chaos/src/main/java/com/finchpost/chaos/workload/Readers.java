@@ -94,6 +94,36 @@ public final class Readers {
         return true;
     }
 
+    /**
+     * Asks {@code frozenMirror} before and after another client of the same state file has accepted a newer version.
+     *
+     * @return false if no client accepted a newer version than that of {@code frozenMirror}
+     */
+    public boolean lookupAsOvertakenTab(NodeAddress frozenMirror) throws IOException, InterruptedException {
+        String name = "overtaken-tab-" + clientCount.incrementAndGet();
+        NetworkProfile origins =
+                context.restrictNetwork(context.network().config().origins(), List.of());
+        try (RecordingClient tab = openPersistentClient(
+                name, context.restrictNetwork(List.of(), List.of(frozenMirror)), ResponseFault.NONE)) {
+            long frozenVersion = tab.lookupVersion();
+            if (frozenVersion == 0
+                    || lookupOnce(openPersistentClient(name, origins, ResponseFault.NONE)) <= frozenVersion) {
+                return false;
+            }
+            tab.lookupVersion();
+            return true;
+        }
+    }
+
+    /** Returns a client without state that knows {@code origin} and every mirror. The caller closes it. */
+    public RecordingClient openSingleOriginClient(NodeAddress origin, ResponseFault fault) throws IOException {
+        return openNewClient(
+                "single-origin",
+                context.restrictNetwork(
+                        List.of(origin), context.network().config().mirrors()),
+                fault);
+    }
+
     /** Knows every node. Concurrent calls share the state file, as the tabs of a browser do. */
     void runBrowserTab(RandomGenerator random, BooleanSupplier running) throws IOException, InterruptedException {
         try (RecordingClient client = openBrowserClient()) {
@@ -181,12 +211,9 @@ public final class Readers {
         return network.config().origins().size() + network.config().mirrors().size() == 1;
     }
 
-    private long lookupOnce(RecordingClient client) throws IOException, InterruptedException {
+    private static long lookupOnce(RecordingClient client) throws IOException, InterruptedException {
         try (client) {
-            return client.lookupRanges(
-                            TreeId.DATA, context.companies().generateQuery(ThreadLocalRandom.current()), false)
-                    .map(ClientDriver.AcceptedAnswer::parseVersion)
-                    .orElse(0L);
+            return client.lookupVersion();
         }
     }
 

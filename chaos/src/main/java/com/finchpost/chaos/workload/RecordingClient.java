@@ -21,12 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One instance of the real client, whose every lookup is recorded. Thread-safe. */
-final class RecordingClient implements Closeable {
+public final class RecordingClient implements Closeable {
     /** Longer than the client's two passes over a local cluster's nodes. */
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -77,9 +78,16 @@ final class RecordingClient implements Closeable {
                 this::countEvent));
     }
 
-    void setClockError(Duration error) {
+    public void setClockError(Duration error) {
         context.history().appendEvent(new Event.WrongClock(name, HistoryWriter.readTime(), error.toMillis()));
         clockErrorMillis = error.toMillis();
+    }
+
+    /** Returns the version of the answer to a random query, or 0 if the lookup failed. */
+    public long lookupVersion() throws InterruptedException {
+        return lookupRanges(TreeId.DATA, context.companies().generateQuery(ThreadLocalRandom.current()), false)
+                .map(ClientDriver.AcceptedAnswer::parseVersion)
+                .orElse(0L);
     }
 
     /** Returns the accepted answer, or empty if the lookup failed. */

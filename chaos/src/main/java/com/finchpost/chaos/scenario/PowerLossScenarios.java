@@ -1,0 +1,133 @@
+package com.finchpost.chaos.scenario;
+
+import com.finchpost.chaos.fault.Breakpoint;
+import com.finchpost.chaos.fault.OriginDisk;
+import com.finchpost.chaos.workload.Writers;
+import com.finchpost.origin.admin.AdminClient;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** All origin nodes lose power together. */
+final class PowerLossScenarios {
+    /** Every origin node syncs its store when the version timestamp passes a multiple of this interval. */
+    private static final long STORE_SYNC_INTERVAL_MILLIS = 10_000;
+
+    /** An allowance for attaching the debuggers. */
+    private static final long ATTACH_MILLIS = 1_500;
+
+    private PowerLossScenarios() {}
+
+    static void cutPower(ScenarioRun run) throws IOException, InterruptedException {
+        awaitRecentWrite(run);
+        stopWithoutPower(run);
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    /** Continues without the leader, whose own copy would otherwise hide a follower that acknowledged before its fsync. */
+    static void cutPowerAndOverrideGate(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, false);
+        awaitRecentWrite(run);
+        stopWithoutPower(run);
+        continueWithMajority(run, majority);
+    }
+
+    /** A majority's fsyncs stall before the power fails, first without the leader and then with it. Only that majority returns. */
+    static void cutPowerDuringFsync(ScenarioRun run) throws IOException, InterruptedException {
+        Writers writers = run.workload.getWriters();
+        // A node that closes a full log segment waits for that fsync, and then acknowledges nothing.
+        try (var _ = writers.pauseOrderedWriters()) {
+            run.waiter.awaitReadyOrigins();
+            List<String> majority;
+            // Without writes, a batch that the leader sends again has no new entry.
+            try (var _ = writers.pauseAllWriters()) {
+                majority = stallMajorityFsyncs(run, false);
+                // Long enough for the leader to send a batch again, twice.
+                run.sleepSeconds(8, 9);
+                stopWithoutPower(run);
+            }
+            continueWithMajority(run, majority);
+            // The election has opened an empty segment, which must last until the second power loss.
+            try (var _ = writers.pauseAllWriters()) {
+                run.waiter.awaitReadyOrigins();
+                sleepUntilStoreSync();
+                majority = stallMajorityFsyncs(run, true);
+            }
+            run.sleepSeconds(8, 8);
+            stopWithoutPower(run);
+            continueWithMajority(run, majority);
+        }
+    }
+
+    /**
+     * Every fsync of a directory stalls, and the power loss removes the log segments that were created since. POSIX allows
+     * that, but ext4 commits a new file's name with the file's own fsync, so the disk image alone never shows it.
+     */
+    static void cutPowerDuringDirectoryFsync(ScenarioRun run) throws IOException, InterruptedException {
+        sleepUntilStoreSync();
+        Map<OriginDisk, Long> durableIndexByDisk = new HashMap<>();
+        for (String node : run.declareFaulty(run.injector.listOrigins())) {
+            run.setBreakpoint(node, Breakpoint.Location.DIRECTORY_FSYNC);
+            OriginDisk disk = run.injector.getDisk(node);
+            durableIndexByDisk.put(disk, disk.readNewestSegmentIndex());
+        }
+        run.waiter.awaitStep(() -> {
+            for (var entry : durableIndexByDisk.entrySet()) {
+                if (entry.getKey().readNewestSegmentIndex() > entry.getValue()) {
+                    return null;
+                }
+            }
+            return "no node opens a log segment";
+        });
+        run.sleepSeconds(5, 6);
+        stopWithoutPower(run);
+        for (var entry : durableIndexByDisk.entrySet()) {
+            entry.getKey().deleteSegmentsAfter(entry.getValue());
+        }
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    private static List<String> stallMajorityFsyncs(ScenarioRun run, boolean includesLeader)
+            throws IOException, InterruptedException {
+        List<String> majority = run.declareFaulty(run.selectOrigins(run.getMinoritySize() + 1, includesLeader));
+        for (String node : majority) {
+            run.setBreakpoint(node, Breakpoint.Location.FSYNC);
+        }
+        return majority;
+    }
+
+    /** Returns {@link #ATTACH_MILLIS} before the next store sync. One just before the power loss would save the writes that the log has lost. */
+    private static void sleepUntilStoreSync() throws InterruptedException {
+        Thread.sleep(Math.floorMod(-System.currentTimeMillis() - ATTACH_MILLIS, STORE_SYNC_INTERVAL_MILLIS));
+    }
+
+    private static void continueWithMajority(ScenarioRun run, List<String> majority)
+            throws IOException, InterruptedException {
+        run.injector.startNodes(majority);
+        for (String node : majority) {
+            run.waiter.awaitStart(node);
+        }
+        try (AdminClient admin = run.openAdminClient()) {
+            for (String node : majority) {
+                admin.overrideGate(run.cluster.getNode(node).url());
+            }
+        }
+        run.waiter.awaitWrite();
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    private static void awaitRecentWrite(ScenarioRun run) throws IOException, InterruptedException {
+        run.sleepSeconds(0, 3);
+        run.waiter.awaitWrite();
+    }
+
+    private static void stopWithoutPower(ScenarioRun run) throws IOException {
+        List<String> origins = run.injector.listOrigins();
+        run.killNodes(origins);
+        for (String origin : origins) {
+            run.injector.getLoopDisk(origin).cutPower();
+            run.injector.getDisk(origin).deleteRuntimeDirectory();
+        }
+    }
+}
