@@ -1,6 +1,7 @@
 package com.finchpost.origin.state;
 
-import static com.finchpost.fuzz.Oracles.assertRoundTrip;
+import static com.finchpost.fuzz.Oracles.tryDecode;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.finchpost.fuzz.Seeds;
@@ -16,6 +17,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -47,13 +49,21 @@ class LogEntryFuzzTest {
                                 new LogEntry.Seal(1, 2, Seeds.HASH)),
                         commands.map(command -> new LogEntry.Control(tokenHash, command)))
                 .flatMap(entry -> entry instanceof LogEntry.Transactions batch
-                        ? Stream.of(batch.encode(), batch.encodeCompressed())
+                        ? Stream.of(
+                                batch.encode(), ShardedTransactions.of(batch, 4).encode())
                         : Stream.of(entry.encode()));
     }
 
     @MethodSource("listEntries")
     @FuzzTest
     void fuzzLogEntry(byte[] input) {
-        assertRoundTrip(input, LogEntry::decode, LogEntry::encode);
+        tryDecode(input, LogEntry::decode)
+                .ifPresent(entry -> assertEquals(
+                        Optional.of(toPlainEntry(entry)),
+                        tryDecode(entry.encode(), LogEntry::decode).map(LogEntryFuzzTest::toPlainEntry)));
+    }
+
+    private static LogEntry toPlainEntry(LogEntry entry) {
+        return entry instanceof ShardedTransactions sharded ? sharded.getBatch() : entry;
     }
 }
