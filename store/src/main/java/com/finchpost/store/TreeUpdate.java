@@ -11,13 +11,16 @@ import com.finchpost.store.trie.TrieNode;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's uncommitted changes to one tree. */
@@ -29,7 +32,7 @@ final class TreeUpdate {
 
     private final StoredTree base;
     private final List<BucketRange> clearedRanges = new ArrayList<>();
-    private final Map<Integer, BucketUpdate> buckets = new HashMap<>();
+    private final Map<Integer, BucketUpdate> buckets = new ConcurrentHashMap<>();
 
     /** The base's bucket hashes after {@link #clearedRanges}, but before {@link #buckets}. */
     private TopTree uneditedHashes;
@@ -46,13 +49,34 @@ final class TreeUpdate {
     }
 
     void applyMutation(Mutation mutation) {
-        selectBucket(mutation).applyMutation(mutation);
+        unhashedBuckets
+                .computeIfAbsent(getBucketIndex(mutation), this::openBucket)
+                .applyMutation(mutation);
     }
 
+    /** Hashes each bucket at once, while its nodes are in the processor's cache. */
     void applyMutations(List<Mutation> mutations) {
-        Map<BucketUpdate, List<Mutation>> mutationsByBucket =
-                mutations.stream().collect(Collectors.groupingBy(this::selectBucket));
-        processBuckets(mutationsByBucket.entrySet(), entry -> entry.getValue().forEach(entry.getKey()::applyMutation));
+        // Sorting pairs of bucket index and list index groups the mutations in order, without a serial pass over them.
+        IntStream indexes = IntStream.range(0, mutations.size());
+        long[] pairs = (mutations.size() < MIN_PARALLEL_BUCKETS ? indexes : indexes.parallel())
+                .mapToLong(index -> ((long) getBucketIndex(mutations.get(index)) << Integer.SIZE) | index)
+                .toArray();
+        Arrays.sort(pairs);
+        IntUnaryOperator bucketOfPair = index -> (int) (pairs[index] >>> Integer.SIZE);
+        List<Integer> groupStarts = IntStream.range(0, pairs.length)
+                .filter(index -> index == 0 || bucketOfPair.applyAsInt(index) != bucketOfPair.applyAsInt(index - 1))
+                .boxed()
+                .toList();
+        Map<Integer, Hash> hashes = new ConcurrentHashMap<>(groupStarts.size());
+        processBuckets(groupStarts, start -> {
+            int bucketIndex = bucketOfPair.applyAsInt(start);
+            BucketUpdate bucket = openBucket(bucketIndex);
+            for (int index = start; index < pairs.length && bucketOfPair.applyAsInt(index) == bucketIndex; index++) {
+                bucket.applyMutation(mutations.get((int) pairs[index]));
+            }
+            hashes.put(bucketIndex, bucket.computeHash());
+        });
+        topTree = topTree.withBucketHashes(hashes);
     }
 
     void clearBuckets(int fromBucket, int toBucket) {
@@ -123,9 +147,8 @@ final class TreeUpdate {
         ParallelTasks.writeItems(sortedBuckets, MIN_PARALLEL_BUCKETS, batch, BucketUpdate::writeChanges);
     }
 
-    private BucketUpdate selectBucket(Mutation mutation) {
-        return unhashedBuckets.computeIfAbsent(
-                mutation.partitionHash().getBucketIndex(uneditedHashes.getBucketBits()), this::openBucket);
+    private int getBucketIndex(Mutation mutation) {
+        return mutation.partitionHash().getBucketIndex(uneditedHashes.getBucketBits());
     }
 
     private BucketUpdate openBucket(int bucketIndex) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Changes to both trees and the metadata, held in memory until they commit atomically. Reads see the transaction's own
- * changes. Not thread-safe. Closing without a commit discards the changes, and is all that may follow an exception.
+ * changes. Not thread-safe, except that one thread may change the metadata while another changes the trees. Closing
+ * without a commit discards the changes, and is all that may follow an exception.
  */
 public final class WriteTransaction implements StoreReader, AutoCloseable {
     private final MerkleStore store;

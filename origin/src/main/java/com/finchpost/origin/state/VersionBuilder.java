@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -111,13 +112,18 @@ final class VersionBuilder {
     SealedVersion sealVersion(LogPosition position, long proposedMillis) {
         long timestampMillis = Math.max(proposedMillis, head.timestampMillis() + 1);
         WriteTransaction transaction = committer.getTransaction();
-        applyDeferredMutations();
-        List<Mutation> directoryMutations = writeControlChanges(transaction);
-        TopTree topTree = transaction.computeTopTree(TreeId.DATA);
-        VersionSummary summary = new VersionSummary(topTree.findChangesSince(sealedTopTree), directoryMutations);
         List<EncodedDelta> deltas = deltaBuilders.parallelStream()
                 .map(EncodedDelta.Builder::buildDelta)
                 .toList();
+        CompletableFuture<Void> outcomesWritten =
+                CompletableFuture.runAsync(() -> head.outcomes().putEntries(transaction, pendingOutcomes));
+        CompletableFuture<List<PayloadDigest>> deltaDigests = CompletableFuture.supplyAsync(
+                () -> deltas.parallelStream().map(EncodedDelta::computeDigest).toList());
+        applyDeferredMutations();
+        outcomesWritten.join();
+        List<Mutation> directoryMutations = writeControlChanges(transaction);
+        TopTree topTree = transaction.computeTopTree(TreeId.DATA);
+        VersionSummary summary = new VersionSummary(topTree.findChangesSince(sealedTopTree), directoryMutations);
         VersionHeader header = new VersionHeader(
                 signer.networkId(),
                 signer.keyEpoch(),
@@ -128,13 +134,8 @@ final class VersionBuilder {
                 transaction.computeTopTree(TreeId.DIRECTORY).getRootHash());
         byte[] encodedSummary = summary.encode();
         VersionManifest manifest = VersionManifest.sign(
-                header,
-                head.manifestHash(),
-                PayloadDigest.of(encodedSummary),
-                deltas.parallelStream().map(EncodedDelta::computeDigest).toList(),
-                signer.key());
+                header, head.manifestHash(), PayloadDigest.of(encodedSummary), deltaDigests.join(), signer.key());
 
-        head.outcomes().putEntries(transaction, pendingOutcomes);
         head = new StateHead(
                 StateHead.FORMAT,
                 position,

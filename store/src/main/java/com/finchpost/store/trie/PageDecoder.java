@@ -9,7 +9,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the {@link PageFormat} lazily: a node is decoded when its parent is first entered. */
+/** Reads the {@link PageFormat} lazily: a node is decoded when it is first visited. */
 public final class PageDecoder {
     private final PageSource source;
     private final byte[] page;
@@ -35,7 +35,7 @@ public final class PageDecoder {
         return root;
     }
 
-    private TrieNode decodeNode(int offset) {
+    TrieNode decodeNode(int offset) {
         try {
             ByteReader reader = new ByteReader(page);
             reader.skipBytes(offset);
@@ -59,20 +59,13 @@ public final class PageDecoder {
         int splitBit = reader.readVarint(Integer.MAX_VALUE);
         int leftOffset = reader.readVarint(offset - 1);
         int rightOffset = reader.readVarint(offset - 1);
-        return new TrieBranch(
-                hash,
-                leafCount,
-                false,
-                () -> new TrieBranch.Children(splitBit, decodeNode(leftOffset), decodeNode(rightOffset)));
+        return new TrieBranch.Stored(hash, leafCount, splitBit, this, leftOffset, rightOffset);
     }
 
     private TrieBranch readPageReference(ByteReader reader) throws VerificationException {
         Hash hash = reader.readHash();
-        return new TrieBranch(
-                hash,
-                reader.readVarint(Integer.MAX_VALUE),
-                true,
-                () -> ((TrieBranch) decodePage(source, source.readChildPage(hash), hash)).getChildren());
+        return new TrieBranch.PageRoot(hash, reader.readVarint(Integer.MAX_VALUE), () ->
+                (TrieBranch) decodePage(source, source.readChildPage(hash), hash));
     }
 
     private static TrieLeaf readLeaf(ByteReader reader, Hash partitionHash) throws VerificationException {

@@ -7,68 +7,28 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A subtree of at least two records. A stored branch loads its children on first use and keeps them, so a traversal
+ * A subtree of at least two records. A stored branch decodes each child on first use and keeps it, so a traversal
  * retains what it visited for as long as the root is reachable. A new branch computes its hash on first use, so a batch
- * of edits hashes each branch once. Both caches hold immutable records, which makes racing on them harmless.
+ * of edits hashes each branch once. All other fields are final, which makes racing on these caches harmless.
  */
-public final class TrieBranch implements TrieNode {
-    /** {@code splitBit} is the index of the first path bit at which the keys of the two children differ. */
-    record Children(int splitBit, TrieNode left, TrieNode right) {}
-
+public abstract sealed class TrieBranch implements TrieNode {
     private final int leafCount;
-    private final boolean pageRoot;
-    private final Supplier<Children> loader;
-    private @Nullable Children children;
-    private @Nullable Hash hash;
 
-    TrieBranch(int splitBit, TrieNode left, TrieNode right) {
-        this(
-                null,
-                Math.addExact(left.leafCount(), right.leafCount()),
-                false,
-                () -> new Children(splitBit, left, right));
-    }
-
-    TrieBranch(@Nullable Hash hash, int leafCount, boolean pageRoot, Supplier<Children> loader) {
-        this.hash = hash;
+    private TrieBranch(int leafCount) {
         this.leafCount = leafCount;
-        this.pageRoot = pageRoot;
-        this.loader = loader;
     }
 
-    public TrieNode getLeft() {
-        return getChildren().left();
-    }
+    public abstract TrieNode getLeft();
 
-    public TrieNode getRight() {
-        return getChildren().right();
-    }
-
-    @Override
-    public Hash hash() {
-        Hash cached = hash;
-        return cached != null
-                ? cached
-                : TrieFold.foldTrie(
-                        this,
-                        (_, node) -> node instanceof TrieBranch branch ? branch.hash : node.hash(),
-                        TrieBranch::cacheHash);
-    }
-
-    private Hash cacheHash(Hash leftHash, Hash rightHash) {
-        Hash result = TreeHashes.hashBranch(leftHash, rightHash);
-        hash = result;
-        return result;
-    }
+    public abstract TrieNode getRight();
 
     @Override
     public int leafCount() {
         return leafCount;
     }
 
-    int splitBit() {
-        return getChildren().splitBit();
-    }
+    /** Returns the index of the first path bit at which the keys of the two children differ. */
+    abstract int splitBit();
 
     /** Whether the path of {@code key} leads to the right child. */
     boolean selectsRight(RecordKey key) {
@@ -77,15 +37,145 @@ public final class TrieBranch implements TrieNode {
 
     /** Whether this branch is stored as a child page, keyed by its hash. */
     boolean isPageRoot() {
-        return pageRoot;
+        return this instanceof PageRoot;
     }
 
-    Children getChildren() {
-        Children result = children;
-        if (result == null) {
-            result = loader.get();
-            children = result;
+    /** A branch that is in no page yet. */
+    static final class Unstored extends TrieBranch {
+        private final int splitBit;
+        private final TrieNode left;
+        private final TrieNode right;
+        private @Nullable Hash hash;
+
+        Unstored(int splitBit, TrieNode left, TrieNode right) {
+            super(Math.addExact(left.leafCount(), right.leafCount()));
+            this.splitBit = splitBit;
+            this.left = left;
+            this.right = right;
         }
-        return result;
+
+        @Override
+        public TrieNode getLeft() {
+            return left;
+        }
+
+        @Override
+        public TrieNode getRight() {
+            return right;
+        }
+
+        @Override
+        int splitBit() {
+            return splitBit;
+        }
+
+        @Override
+        public Hash hash() {
+            Hash cached = hash;
+            return cached != null
+                    ? cached
+                    : TrieFold.foldTrie(
+                            this,
+                            (_, node) -> node instanceof Unstored branch ? branch.hash : node.hash(),
+                            (branch, leftHash, rightHash) -> ((Unstored) branch).cacheHash(leftHash, rightHash));
+        }
+
+        private Hash cacheHash(Hash leftHash, Hash rightHash) {
+            Hash result = TreeHashes.hashBranch(leftHash, rightHash);
+            hash = result;
+            return result;
+        }
+    }
+
+    /** A branch whose children are in the same page. */
+    static final class Stored extends TrieBranch {
+        private final Hash hash;
+        private final int splitBit;
+        private final PageDecoder page;
+        private final int leftOffset;
+        private final int rightOffset;
+        private @Nullable TrieNode left;
+        private @Nullable TrieNode right;
+
+        Stored(Hash hash, int leafCount, int splitBit, PageDecoder page, int leftOffset, int rightOffset) {
+            super(leafCount);
+            this.hash = hash;
+            this.splitBit = splitBit;
+            this.page = page;
+            this.leftOffset = leftOffset;
+            this.rightOffset = rightOffset;
+        }
+
+        @Override
+        public TrieNode getLeft() {
+            TrieNode result = left;
+            if (result == null) {
+                result = page.decodeNode(leftOffset);
+                left = result;
+            }
+            return result;
+        }
+
+        @Override
+        public TrieNode getRight() {
+            TrieNode result = right;
+            if (result == null) {
+                result = page.decodeNode(rightOffset);
+                right = result;
+            }
+            return result;
+        }
+
+        @Override
+        int splitBit() {
+            return splitBit;
+        }
+
+        @Override
+        public Hash hash() {
+            return hash;
+        }
+    }
+
+    /** The reference to a child page, which is read on first use. */
+    static final class PageRoot extends TrieBranch {
+        private final Hash hash;
+        private final Supplier<TrieBranch> loader;
+        private @Nullable TrieBranch loaded;
+
+        PageRoot(Hash hash, int leafCount, Supplier<TrieBranch> loader) {
+            super(leafCount);
+            this.hash = hash;
+            this.loader = loader;
+        }
+
+        @Override
+        public TrieNode getLeft() {
+            return loadPage().getLeft();
+        }
+
+        @Override
+        public TrieNode getRight() {
+            return loadPage().getRight();
+        }
+
+        @Override
+        int splitBit() {
+            return loadPage().splitBit();
+        }
+
+        @Override
+        public Hash hash() {
+            return hash;
+        }
+
+        private TrieBranch loadPage() {
+            TrieBranch result = loaded;
+            if (result == null) {
+                result = loader.get();
+                loaded = result;
+            }
+            return result;
+        }
     }
 }

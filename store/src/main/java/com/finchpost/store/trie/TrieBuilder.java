@@ -41,7 +41,8 @@ public final class TrieBuilder {
         while (!openBranches.isEmpty() && openBranches.getFirst().splitBit() > splitBit) {
             OpenBranch open = openBranches.pop();
             int leafCount = open.left().leafCount() + right.leafCount();
-            right = new TrieBranch(open.splitBit(), flushPage(leafCount, open.left()), flushPage(leafCount, right));
+            right = new TrieBranch.Unstored(
+                    open.splitBit(), flushPage(leafCount, open.left()), flushPage(leafCount, right));
         }
         return right;
     }
@@ -51,7 +52,7 @@ public final class TrieBuilder {
             return child;
         }
         childPageSink.accept(child.hash(), encodePage(child));
-        return new TrieBranch(child.hash(), child.leafCount(), true, () -> {
+        return new TrieBranch.PageRoot(child.hash(), child.leafCount(), () -> {
             throw new IllegalStateException("a flushed page is never read while its bucket is built");
         });
     }

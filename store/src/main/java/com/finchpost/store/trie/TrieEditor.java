@@ -80,8 +80,8 @@ public final class TrieEditor {
 
     private static TrieBranch joinLeaf(TrieNode subtree, TrieLeaf leaf, int splitBit) {
         return TriePath.getBit(leaf.key(), splitBit)
-                ? new TrieBranch(splitBit, subtree, leaf)
-                : new TrieBranch(splitBit, leaf, subtree);
+                ? new TrieBranch.Unstored(splitBit, subtree, leaf)
+                : new TrieBranch.Unstored(splitBit, leaf, subtree);
     }
 
     /** Replaces or removes the subtree that the first {@code prefixBits} path bits of {@code key} lead to. */
@@ -97,9 +97,13 @@ public final class TrieEditor {
         TrieNode node = replacer.apply(subtree);
         for (TrieBranch branch : ancestors) {
             if (branch.selectsRight(key)) {
-                node = node == null ? branch.getLeft() : new TrieBranch(branch.splitBit(), branch.getLeft(), node);
+                node = node == null
+                        ? branch.getLeft()
+                        : new TrieBranch.Unstored(branch.splitBit(), branch.getLeft(), node);
             } else {
-                node = node == null ? branch.getRight() : new TrieBranch(branch.splitBit(), node, branch.getRight());
+                node = node == null
+                        ? branch.getRight()
+                        : new TrieBranch.Unstored(branch.splitBit(), node, branch.getRight());
             }
         }
         return node;
