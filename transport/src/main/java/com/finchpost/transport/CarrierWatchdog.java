@@ -1,12 +1,17 @@
 package com.finchpost.transport;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Runs queued virtual threads on temporary platform threads while every carrier is pinned.
@@ -15,27 +20,30 @@ import org.jspecify.annotations.Nullable;
  * carrier. If all carriers wait for a lock that an unmounted virtual thread holds or acquires next, the process
  * deadlocks, whatever their number. See journal/virtual-threads.md.
  *
- * <p>Class loading and logging may be part of the deadlock, so the response to a stall uses neither.
+ * <p>The class path and the logger may be part of the deadlock, so this class uses only the JDK.
  */
 final class CarrierWatchdog {
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final int OBSERVATION_STEP_COUNT = 50;
+
+    /** Per interval. A pinned thread that waits for a monitor still polls it. */
+    private static final long MAX_BLOCKED_CPU_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final int MAX_TEMPORARY_CARRIER_COUNT = 1024;
     private static final String CARRIER_CLASS_NAME = "jdk.internal.misc.CarrierThread";
     private static final AtomicBoolean STARTED = new AtomicBoolean();
 
     private final AtomicBoolean probeHasRun = new AtomicBoolean();
-    private final AtomicInteger temporaryCarrierCount = new AtomicInteger();
 
-    /** A field, because linking a method reference loads classes. */
-    private final Runnable carrierTask = this::runQueuedThreads;
-
-    private volatile @Nullable ForkJoinPool scheduler;
+    /** Confined to the watchdog's thread. */
+    private final List<Thread> temporaryCarriers = new ArrayList<>();
 
     private CarrierWatchdog() {}
 
     /** Starts the process's watchdog, a daemon thread, unless it is running. */
     static void startOnce() {
         if (!STARTED.getAndSet(true)) {
-            startDaemon("carrier-watchdog", new CarrierWatchdog()::monitorScheduler);
+            Thread.ofPlatform().name("carrier-watchdog").daemon().start(new CarrierWatchdog()::monitorScheduler);
         }
     }
 
@@ -43,39 +51,46 @@ final class CarrierWatchdog {
         while (true) {
             Thread.startVirtualThread(() -> probeHasRun.set(true));
             LockSupport.parkNanos(INTERVAL_NANOS);
-            // An earlier probe counts too, so a long queue that still advances is not a stall.
             if (!Thread.interrupted() && !probeHasRun.getAndSet(false)) {
-                // Doubles their number, because each may be pinned by the first thread that it runs.
-                for (int count = temporaryCarrierCount.get(); count >= 0; count--) {
-                    temporaryCarrierCount.incrementAndGet();
-                    startDaemon("temporary-carrier", carrierTask);
+                List<ForkJoinWorkerThread> carriers = listCarriers();
+                if (!carriers.isEmpty() && areBlocked(carriers) && !probeHasRun.get()) {
+                    addTemporaryCarriers(carriers.getFirst().getPool());
                 }
             }
         }
     }
 
-    private void runQueuedThreads() {
-        ForkJoinPool pool = findScheduler();
-        if (pool != null) {
-            // Executes the pool's tasks on this thread, until the timeout has passed and none is queued.
-            var _ = pool.awaitQuiescence(INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    /** An overload delays the probe too, but its carriers use CPU time, and more of them would only add to it. */
+    private boolean areBlocked(List<ForkJoinWorkerThread> carriers) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        Map<Long, Long> cpuNanosById = Stream.concat(carriers.stream(), temporaryCarriers.stream())
+                .collect(Collectors.toMap(Thread::threadId, thread -> threads.getThreadCpuTime(thread.threadId())));
+        // In steps, so that a pause of the whole process cannot cover the observation.
+        for (int step = 0; step < OBSERVATION_STEP_COUNT; step++) {
+            LockSupport.parkNanos(INTERVAL_NANOS / OBSERVATION_STEP_COUNT);
         }
-        temporaryCarrierCount.decrementAndGet();
+        return cpuNanosById.entrySet().stream()
+                .allMatch(start -> threads.getThreadCpuTime(start.getKey()) - start.getValue() < MAX_BLOCKED_CPU_NANOS);
     }
 
-    /** The JDK exposes its scheduler only through the carriers. */
-    private @Nullable ForkJoinPool findScheduler() {
-        if (scheduler == null) {
-            for (Thread thread : Thread.getAllStackTraces().keySet()) {
-                if (thread.getClass().getName().equals(CARRIER_CLASS_NAME)) {
-                    scheduler = ((ForkJoinWorkerThread) thread).getPool();
-                }
-            }
+    /** Doubles their number, because each may be pinned by the first thread that it runs. */
+    private void addTemporaryCarriers(ForkJoinPool scheduler) {
+        temporaryCarriers.removeIf(thread -> !thread.isAlive());
+        int targetCount = Math.min(2 * temporaryCarriers.size() + 1, MAX_TEMPORARY_CARRIER_COUNT);
+        while (temporaryCarriers.size() < targetCount) {
+            // awaitQuiescence executes the pool's tasks, until the timeout has passed and none is queued.
+            temporaryCarriers.add(Thread.ofPlatform()
+                    .name("temporary-carrier")
+                    .daemon()
+                    .start(() -> scheduler.awaitQuiescence(INTERVAL_NANOS, TimeUnit.NANOSECONDS)));
         }
-        return scheduler;
     }
 
-    private static void startDaemon(String name, Runnable task) {
-        Thread.ofPlatform().name(name).daemon().start(task);
+    /** The JDK exposes its scheduler only through these threads. */
+    private static List<ForkJoinWorkerThread> listCarriers() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getClass().getName().equals(CARRIER_CLASS_NAME))
+                .map(ForkJoinWorkerThread.class::cast)
+                .toList();
     }
 }

@@ -28,11 +28,16 @@ final class CarrierDeadlock {
                 thread.join();
             }
         }
-        while (Thread.getAllStackTraces().keySet().stream()
-                .anyMatch(thread -> thread.getName().equals("temporary-carrier"))) {
+        while (countTemporaryCarriers() > 0) {
             Thread.sleep(10);
         }
         IO.print(entryCount);
+    }
+
+    static long countTemporaryCarriers() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().equals("temporary-carrier"))
+                .count();
     }
 
     private static List<Thread> startBlockedThreads(int loaderCount) throws InterruptedException {

@@ -3,8 +3,10 @@ package com.finchpost.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,6 +15,18 @@ class CarrierWatchdogTest {
     @CsvSource({"1, 1", "64, 500"})
     void processWithEveryCarrierPinnedRecoversAndEndsItsTemporaryCarriers(int carrierCount, int loaderCount)
             throws IOException, InterruptedException {
+        assertThat(runProgram(CarrierDeadlock.class, carrierCount, String.valueOf(loaderCount)))
+                .as("monitor entry count")
+                .isEqualTo("3");
+    }
+
+    @Test
+    void busyCarrierCausesNoTemporaryCarrier() throws IOException, InterruptedException {
+        assertThat(runProgram(CarrierOverload.class, 1, "")).isEqualTo("0");
+    }
+
+    private static String runProgram(Class<?> program, int carrierCount, String argument)
+            throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx64m",
@@ -20,15 +34,15 @@ class CarrierWatchdogTest {
                         "-Djdk.virtualThreadScheduler.parallelism=" + carrierCount,
                         "-cp",
                         System.getProperty("java.class.path"),
-                        CarrierDeadlock.class.getName(),
-                        String.valueOf(loaderCount))
+                        program.getName(),
+                        argument)
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         try {
             assertThat(process.waitFor(Duration.ofMinutes(1)))
                     .as("process has exited")
                     .isTrue();
-            assertThat(process.getInputStream()).as("monitor entry count").hasContent("3");
+            return process.inputReader(StandardCharsets.UTF_8).readAllAsString();
         } finally {
             process.destroyForcibly();
         }
