@@ -166,10 +166,10 @@ public final class NodeSelector {
     public synchronized SelectionState exportState() {
         long nowMillis = clock.readMonotonicMillis();
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
-        return new SelectionState(
+        return SelectionState.of(
                 learnedRegion,
-                hasProvisionalRegion() ? 0 : regionExpiryMillis + wallOffsetMillis,
-                hasProvisionalRegion() ? slowRaceCount : null,
+                regionExpiryMillis + wallOffsetMillis,
+                hasProvisionalRegion() ? slowRaceCount : 0,
                 preferred.stream().map(NodeAddress::url).toList(),
                 Math.round(latencyMillis),
                 penalties.exportPenalties(nowMillis, wallOffsetMillis));
@@ -179,7 +179,7 @@ public final class NodeSelector {
         long nowMillis = clock.readMonotonicMillis();
         long wallOffsetMillis = clock.readWallMillis() - nowMillis;
         learnedRegion = state.region();
-        slowRaceCount = state.slowRaceCount() == null ? 0 : Math.clamp(state.slowRaceCount(), 0, MAX_SLOW_RACE_COUNT);
+        slowRaceCount = Math.min(state.getSlowRaceCount(), MAX_SLOW_RACE_COUNT);
         regionExpiryMillis = Math.min(state.regionExpiresAt() - wallOffsetMillis, nowMillis + REGION_LIFETIME_MILLIS);
         latencyMillis = (double) state.latencyMillis();
         penalties.importPenalties(state.penalties(), directory, nowMillis, wallOffsetMillis);

@@ -2,9 +2,7 @@ package com.finchpost.client.selection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.NodeAddress;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -27,18 +25,6 @@ class NodeSelectorTest {
         }
 
         assertThat(selector.getRegion()).isEqualTo("far");
-    }
-
-    @Test
-    void provisionalRegionOfAnEarlierReleaseIsRacedAgain() {
-        String json = """
-                {"region": "far", "region_expires_at": -2, "preferred_urls": ["https://far.example"],
-                 "latency_millis": 150, "penalties": []}""";
-        NodeSelector selector = createSelector();
-        selector.importState(Json.decode(json.getBytes(StandardCharsets.UTF_8), SelectionState.class));
-
-        assertThat(selector.getRegion()).isNull();
-        assertThat(selector.listPreferred()).extracting(NodeAddress::id).containsExactly("far");
     }
 
     private static NodeSelector restartSelector(NodeSelector selector) {

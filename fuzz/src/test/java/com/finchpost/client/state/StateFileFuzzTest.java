@@ -31,7 +31,6 @@ class StateFileFuzzTest {
         var selection = new SelectionState(
                 "europe",
                 Long.MAX_VALUE,
-                2,
                 List.of(url),
                 30,
                 List.of(new SelectionState.StoredPenalty(url, Long.MAX_VALUE, 2)));
