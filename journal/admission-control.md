@@ -173,6 +173,25 @@ a nearby mirror had shed its connection. That now ends the race. The origin's sh
 mirrors did not collapse at 0.5 attempts per lookup and 5.2 times their share, so we think that the model overstates this cost. We did not
 overload several real regions at once.
 
+In the last row the mirrors have time for 32,000 requests in 30 s. They spend 15,800 on refused connections, 8,600 on handshakes and 2,600 on answers.
+New clients, 2% of the lookups, cause half of the total. We tried more policies (`git apply experiments/regional-overload/policy-switches.patch`; the switches are
+system properties). One run each; repeated runs differ by about 1 point:
+
+| Change, by itself | 5 ms | 8 ms | 15 ms |
+|---|---|---|---|
+| None | 19% | 59% | 96% |
+| A race that a shed connection ends keeps its other attempts | 18% | | 97% |
+| In the backoff, a connected mirror that loses is not penalised | 17% | | 96% |
+| The backoff grows to 16 s, not 4 | 20% | | 95% |
+| A race has no second hedge | 18% | | 96% |
+| A race asks one mirror per region, not two | 17% | 58% | 95% |
+| For comparison: every client has a configured region | 8% | 44% | 89% |
+| For comparison: the model charges 0.1 requests for a refusal, not 0.5 | 13% | 45% | 72% |
+
+**We guessed that a narrower race would help. No policy did, so none was adopted.** Even without any race the model collapses, and its result depends mostly on the cost of
+a refusal, which we have not measured. The rows are multiples of capacity, not of the peak: real mirrors are full at 2.2 times
+their share, so three times the peak lies between the 5 and 8 ms rows, and the 15 ms row is about seven times the peak.
+
 The backoff has a price just below capacity: a cold client that meets two full mirrors waits. With 7 honest mirrors per region at 4 ms, the
 simulated cold p99 rose from 1.4 to 2.8 s, before the last change.
 

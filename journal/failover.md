@@ -159,6 +159,30 @@ Only the last was built. Its price is that the lookup which notices the lag stil
 that is only slightly newer does not raise the floor: when the origin stops, a liar may be alone in holding
 the last version, and the comparisons would lead every client to it.
 
+Later, the comparison stopped raising the floor at all, as did the directory refresh. Either could take a version from a faulty mirror that
+no lookup had returned, and so exclude a partitioned origin node.
+
+## Overtaken answers
+
+An answer that falls below the floor before its acceptance is requested again. If the request and the wait for the store together take longer
+than the version interval, and another lookup is faster, that never ends. One lookup [starved for 60 s](history-checker.md#faults-that-only-a-saturated-machine-showed).
+A monotonic order leaves one remedy: the faster lookups must wait.
+
+| Option | Outcome |
+|---|---|
+| Check against the floor at the time of the request | Not built: a removed record could return after its removal was displayed |
+| One update per acceptance, and a fair queue in each process | Release 0.3.0. It shortens the wait and bounds nothing |
+| A reservation with an expiry in the stored state | Not built: it needs a common clock, must outlast an unbounded wait for the store, and survives a crash of its owner |
+| **Retain the lock across the repeated request, with a timeout** | Chosen. The wait for the lock no longer lies between request and acceptance |
+
+The first overtaken answer retains nothing, because it is the usual way to learn another process's floor. We had rejected this option since a
+stalling mirror would block every tab. But the lock belongs to the search, whose hedges continue, so the first answer from any node releases it.
+Other lookups wait for the timeouts, 1 s and then 5 s, only while no node answers that search.
+
+In the tests, each response waits for another client's lookup of a newer version, from the third on for at most 300 ms. Without the retention, the Java query
+had not ended after 60 s. TypeScript needs a second lock, because an IndexedDB transaction cannot span a request. With a state file that
+costs about 1 ms per lookup. The floor is still compared inside the update, so losing that lock costs only progress.
+
 ## The TypeScript client
 
 Measuring it against a real cluster found three faults that its virtual-time tests could not:

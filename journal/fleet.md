@@ -85,3 +85,19 @@ offline ones. The first 248 mirrors seeded from the origin in about 100 s.
 Its first run had a p99 of 148 ms, 162 ms, 1.7 s and 3.8 s at 1, 1.5, 2 and 3 times its share, and a warm p99 of 106 ms at 1x. At 3x the origin answered 43%,
 and we recorded 4 Mbit/s of useful output per mirror. [admission-control.md](admission-control.md#congestion-collapse-on-one-core-hosts) has the causes,
 and [tail-latency.md](tail-latency.md#the-fleets-warm-p99) those of the warm p99.
+
+## The busiest uplink
+
+On 766 machines, a region's busiest mirror sent 27.6 Mbit/s against a mean of 18.4 and a target of 25. We suspected uneven selection, by clients or among holders.
+`experiments/uplink-spread/model.py` draws 300 regions with that mean. It assumes equally popular shards, and that forwarded sections are a third of the bytes.
+The busiest mirror's modelled Mbit/s, as median and 90th percentile:
+
+| Selection | Half offline, as in that run | A fifth offline, as in the target |
+|---|---|---|
+| Clients at random, three warm holders per shard: the present one | 27.3; 41.2 | 23.8; 26.1 |
+| Clients spread exactly evenly | 27.1; 41.8 | 22.5; 24.8 |
+| Every holder is used | 27.8; 41.5 | 23.3; 25.6 |
+
+The model matches the measurement, and neither selection matters in it. The cause is the shard with the fewest running holders: about 2 of its 11 when half
+of the fleet is offline. Only forwarding to another region, at 120 ms more, or moving shards would relieve them, and they are still below their cap.
+We changed nothing. With a fifth offline the model's median meets the target, which no run has confirmed.
