@@ -50,7 +50,6 @@ public final class FileCache implements Closeable {
     private final Semaphore writePermits = new Semaphore(MAX_PENDING_BYTES);
     private volatile @Nullable CacheFile file;
     private volatile boolean writing;
-    private volatile boolean lacksBudget;
 
     /** Cancelled by {@link #close}. */
     private volatile Future<?> timer = new CompletableFuture<>();
@@ -88,7 +87,6 @@ public final class FileCache implements Closeable {
             return;
         }
         long maxBytes = budgetBytes.getAsLong();
-        lacksBudget = maxBytes < MIN_FILE_BYTES;
         try {
             CacheFile current = file;
             if (current != null
@@ -143,10 +141,10 @@ public final class FileCache implements Closeable {
         evictionCount.incrementAndGet();
     }
 
-    /** Returns whether the file cannot grow. */
+    /** Returns whether a further entry would displace another or be dropped. */
     boolean isFull() {
         CacheFile current = file;
-        return current == null ? lacksBudget : current.entries().isFull();
+        return current == null || !writing || current.entries().isFull();
     }
 
     /** Returns whether {@code key} had an entry. */

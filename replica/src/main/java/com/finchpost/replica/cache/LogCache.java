@@ -7,8 +7,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One tier: a circular log of encoded entries, with CLOCK eviction. When the log reaches a used segment, it moves the
- * entries that have been read to the segment's start, evicts the others, and appends in the rest. Thread-safe.
+ * One tier: a circular log of encoded entries, with CLOCK eviction. Once all segments are used, it moves the next
+ * one's entries that have been read to its start, evicts the others, and appends in the rest. Thread-safe.
  *
  * <p>Reads take no lock. An entry that is overwritten before or during a read fails its checksum, as a damaged one does.
  */
@@ -25,6 +25,7 @@ final class LogCache {
     private final int[] usedBytesBySegment;
     private int segmentCount;
     private int currentSegment;
+    private int nextReusedSegment;
     private byte[] compactionBuffer = {};
 
     private volatile long storageBytes;
@@ -60,9 +61,11 @@ final class LogCache {
             return;
         }
         for (int count = 1; usedBytesBySegment[currentSegment] + encoded.length > layout.segmentBytes(); count++) {
-            currentSegment = (currentSegment + 1) % segmentCount;
-            full = usedBytesBySegment[currentSegment] > 0;
+            int usedSegmentCount = countUsedSegments();
+            full = usedSegmentCount == segmentCount;
+            currentSegment = full ? nextReusedSegment % segmentCount : usedSegmentCount;
             if (full) {
+                nextReusedSegment = currentSegment + 1;
                 compactSegment(count < MAX_COMPACTIONS_PER_APPEND);
             }
         }
@@ -86,6 +89,7 @@ final class LogCache {
         Arrays.fill(usedBytesBySegment, segmentCount, usedBytesBySegment.length, 0);
         currentSegment = currentSegment < segmentCount ? currentSegment : 0;
         storageBytes = Math.min(storageBytes, (long) segmentCount * layout.segmentBytes());
+        full = full && countUsedSegments() == segmentCount;
         return storageBytes;
     }
 
@@ -96,6 +100,10 @@ final class LogCache {
 
     long getStorageBytes() {
         return storageBytes;
+    }
+
+    private int countUsedSegments() {
+        return (int) Math.ceilDiv(storageBytes, layout.segmentBytes());
     }
 
     private long getSegmentPosition() {

@@ -172,6 +172,19 @@ class TieredCacheTest {
     }
 
     @Test
+    void fullFileUsesARaisedBudgetBeforeItEvicts() {
+        startHeavyLoad();
+        IntStream.range(0, ENTRY_COUNT).forEach(index -> offerEntry(index, System.nanoTime(), true));
+        long cachedCount = countEntries(0, ENTRY_COUNT, ENTRY_BYTES);
+
+        budgetBytes = 2 * TIER_BYTES;
+        file.endSecond(0);
+        IntStream.range(ENTRY_COUNT, ENTRY_COUNT + 5000).forEach(index -> offerEntry(index, System.nanoTime(), false));
+
+        assertThat(countEntries(0, ENTRY_COUNT + 5000, ENTRY_BYTES)).isGreaterThan(cachedCount + 4990);
+    }
+
+    @Test
     void fileIsDeletedWhenItsBudgetIsWithdrawn() {
         startHeavyLoad();
         budgetBytes = 0;
