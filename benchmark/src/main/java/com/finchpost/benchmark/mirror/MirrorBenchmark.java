@@ -14,6 +14,7 @@ import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.load.WriteLoad;
+import com.finchpost.protocol.proof.Query;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,9 @@ import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +72,7 @@ public final class MirrorBenchmark {
     }
 
     private static final int MAX_CLIENT_THREADS = 8;
+    private static final int MAX_SAVE_ATTEMPTS = 5;
     private static final int MAX_WARMUP_SECONDS = 30;
     private static final Duration IDLE_COMPILER_TIME = Duration.ofMillis(50);
     private static final int SIZE_SAMPLE_COUNT = 5000;
@@ -183,18 +189,25 @@ public final class MirrorBenchmark {
     private void saveAnswers(Path answerDirectory) throws IOException {
         progress.accept("Saving the mirror's answers for the peers");
         Files.createDirectories(answerDirectory);
-        int queryCount = Workload.countReferenceQueries(settings.dataset());
-        Totals totals = load.runLoad(
-                mirror,
-                index -> Workload.getReferenceQuery(settings.dataset(), index),
-                (query, body) -> {
-                    verifier.verifyAnswer(query, body);
-                    Files.write(answerDirectory.resolve(BinaryParameters.encode(query.encode())), body);
-                },
-                Concurrency.WARM,
-                queryCount,
-                UNLIMITED);
-        checkState(totals.answerCount() == queryCount, "the mirror shed %s lookups", totals.shedCount());
+        List<Query> unsaved = IntStream.range(0, Workload.countReferenceQueries(settings.dataset()))
+                .mapToObj(index -> Workload.getReferenceQuery(settings.dataset(), index))
+                .collect(Collectors.toCollection(ArrayList::new));
+        Function<Query, Path> answerFiles = query -> answerDirectory.resolve(BinaryParameters.encode(query.encode()));
+        // A pause of the mirror makes it shed a few lookups.
+        for (int attempt = 0; !unsaved.isEmpty(); attempt++) {
+            checkState(attempt < MAX_SAVE_ATTEMPTS, "the mirror shed %s lookups %s times", unsaved.size(), attempt);
+            load.runLoad(
+                    mirror,
+                    unsaved::get,
+                    (query, body) -> {
+                        verifier.verifyAnswer(query, body);
+                        Files.write(answerFiles.apply(query), body);
+                    },
+                    Concurrency.WARM,
+                    unsaved.size(),
+                    UNLIMITED);
+            unsaved.removeIf(query -> Files.exists(answerFiles.apply(query)));
+        }
     }
 
     /** Adds the highest samples. */
@@ -245,8 +258,6 @@ public final class MirrorBenchmark {
             double peerRate = reportRuns(prefix + peer.name() + "_", runs.get(peer));
             figures.putRounded(prefix + "throughput_vs_" + peer.name(), mirrorRate / peerRate);
         }
-        Totals last = runs.get(mirror).getLast().totals();
-        figures.putRounded(prefix + "answer_bytes", (double) last.answerBytes() / last.answerCount());
         figures.putCount(
                 prefix + "shed_lookups",
                 runs.get(mirror).stream()
@@ -327,7 +338,9 @@ public final class MirrorBenchmark {
     private double reportRuns(String prefix, List<Run> runs) {
         List<Double> rates = runs.stream().map(Run::lookupsPerSecond).toList();
         double median = Quantiles.median().compute(rates);
+        Totals last = runs.getLast().totals();
         figures.putRounded(prefix + "lookups_per_s", median)
+                .putRounded(prefix + "answer_bytes", (double) last.answerBytes() / last.answerCount())
                 .putRounded(prefix + "lookups_per_s_min", Collections.min(rates))
                 .putRounded(prefix + "lookups_per_s_max", Collections.max(rates))
                 .putRounded(

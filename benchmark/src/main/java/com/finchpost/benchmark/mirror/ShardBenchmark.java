@@ -88,7 +88,8 @@ public final class ShardBenchmark {
                     .putRounded("root_age_s", getMetric(metrics, "finchpost_mirror_root_age_seconds"))
                     .putCount("imported_value_bytes", valueBytes)
                     .putRounded("disk_vs_raw", getMetric(metrics, "finchpost_mirror_disk_bytes") / valueBytes)
-                    .putRounded("peak_rss_mib", benchmark.mirror.readMebibytes("VmHWM"));
+                    .putRounded("peak_rss_mib", benchmark.mirror.readMebibytes("VmHWM"))
+                    .putRounded("anonymous_rss_mib", benchmark.mirror.readMebibytes("RssAnon"));
         }
     }
 
