@@ -3,6 +3,7 @@ package com.finchpost.consensus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * The replicated state. {@link #apply}, {@link #makeDurable}, {@link #createCheckpoint} and {@link #installCheckpoint}
@@ -14,6 +15,9 @@ public interface StateMachine {
      * exception is fatal to the node.
      */
     byte[] apply(LogPosition position, byte[] entry);
+
+    /** Announces a committed entry that {@link #apply} will probably receive soon. Must not block or change the state. */
+    default void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {}
 
     /**
      * Returns the position of the last entry in the state: {@link LogPosition#INITIAL} for the initial state, or empty

@@ -57,7 +57,7 @@ final class MetadataUpdate {
                     changes.getOrDefault(key, Optional.empty()).ifPresent(value -> entries.put(key, value));
                 }
             }
-            base.getAllMetadata(unchangedKeys, entries::put);
+            entries.putAll(base.getAllMetadata(unchangedKeys));
         });
         return entries;
     }

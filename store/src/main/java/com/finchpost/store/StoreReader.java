@@ -7,6 +7,8 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ public interface StoreReader {
 
     @Nullable
     Bytes getMetadata(Bytes key);
+
+    /** Returns the entries that exist among {@code keys}. Faster than one {@link #getMetadata} per key. */
+    Map<Bytes, Bytes> getAllMetadata(List<Bytes> keys);
 
     /** Returns the first {@code limit} entries whose keys start with {@code prefix} and are at least {@code fromKey}. */
     NavigableMap<Bytes, Bytes> scanMetadata(Bytes prefix, Bytes fromKey, int limit);

@@ -15,11 +15,12 @@ import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieProver;
 import com.google.common.collect.Lists;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -114,10 +115,13 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
         return entries;
     }
 
-    void getAllMetadata(List<Bytes> keys, BiConsumer<Bytes, Bytes> visitor) {
+    @Override
+    public Map<Bytes, Bytes> getAllMetadata(List<Bytes> keys) {
+        Map<Bytes, Bytes> entries = new HashMap<>();
         engineSnapshot.getAllMetadata(
                 Lists.transform(keys, MetadataKeys::encodeKey),
-                (engineKey, value) -> visitor.accept(MetadataKeys.decodeKey(engineKey), Bytes.wrap(value)));
+                (engineKey, value) -> entries.put(MetadataKeys.decodeKey(engineKey), Bytes.wrap(value)));
+        return entries;
     }
 
     StoredTree getTree(TreeId tree) {

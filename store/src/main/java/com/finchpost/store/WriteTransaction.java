@@ -98,7 +98,7 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
         return getMetadataUpdate().getValue(key);
     }
 
-    /** Returns the entries that exist among {@code keys}. Faster than one {@link #getMetadata} per key. */
+    @Override
     public Map<Bytes, Bytes> getAllMetadata(List<Bytes> keys) {
         return getMetadataUpdate().getEntries(keys);
     }

@@ -5,6 +5,7 @@ import com.finchpost.consensus.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Serialises the calls that change or copy a {@link StateMachine}. */
 public final class ExclusiveState {
@@ -21,6 +22,10 @@ public final class ExclusiveState {
 
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
         return stateMachine.apply(position, entry);
+    }
+
+    public void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {
+        stateMachine.prefetchEntry(position, entry);
     }
 
     public synchronized LogPosition makeDurable() throws IOException {

@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -32,12 +33,15 @@ public final class StateMachineAdapter extends BaseStateMachine {
 
     public static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
 
+    private static final int PREFETCHED_ENTRY_COUNT = 8;
+
     private final ExclusiveState state;
     private final DirectorySync directorySync;
     private final LogRetention retention;
     private final CommitMarker commitMarker;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile LogPosition snapshot;
+    private long prefetchedIndex;
 
     StateMachineAdapter(
             ExclusiveState state,
@@ -61,6 +65,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         try {
             commitMarker.writePosition(RatisTypes.toPosition(entry));
+            prefetchEntriesAfter(entry.getIndex());
             byte[] reply = applyEntry(
                     RatisTypes.toPosition(entry),
                     entry.getStateMachineLogEntry().getLogData());
@@ -74,6 +79,25 @@ public final class StateMachineAdapter extends BaseStateMachine {
             // Unlike a failed future, an exception keeps Ratis from applying the next entry.
             throw new IllegalStateException("applying index " + entry.getIndex() + " failed", e);
         }
+    }
+
+    private void prefetchEntriesAfter(long appliedIndex) throws IOException {
+        RaftLog log = getRaftLog();
+        long lastIndex = Math.min(log.getLastCommittedIndex(), appliedIndex + PREFETCHED_ENTRY_COUNT);
+        prefetchedIndex = Math.max(prefetchedIndex, appliedIndex);
+        while (prefetchedIndex < lastIndex) {
+            LogEntryProto entry = log.get(++prefetchedIndex);
+            ByteString data = entry == null
+                    ? ByteString.EMPTY
+                    : entry.getStateMachineLogEntry().getLogData();
+            if (entry != null && data.startsWith(DATA_PREFIX)) {
+                state.prefetchEntry(RatisTypes.toPosition(entry), data.substring(1)::toByteArray);
+            }
+        }
+    }
+
+    private RaftLog getRaftLog() throws IOException {
+        return getServer().join().getDivision(getGroupId()).getRaftLog();
     }
 
     private byte[] applyEntry(LogPosition position, ByteString data) {
@@ -99,7 +123,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
             snapshot = durable;
         }
         long purgeIndex = Math.min(durable.index(), retention.computePurgeIndex(appliedIndex));
-        var _ = getServer().join().getDivision(getGroupId()).getRaftLog().purge(purgeIndex);
+        var _ = getRaftLog().purge(purgeIndex);
     }
 
     /** Called by the log writer before each flush, on leaders and followers. */

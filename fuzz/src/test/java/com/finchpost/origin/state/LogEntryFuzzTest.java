@@ -64,6 +64,8 @@ class LogEntryFuzzTest {
     }
 
     private static LogEntry toPlainEntry(LogEntry entry) {
-        return entry instanceof ShardedTransactions sharded ? sharded.getBatch() : entry;
+        return entry instanceof ShardedTransactions sharded
+                ? new LogEntry.Transactions(sharded.tokenHash(), sharded.transactions())
+                : entry;
     }
 }

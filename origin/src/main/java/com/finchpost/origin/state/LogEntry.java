@@ -21,13 +21,19 @@ import org.jspecify.annotations.Nullable;
  * <p>An entry names the credential that requested it by {@code tokenHash}, because the proposing node may not have
  * applied that credential's revocation yet.
  */
-public sealed interface LogEntry permits LogEntry.Transactions, ShardedTransactions, LogEntry.Seal, LogEntry.Control {
+public sealed interface LogEntry {
     int FORMAT = 1;
 
     byte[] encode();
 
     /** Transactions that apply in order. The reply is an {@link Outcome} for each. */
-    record Transactions(String tokenHash, List<EncodedTransaction> transactions) implements LogEntry {
+    sealed interface Batch extends LogEntry permits Transactions, ShardedTransactions {
+        String tokenHash();
+
+        List<EncodedTransaction> transactions();
+    }
+
+    record Transactions(String tokenHash, List<EncodedTransaction> transactions) implements Batch {
         private static final int TAG = 0;
 
         /** Only release 0.3.0 writes this form: a list of compressed lists. */
@@ -39,10 +45,6 @@ public sealed interface LogEntry permits LogEntry.Transactions, ShardedTransacti
                     .writeVarint(transactions.size());
             transactions.forEach(transaction -> transaction.write(writer));
             return writer.toByteArray();
-        }
-
-        public byte[] encodeCompressed() {
-            return ShardedTransactions.of(this, 1).encode();
         }
 
         ByteWriter writeHeader(int tag, int expectedContentBytes) {

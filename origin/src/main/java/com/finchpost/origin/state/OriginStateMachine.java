@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the log. It reads no clock and draws no random number, so a replay signs exactly what was signed before. */
@@ -38,6 +39,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private final Path directory;
     private final ClusterSecret secret;
     private final Listener listener;
+    private final EntryPrefetcher prefetcher = new EntryPrefetcher();
 
     @GuardedBy("this")
     private final Queue<StateHead> recentHeads = EvictingQueue.create(COMPARED_VERSION_COUNT);
@@ -106,10 +108,9 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     @Override
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
         try {
-            return switch (LogEntry.decode(entry)) {
-                case LogEntry.Transactions batch -> applyTransactions(position, batch, List.of());
-                case ShardedTransactions sharded ->
-                    applyTransactions(position, sharded.getBatch(), sharded.getRunsByShard());
+            EntryPrefetcher.DecodedEntry decoded = prefetcher.decodeEntry(position, entry);
+            return switch (decoded.entry()) {
+                case LogEntry.Batch batch -> applyTransactions(position, batch, decoded.idsUnusedThrough());
                 case LogEntry.Control wrapper -> applyCommand(wrapper);
                 case LogEntry.Seal seal -> {
                     checkSameHistory(seal);
@@ -125,6 +126,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
             closeBuilder();
             throw e;
         }
+    }
+
+    @Override
+    public void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {
+        getStore().ifPresent(current -> prefetcher.prefetchEntry(position, entry, current.records()));
     }
 
     @Override
@@ -198,10 +204,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private byte[] applyTransactions(LogPosition position, LogEntry.Transactions batch, List<MutationRun> runsByShard)
+    private byte[] applyTransactions(LogPosition position, LogEntry.Batch batch, long idsUnusedThrough)
             throws VerificationException {
         List<Outcome> outcomes = control.findCredential(batch.tokenHash()).isPresent()
-                ? getBuilder().applyTransactions(batch.transactions(), runsByShard)
+                ? getBuilder().applyTransactions(batch, idsUnusedThrough)
                 : Collections.nCopies(batch.transactions().size(), new Outcome(Outcome.Kind.CREDENTIAL_REVOKED, 0));
         ByteWriter reply = new ByteWriter();
         outcomes.forEach(outcome -> outcome.write(reply));

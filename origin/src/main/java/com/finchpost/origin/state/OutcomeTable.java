@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Lists;
 import java.nio.ByteBuffer;
@@ -27,7 +28,7 @@ public record OutcomeTable(long generation, long generationStartMillis) {
     private static final byte[] PREFIX = "outcome/".getBytes(UTF_8);
 
     /** Returns the entry of each of {@code ids} that has one. */
-    Map<Bytes, Bytes> findEntries(WriteTransaction store, List<Bytes> ids) {
+    Map<Bytes, Bytes> findEntries(StoreReader store, List<Bytes> ids) {
         Map<Bytes, Bytes> entries = new HashMap<>();
         LongStream.rangeClosed(Math.max(0, generation - 1), generation)
                 .forEach(searched -> store.getAllMetadata(Lists.transform(ids, id -> createKey(searched, id)))

@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * transaction = u8 length || id || content_hash || conditions || varint mutation_count || u8 shard...
  * </pre>
  */
-public final class ShardedTransactions implements LogEntry {
+public final class ShardedTransactions implements LogEntry.Batch {
     static final int TAG = 4;
 
     private final Transactions batch;
@@ -62,8 +62,14 @@ public final class ShardedTransactions implements LogEntry {
                 batch, mutationsByShard.stream().map(MutationRun::of).toList());
     }
 
-    Transactions getBatch() {
-        return batch;
+    @Override
+    public String tokenHash() {
+        return batch.tokenHash();
+    }
+
+    @Override
+    public List<EncodedTransaction> transactions() {
+        return batch.transactions();
     }
 
     List<MutationRun> getRunsByShard() {

@@ -18,7 +18,7 @@ import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,13 +29,17 @@ import java.util.stream.Stream;
  * restart replays the entries since. Not thread-safe.
  */
 final class VersionBuilder {
+    /** More than a burst adds while a commit is collected and written. */
+    private static final int RECENT_ID_COUNT = 1_000_000;
+
     private final StateStore store;
+    private final RecentIdFilter recentIds;
     private final VersionCommitter committer;
     private final ClusterSecret secret;
     private final List<EncodedDelta.Builder> deltaBuilders;
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
-    private final Map<Bytes, Bytes> pendingOutcomes = new HashMap<>();
+    private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
     /** Accepted mutations wait here until something reads the records, so that the store applies many in parallel. */
     private final List<Mutation> deferredMutations = new ArrayList<>();
 
@@ -57,6 +61,7 @@ final class VersionBuilder {
         control = sealedControl;
         signer = OnlineSigner.of(control, secret);
         head = StateHead.read(committer.getTransaction());
+        recentIds = new RecentIdFilter(head.version(), RECENT_ID_COUNT);
         sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
     }
 
@@ -76,13 +81,14 @@ final class VersionBuilder {
         return pendingBytes;
     }
 
-    /** Applies one log entry. {@code runsByShard} is empty, or holds all mutations of {@code candidates}. */
-    List<Outcome> applyTransactions(List<EncodedTransaction> candidates, List<MutationRun> runsByShard)
-            throws VerificationException {
+    /** Applies {@code batch}, for whose ids version {@code idsUnusedThrough} has no outcome; -1 if none is known. */
+    List<Outcome> applyTransactions(LogEntry.Batch batch, long idsUnusedThrough) throws VerificationException {
+        List<EncodedTransaction> candidates = batch.transactions();
+        List<Bytes> uncertainIds = recentIds.selectIdsPossiblyUsedAfter(
+                idsUnusedThrough, Lists.transform(candidates, EncodedTransaction::id));
         deltaBuilders.forEach(EncodedDelta.Builder::startEntry);
         int appliedCount = 0;
-        Map<Bytes, Bytes> sealedOutcomes = head.outcomes()
-                .findEntries(committer.getTransaction(), Lists.transform(candidates, EncodedTransaction::id));
+        Map<Bytes, Bytes> sealedOutcomes = head.outcomes().findEntries(committer.getTransaction(), uncertainIds);
         List<Outcome> outcomes = new ArrayList<>();
         for (EncodedTransaction candidate : candidates) {
             Bytes earlierOutcome = pendingOutcomes.getOrDefault(candidate.id(), sealedOutcomes.get(candidate.id()));
@@ -96,6 +102,8 @@ final class VersionBuilder {
                 appliedCount += outcomes.getLast().kind() == Outcome.Kind.APPLIED ? 1 : 0;
             }
         }
+        List<MutationRun> runsByShard =
+                batch instanceof ShardedTransactions sharded ? sharded.getRunsByShard() : List.of();
         // Outside a burst there is time to compress each delta as a whole, which makes it smaller.
         if (appliedCount == candidates.size() && runsByShard.size() == deltaBuilders.size() && committer.isInBurst()) {
             Streams.forEachPair(deltaBuilders.stream(), runsByShard.stream(), EncodedDelta.Builder::reuseRun);
@@ -115,8 +123,10 @@ final class VersionBuilder {
         List<EncodedDelta> deltas = deltaBuilders.parallelStream()
                 .map(EncodedDelta.Builder::buildDelta)
                 .toList();
-        CompletableFuture<Void> outcomesWritten =
-                CompletableFuture.runAsync(() -> head.outcomes().putEntries(transaction, pendingOutcomes));
+        CompletableFuture<Void> outcomesWritten = CompletableFuture.runAsync(() -> {
+            head.outcomes().putEntries(transaction, pendingOutcomes);
+            recentIds.addVersion(head.version() + 1, pendingOutcomes.keySet());
+        });
         CompletableFuture<List<PayloadDigest>> deltaDigests = CompletableFuture.supplyAsync(
                 () -> deltas.parallelStream().map(EncodedDelta::computeDigest).toList());
         applyDeferredMutations();

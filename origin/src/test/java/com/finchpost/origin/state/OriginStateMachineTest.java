@@ -232,6 +232,29 @@ class OriginStateMachineTest {
         }
     }
 
+    /** A prefetch that precedes the first use of an id does not find it in the store. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 100})
+    void prefetchedEntriesYieldTheSameManifests(int prefetchDistance) throws IOException {
+        List<LogEntry> log = createBurstLog();
+        applyLog("node", List.of());
+        RecordingListener listener = new RecordingListener(new ArrayList<>());
+        try (OriginStateMachine machine = new OriginStateMachine(directory.resolve("node"), secret, listener)) {
+            for (int index = -prefetchDistance; index < log.size(); index++) {
+                int prefetchedIndex = index + prefetchDistance;
+                if (prefetchedIndex < log.size()) {
+                    machine.prefetchEntry(new LogPosition(1, prefetchedIndex + 1L), log.get(prefetchedIndex)::encode);
+                }
+                if (index >= 0) {
+                    machine.apply(new LogPosition(1, index + 1L), log.get(index).encode());
+                }
+            }
+        }
+
+        assertThat(Lists.transform(listener.versions(), SealedVersion::manifest))
+                .isEqualTo(Lists.transform(applyLog("reference", log), SealedVersion::manifest));
+    }
+
     /** Has repeated ids, preconditions and a key rotation inside bursts, and ends after them. */
     private List<LogEntry> createBurstLog() {
         List<LogEntry> log = new ArrayList<>(List.of(createSeal(0), createFullVersion("first")));

@@ -26,7 +26,9 @@ class ShardedTransactionsTest {
         byte[] encoded = ShardedTransactions.of(batch, shardCount).encode();
 
         assertThat(encoded.length).isLessThan(batch.encode().length / 2);
-        assertThat(((ShardedTransactions) LogEntry.decode(encoded)).getBatch()).isEqualTo(batch);
+        assertThat((LogEntry.Batch) LogEntry.decode(encoded))
+                .returns("token", LogEntry.Batch::tokenHash)
+                .returns(batch.transactions(), LogEntry.Batch::transactions);
     }
 
     @Test
