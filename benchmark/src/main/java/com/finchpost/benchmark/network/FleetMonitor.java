@@ -27,13 +27,13 @@ import java.util.stream.Collectors;
 /** Measures the nodes' side of a run: mirror CPU time, origin sync egress, and when each version becomes readable. */
 final class FleetMonitor implements AutoCloseable {
     /** Visibility is overestimated by up to the poll interval. */
- private static final long MIN_POLL_INTERVAL_MILLIS = 250;
+    private static final long MIN_POLL_INTERVAL_MILLIS = 250;
 
- /** Lengthens the interval in a large fleet, whose processors the polls share. */
- private static final long MAX_POLLS_PER_SECOND = 2_000;
+    /** Lengthens the interval in a large fleet, whose processors the polls share. */
+    private static final long MAX_POLLS_PER_SECOND = 2_000;
 
- /** The warm-up needs polls only to open the connections. */
- private static final long WARMUP_POLL_INTERVAL_MILLIS = 5_000;
+    /** The warm-up needs polls only to open the connections. */
+    private static final long WARMUP_POLL_INTERVAL_MILLIS = 5_000;
 
     /** Edits that are acknowledged later than this before the end of the polling are left out. */
     private static final long VISIBILITY_HORIZON_MILLIS = 10_000;
@@ -59,9 +59,11 @@ final class FleetMonitor implements AutoCloseable {
         before = scheduler.schedule(this::readTotals, startDelayMillis, TimeUnit.MILLISECONDS);
         after = scheduler.schedule(this::readTotals, endDelayMillis, TimeUnit.MILLISECONDS);
         long intervalMillis = Math.max(MIN_POLL_INTERVAL_MILLIS, firstServedAt.size() * 1000L / MAX_POLLS_PER_SECOND);
-for (long delayMillis = 0; delayMillis < startDelayMillis; delayMillis += WARMUP_POLL_INTERVAL_MILLIS) {
- var _ = scheduler.schedule(this::pollVersions, delayMillis, TimeUnit.MILLISECONDS); }
-var _ = scheduler.scheduleAtFixedRate(this::pollVersions, startDelayMillis, intervalMillis, TimeUnit.MILLISECONDS);
+        for (long delayMillis = 0; delayMillis < startDelayMillis; delayMillis += WARMUP_POLL_INTERVAL_MILLIS) {
+            var _ = scheduler.schedule(this::pollVersions, delayMillis, TimeUnit.MILLISECONDS);
+        }
+        var _ = scheduler.scheduleAtFixedRate(
+                this::pollVersions, startDelayMillis, intervalMillis, TimeUnit.MILLISECONDS);
     }
 
     void putFigures(LoadReport report, Figures figures) throws InterruptedException, ExecutionException {

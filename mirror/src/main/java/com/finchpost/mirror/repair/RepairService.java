@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,7 @@ public final class RepairService implements AutoCloseable {
     private final Resynchronizer resynchronizer;
     private final Duration scrubPeriod;
 
-    private final AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
+    private final StallClock stallClock = new StallClock();
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread;
     private final Thread saverThread;
@@ -267,7 +266,7 @@ public final class RepairService implements AutoCloseable {
 
     private ShardRepairer.Context createContext() {
         return new ShardRepairer.Context(
-                requireNonNull(writer), holders, runner, lastProgressNanos, () -> wakeups.availablePermits() > 0);
+                requireNonNull(writer), holders, runner, stallClock, () -> wakeups.availablePermits() > 0);
     }
 
     /** Gives each owned shard a repairer. All mirrors repair in the same order, so that they can feed each other. */

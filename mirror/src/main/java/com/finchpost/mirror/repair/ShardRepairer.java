@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
 /** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
@@ -41,7 +40,7 @@ final class ShardRepairer {
             StoreWriter writer,
             HolderTable holders,
             RepairRunner runner,
-            AtomicLong lastProgressNanos,
+            StallClock stallClock,
             BooleanSupplier hasOwnershipChanged) {}
 
     ShardRepairer(TreeId tree, int shard, int shardCount, Context context) {
@@ -50,7 +49,7 @@ final class ShardRepairer {
         this.shardCount = shardCount;
         this.context = context;
         int[] differing = compareShard().buckets();
-        this.sources = new ShardSources(context.holders(), context.lastProgressNanos(), hasOlderCopy(differing));
+        this.sources = new ShardSources(context.holders(), context.stallClock(), hasOlderCopy(differing));
         remainingBucketCount = differing.length;
         ready = remainingBucketCount == 0;
     }

@@ -9,7 +9,6 @@ import com.finchpost.replica.repair.RepairSource;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ final class ShardSources {
     private static final Duration MAX_POLL_DELAY = Duration.ofSeconds(1);
 
     private final HolderTable holders;
-    private final AtomicLong lastProgressNanos;
+    private final StallClock stallClock;
 
     // All guarded by this.
     private final Map<String, Backoff> pollDelaysByUrl = new HashMap<>();
@@ -55,13 +54,12 @@ final class ShardSources {
     /**
      * Creates the sources of one shard.
      *
-     * @param lastProgressNanos when a mirror last supplied any shard; peers may be busy with another one
      * @param hasOlderCopy whether the shard was stored before. The fleet is then not new, even if no holder responds
      */
-    ShardSources(HolderTable holders, AtomicLong lastProgressNanos, boolean hasOlderCopy) {
+    ShardSources(HolderTable holders, StallClock stallClock, boolean hasOlderCopy) {
         holderWasReady = hasOlderCopy;
         this.holders = holders;
-        this.lastProgressNanos = lastProgressNanos;
+        this.stallClock = stallClock;
     }
 
     /** Returns whether a source is expected soon, so that polling for other shards would only waste requests. */
@@ -117,13 +115,13 @@ final class ShardSources {
         }
         holders.moveSearchWindow(shard);
         if (stalledSinceNanos == null) {
-            stalledSinceNanos = System.nanoTime();
+            stalledSinceNanos = stallClock.startStall();
         }
         Duration timeout = (hasReadyHolder ? BUSY_STALL_TIMEOUT : STALL_TIMEOUT)
                 .plus(STALL_TIMEOUT_PER_RANK.multipliedBy(Math.min(holders.getSeedingRank(shard), MAX_STALL_RANK)));
-        long stalledNanos =
-                Math.min(System.nanoTime() - stalledSinceNanos, System.nanoTime() - lastProgressNanos.get());
-        return stalledNanos >= timeout.toNanos() ? RepairSources.acquireOrigin(holders) : null;
+        return stallClock.tryExpireStall(stalledSinceNanos, timeout.toNanos())
+                ? RepairSources.acquireOrigin(holders)
+                : null;
     }
 
     private @Nullable RepairSource acquireReadyHolder(int shard, HolderTable.Selection ready) {
@@ -165,7 +163,10 @@ final class ShardSources {
         } else if (outcome == PeerOutcome.UNAVAILABLE) {
             getPollDelay(url).startNextDelay(MIN_POLL_DELAY, MAX_POLL_DELAY);
         }
-        recordProgress(outcome, byteCount);
+        // Mirrors that exchange what each has fetched from the origin would otherwise restart each other's timeouts.
+        if (seeding || hasReadyHolder || !stallClock.hasExpiredStall()) {
+            recordProgress(outcome, byteCount);
+        }
     }
 
     private Backoff getPollDelay(String url) {
@@ -176,7 +177,7 @@ final class ShardSources {
         verifiedBytesSinceProgress += outcome == PeerOutcome.VERIFIED ? byteCount : 0;
         if (verifiedBytesSinceProgress >= MIN_PROGRESS_BYTES) {
             verifiedBytesSinceProgress = 0;
-            lastProgressNanos.set(System.nanoTime());
+            stallClock.recordProgress();
             stalledSinceNanos = null;
         }
     }

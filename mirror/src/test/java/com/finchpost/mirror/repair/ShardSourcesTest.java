@@ -3,6 +3,7 @@ package com.finchpost.mirror.repair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.mirror.holder.HolderTable;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.repair.RepairSource;
@@ -13,8 +14,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Objects;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -57,8 +59,7 @@ class ShardSourcesTest extends FleetTestBase {
         await().atMost(TIMEOUT)
                 .until(() -> mirror.holders().listUnreadyHolders(SHARD).size() == 2
                         && !mirror.holders().listReadyOrigins().isEmpty());
-        ShardSources sources =
-                new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()), /* hasOlderCopy= */ false);
+        ShardSources sources = new ShardSources(mirror.holders(), new StallClock(), /* hasOlderCopy= */ false);
 
         assertThat(sources.acquireSource(SHARD, /* nearlyComplete= */ false).partial())
                 .isTrue();
@@ -70,13 +71,48 @@ class ShardSourcesTest extends FleetTestBase {
     void returningMirrorWithoutAReadyHolderWaitsBeforeItAsksTheOrigin() throws Exception {
         TestMirror mirror = startUnreadyHolders(1);
         await().atMost(TIMEOUT).until(() -> !mirror.holders().listReadyOrigins().isEmpty());
-        AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
-        var returning = new ShardSources(mirror.holders(), lastProgressNanos, /* hasOlderCopy= */ true);
-        var empty = new ShardSources(mirror.holders(), lastProgressNanos, /* hasOlderCopy= */ false);
+        StallClock stallClock = new StallClock();
+        var returning = new ShardSources(mirror.holders(), stallClock, /* hasOlderCopy= */ true);
+        var empty = new ShardSources(mirror.holders(), stallClock, /* hasOlderCopy= */ false);
 
         assertThat(returning.acquireSource(SHARD, /* nearlyComplete= */ true)).isNull();
         assertThat(empty.acquireSource(SHARD, /* nearlyComplete= */ true).url())
                 .isEqualTo(origin.getServer().getUrl());
+    }
+
+    @Test
+    void stallTimeoutsOfShardsDoNotAddUp() throws Exception {
+        HolderTable holders = startUnreadyHolders(1).holders();
+        StallClock stallClock = new StallClock();
+        Supplier<ShardSources> createSources = () -> new ShardSources(holders, stallClock, /* hasOlderCopy= */ true);
+        ShardSources first = createSources.get();
+        await().atMost(TIMEOUT)
+                .until(() -> first.acquireSource(SHARD, /* nearlyComplete= */ false), Objects::nonNull)
+                .release()
+                .accept(PeerOutcome.VERIFIED, SMALL_STEP_BYTES);
+
+        assertThat(createSources.get().acquireSource(SHARD + 1, /* nearlyComplete= */ false))
+                .returns(origin.getServer().getUrl(), RepairSource::url);
+
+        stallClock.finishRepair();
+        assertThat(createSources.get().acquireSource(SHARD + 1, /* nearlyComplete= */ false))
+                .isNull();
+    }
+
+    @Test
+    void originStaysInUseWhileOnlyUnreadyHoldersSupplyBuckets() throws Exception {
+        StallClock stallClock = new StallClock();
+        var sources = new ShardSources(startUnreadyHolders(2).holders(), stallClock, /* hasOlderCopy= */ true);
+        assertThat(stallClock.tryExpireStall(stallClock.startStall(), 0)).isTrue();
+
+        await().atMost(TIMEOUT)
+                .until(
+                        () -> sources.acquireSource(SHARD, /* nearlyComplete= */ false),
+                        source -> source != null && source.partial())
+                .release()
+                .accept(PeerOutcome.VERIFIED, 1L << 20);
+
+        assertThat(stallClock.hasExpiredStall()).isTrue();
     }
 
     @Test
@@ -124,8 +160,7 @@ class ShardSourcesTest extends FleetTestBase {
     /** Returns the URLs of the sources that were selected before {@code expected}. */
     private static List<String> runStepsUntilSelected(
             TestMirror mirror, TestServer expected, Duration stepDuration, IntFunction<PeerOutcome> outcomeByStep) {
-        ShardSources sources =
-                new ShardSources(mirror.holders(), new AtomicLong(System.nanoTime()), /* hasOlderCopy= */ false);
+        ShardSources sources = new ShardSources(mirror.holders(), new StallClock(), /* hasOlderCopy= */ false);
         List<String> urls = new ArrayList<>();
         await().atMost(TIMEOUT).until(() -> {
             RepairSource source = sources.acquireSource(SHARD, /* nearlyComplete= */ false);
