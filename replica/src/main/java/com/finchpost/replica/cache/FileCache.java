@@ -141,10 +141,10 @@ public final class FileCache implements Closeable {
         evictionCount.incrementAndGet();
     }
 
-    /** Returns whether a further entry would displace another or be dropped. */
-    boolean isFull() {
+    /** Returns whether the file is filling for the first time. Space that it regains later lasts only until a compaction. */
+    boolean isFilling() {
         CacheFile current = file;
-        return current == null || !writing || current.entries().isFull();
+        return current != null && writing && !current.entries().hasBeenFull();
     }
 
     /** Returns whether {@code key} had an entry. */

@@ -30,6 +30,7 @@ final class LogCache {
 
     private volatile long storageBytes;
     private volatile boolean full;
+    private volatile boolean everFull;
 
     interface EvictionListener {
         /** Must not block. The encoded entry in {@code segment} is valid only during the call. */
@@ -65,6 +66,7 @@ final class LogCache {
             full = usedSegmentCount == segmentCount;
             currentSegment = full ? nextReusedSegment % segmentCount : usedSegmentCount;
             if (full) {
+                everFull = true;
                 nextReusedSegment = currentSegment + 1;
                 compactSegment(count < MAX_COMPACTIONS_PER_APPEND);
             }
@@ -96,6 +98,10 @@ final class LogCache {
     /** Returns whether the log is reusing segments, so that appending evicts entries. */
     boolean isFull() {
         return full;
+    }
+
+    boolean hasBeenFull() {
+        return everFull;
     }
 
     long getStorageBytes() {

@@ -33,8 +33,8 @@ public final class TieredCache {
      * often, so only a sample is admitted. A popular key soon gets into that sample.
      */
     public boolean tryAdmitKey() {
-        if (!memory.isFull()
-                || (file != null && !file.isFull())
+        if (!memory.hasBeenFull()
+                || (file != null && file.isFilling())
                 || ThreadLocalRandom.current().nextInt(MISSES_PER_ADMISSION) == 0) {
             return true;
         }
