@@ -87,7 +87,8 @@ public final class LookupCost {
             replica.activate(SignedRoot.sign(header, NETWORK.onlineKey()));
             return header;
         };
-        SectionLoader sections = new SectionLoader(replica, SectionSource.NONE, new TieredCache(1L << 30, null), Runnable::run, new Metrics());
+        SectionLoader sections = new SectionLoader(replica, SectionSource.NONE, new TieredCache(1L << 30, null),
+                () -> false, Runnable::run, new Metrics());
         LookupHandler handler = new LookupHandler(TreeId.DATA, replica, sections, Runnable::run);
 
         int companyCount = DATASET.getCompanyCount();

@@ -8,6 +8,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.lookup.BatchingExecutor;
+import com.finchpost.replica.lookup.HeavyLoadDetector;
 import com.finchpost.replica.lookup.LookupHandler;
 import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.lookup.SectionLoader;
@@ -55,13 +56,13 @@ public final class ReplicaEndpoints {
             SectionSource forwarder,
             Supplier<ReadyShards> readyShards) {
         Router router = server.getRouter();
+        var loadDetector = new HeavyLoadDetector(server.getConfig());
         SectionLoader sections = new SectionLoader(
                 replica,
                 forwarder,
                 cache,
-                Boolean.getBoolean("nobatch")
-                        ? runtime.getDiskExecutor()
-                        : new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
+                () -> loadDetector.recordProof(System.nanoTime()),
+                new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
                 server.getMetrics());
         addQueryRoute(
                 router,

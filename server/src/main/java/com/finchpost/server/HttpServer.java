@@ -136,6 +136,10 @@ public final class HttpServer implements AutoCloseable {
         });
     }
 
+    public ServerConfig getConfig() {
+        return config;
+    }
+
     public Router getRouter() {
         return router;
     }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,12 +47,16 @@ public final class SectionLoader {
     private record LoadKey(Query subQuery, Hash bucketHash) {}
 
     public SectionLoader(
-            Replica replica, SectionSource forwarder, TieredCache entries, Executor diskExecutor, Metrics metrics) {
+            Replica replica,
+            SectionSource forwarder,
+            TieredCache entries,
+            BooleanSupplier heavyLoad,
+            Executor diskExecutor,
+            Metrics metrics) {
         this.replica = replica;
         this.forwarder = forwarder;
         this.diskExecutor = diskExecutor;
-        var loadDetector = new HeavyLoadDetector();
-        cache = new SectionCache(entries, () -> loadDetector.recordProof(System.nanoTime()));
+        cache = new SectionCache(entries, heavyLoad);
         hitCount = createCounter(metrics, "cache");
         coalescedCount = createCounter(metrics, "coalesced");
         storeCount = createCounter(metrics, "store");

@@ -31,7 +31,12 @@ class SectionLoaderTest extends OriginTestBase {
             return fetches.getLast();
         };
         loader = new SectionLoader(
-                origin.getReplica(), forwarder, new TieredCache(100_000, null), Runnable::run, new Metrics());
+                origin.getReplica(),
+                forwarder,
+                new TieredCache(100_000, null),
+                () -> false,
+                Runnable::run,
+                new Metrics());
     }
 
     @Test
