@@ -43,7 +43,7 @@ Two smaller gains came out of the same measurements, each measured alone on a bu
 | ... with a minimum match of 7 | 3,163 B, 25 µs | 14,159 B, 88 µs |
 | ... and a table of 256 entries | 3,378 B, 20 µs | 16,306 B, 66 µs |
 
-A node uses level 1 for full pages beyond 200 compressions a second, which is above a mirror's share of the peak. The last
+A node uses level 1 for full pages under [heavy load](mirror-cpu.md#cheaper-misses). The last
 two rows were not used, because larger pages also take cache capacity.
 
 ## On disk

@@ -85,7 +85,7 @@ outlasts an interval, such as larger cache entries, is not counted.
 | ... with a point read for a single new value | +2.7 ± 1.5, (+5.0 ± 2.8) | Yes |
 | Unchanged companies from the outdated outline | +3.0 ± 1.5, (−4.9 ± 2.8) | Yes |
 | Flushing all connections after the event loop has read all (`experiments/lookup-cost/deferred-flush.patch`) | −5.9 ± 1.3 | No |
-| One iteration's misses in batches of eight (`experiments/lookup-cost/BatchingExecutor.java`) | −1.6 ± 1.3 | No |
+| One iteration's misses in batches of eight | −1.6 ± 1.3 | [Later](#cheaper-misses) |
 
 The figures in parentheses are from a run at 900 edits/s on an overloaded machine. Because they disagree on outlines,
 thread CPU time decided: rebuilding an outline fell from 113 to 102 µs, and a page from 415 to 338 µs.
@@ -93,6 +93,39 @@ thread CPU time decided: rebuilding an outline fell from 113 to 102 µs, and a p
 - Wrong guess: running one stage for many requests would help through the instruction cache. Neither variant did.
 - A hit without its copy from the cache was not built, because readers would have to pin segments. Allocating a further
   12 KB per lookup cost 2.7 ± 1.5% on `popular`, which suggests what it would gain.
+
+## Cheaper misses
+
+Throughput could not resolve these changes either: on a host three times slower than when quiet, rounds of one build varied twofold.
+So one saturated mirror switched each change at random, per miss or every 67 ms, and recorded the thread CPU time of each miss. Each figure
+covers 15,000 misses; a switch that changed nothing gave −4 to +8 µs.
+
+Wrong guess: edits cause the expensive misses. Pages without any entry, mostly of two to eight reviews, took 73 to 87% of the time in misses.
+
+| Change | Own effect on a mean miss of 350 to 430 µs, two samples | Kept |
+|---|---|---|
+| Level 1 for every page under heavy load, not only beyond the first 200 of each second | −42, −73 µs | Yes |
+| Rebuilding a small company from its values, checked against the outline's hash, instead of reading its page | −54, −30 µs | Yes |
+| One iteration's misses in batches; measured with 16, kept with 8 to bound the wait on a slow disk | −49, −33 µs | Yes |
+| Neither compressing nor caching a short page | That miss takes 240 and 194 µs, against 440 and 450 | [Yes](section-cache.md#sampled-admission) |
+| A zstd hash table of 2,048 entries; of 2,048 or 4,096 | −31, −26 µs; −13, −10 µs with fewer compressions | No: full pages grow by 5.6% and 2.4% |
+| A minimum match of 7 | −9, −2 µs | No |
+| `multiGet` instead of a seek (`experiments/lookup-cost/point-reads.patch`) | +23, +13 µs | No |
+| Filling the block cache in one read of 16 (the same patch) | −6, +2 µs | No |
+
+- Level 3 costs more in a busy mirror than in a loop, presumably because other work evicts its tables from the CPU's caches.
+- Batches had shown no gain in throughput above. Fewer runnable threads leave compaction and the compiler a larger share of the core,
+  which may have hidden it; that was not tested.
+- The first version declared heavy load by the rate alone. A review pointed out that a mirror with 40 Mbit/s passes that rate after a
+  region's loss, when its uplink is the limit. A low uplink cap or a monthly cap now rules heavy load out.
+
+Calculated and not built:
+
+- **Reusing compressed blocks after a new review,** with the new one in a raw block and the oldest cut off at a block boundary: about 5% of the
+  CPU time for 10% more bytes per full page.
+- **Rebuilding outdated entries when a version arrives.** It does more work than rebuilding on demand. It would raise the benchmark's figure only
+  by moving that work into the peers' turns.
+- **16 KiB value blocks.** They free 38 MiB for the cache file, and the larger decompression cancels that.
 
 ## Compaction
 

@@ -121,6 +121,28 @@ hold them all within 0.8x. That was not built. `--disk-cache-mib 640` shows roug
 miss the target. It would also add a second disk format, and a compression to most edits on every mirror, for a load
 that is 90 times a mirror's share of the peak.
 
+## Sampled admission
+
+Beyond the first 5,000 companies, a page's size falls almost as fast as its popularity, so every byte of the cache earns about the same.
+Compressing a short page to replace another is then wasted work, and it was half of such a miss. Under heavy load, a full cache now admits one in 16
+and sends the rest uncompressed. Together with level 1, the mean answer grew by 4 to 5%.
+
+`experiments/lookup-cost/CacheSimulation.java` replays the benchmark's schedule on the real cache at 14,000 lookups/s, with estimated
+costs. The rows other than the first and the bold one are edits of `TieredCache.tryAdmitKey` or of the simulation.
+
+| A full cache admits | Misses of outlines; short pages; long pages, % | µs per lookup in misses |
+|---|---|---|
+| Everything | 5.0; 10.1; 2.8 | 20.7 |
+| 1/16 of all pages | 4.4; 8.4; 5.3 | 21.4 |
+| 1/4 of the short pages | 4.7; 10.5; 2.4 | 18.3 |
+| 1/16 of the short pages | 4.7; 10.7; 2.3 | 17.9 |
+| **... also while the file regains space after a compaction** | 4.6; 11.8; 2.3 | 15.5 |
+
+So the hit ratio falls while the cost does.
+
+The first version reached only 0.75x disk use in the benchmark. After a compaction had truncated the file, the log used regained space only
+when it next wrapped, which fewer writes made rare. It now takes unused segments first.
+
 ## Wrong guesses
 
 - Invalidation looked like the larger cause of misses. Capacity is: 13 of the remaining 20 points. A full-size shard's

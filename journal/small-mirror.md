@@ -50,3 +50,20 @@ Both bold settings are kept.
   collection of 240 to 270 ms when the old generation fills. That took three minutes while evicted sections were garbage;
   with the cache in reused slabs, a four-minute run had none.
 - **Trimming the native heap** returned 20 MiB after a minute of load, and now runs every 5 s.
+
+## The AOT cache and the memory target
+
+A packaged mirror with 1/16 of 60M records peaked at 520 MiB, which was reported as a miss of 512 MiB. That figure is `VmHWM`, so it
+includes mapped libraries, while the target excludes the page cache. `bench shard` now reports `RssAnon` as well.
+
+The JVM also relocates the AOT cache to a random address, which turns most of it into anonymous memory. Two packaged mirrors ran side by
+side for four minutes, through seeding and an overload at 300 edits/s. They had 20 bucket bits, so a nearly full-size top tree and a full
+heap, but only 260 MiB of data. One run, sampled every second, in MiB:
+
+| | Anonymous part of the cache, in a shorter run | Highest `RssAnon` | `VmHWM` |
+|---|---|---|---|
+| Relocated | 49 | 446 | 493 |
+| **`-XX:ArchiveRelocationMode=0`** | 27 | 425 | 495 |
+
+The 22 MiB become reclaimable page cache, so `VmHWM` does not fall. Subtracting the 70 MiB between the last two columns from 520 projects
+450 MiB at full size; that run was not repeated. The cost is a fixed address for class metadata. The heap's address already was fixed.
