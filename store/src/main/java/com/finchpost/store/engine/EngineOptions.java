@@ -18,10 +18,6 @@ import org.rocksdb.MutableColumnFamilyOptions;
 final class EngineOptions implements AutoCloseable {
     private static final int MAX_OPEN_FILES = 4096;
     private static final long ARENA_BLOCK_BYTES = 64L << 10;
-
-    /** Each small block would extend a malloc arena with a system call, and could not use huge pages. */
-    private static final long BURST_ARENA_BLOCK_BYTES = 16L << 20;
-
     private static final int MIN_BLOB_BYTES = 512;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
     private static final int VALUE_BLOCK_BYTES = 8 << 10;
@@ -99,7 +95,6 @@ final class EngineOptions implements AutoCloseable {
         // A seek for values opens every level-0 file, so that column keeps fewer.
         int burstFileCount = column == Column.VALUES ? 12 : 32;
         return MutableColumnFamilyOptions.builder()
-                .setArenaBlockSize(burst ? BURST_ARENA_BLOCK_BYTES : ARENA_BLOCK_BYTES)
                 .setMaxWriteBufferNumber(burst ? 5 : 2)
                 .setMaxBytesForLevelBase((burst ? 16 : BASE_LEVEL_WRITE_BUFFERS)
                         * getColumnOptions(column).writeBufferSize())
