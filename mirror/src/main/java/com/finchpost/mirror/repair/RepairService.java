@@ -342,7 +342,11 @@ public final class RepairService implements AutoCloseable {
                 earlierAreReady &= repairer.isReady();
             }
         }
+        boolean complete = getProgress().isComplete();
+        if (complete) {
+            stallClock.finishRepair();
+        }
         scrubber.scrubDueBuckets(SCRUB_TIME_SLICE);
-        return getProgress().isComplete() ? IDLE_INTERVAL : RETRY_INTERVAL;
+        return complete ? IDLE_INTERVAL : RETRY_INTERVAL;
     }
 }

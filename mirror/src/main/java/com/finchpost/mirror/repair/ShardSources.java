@@ -21,7 +21,7 @@ final class ShardSources {
     private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(4);
 
     /** Exceeds a first penalty, so mirrors that have the data but timed out are retried before the origin is asked. */
-    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
+    static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
 
     /** Applies while a ready holder is merely busy, which is usual when many mirrors catch up at once. */
     private static final Duration BUSY_STALL_TIMEOUT = Duration.ofSeconds(20);

@@ -11,6 +11,7 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.store.StoreSnapshot;
+import com.google.common.base.Stopwatch;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -117,6 +118,20 @@ class RepairServiceTest extends FleetTestBase {
         startHolder("faulty", "europe").server().setFault(fault);
 
         assertThat(startHolder("new", "europe").server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");
+    }
+
+    @Test
+    void repairAfterOneFromTheOriginWaitsForMirrorsAgain() throws Exception {
+        stopMirror(startHolder("alone", "europe"));
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "1")), true);
+        startHolder("alone", "europe");
+        double originBytes = getServedBytes(origin.getServer());
+        Stopwatch stopwatch = Stopwatch.createStarted();
+
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "2")), false);
+
+        await().atMost(TIMEOUT).until(() -> getServedBytes(origin.getServer()) > originBytes);
+        assertThat(stopwatch.elapsed()).isGreaterThanOrEqualTo(ShardSources.STALL_TIMEOUT);
     }
 
     @Test
