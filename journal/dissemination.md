@@ -158,5 +158,23 @@ overdraft restored for listed mirrors, an equally saturated run had no failure a
 | 400 | Load average 140 to 370 | Invalid: the generator stalled for 5 s | |
 | 1,400 | The start of another fleet | 13.2 s | 4.3 s |
 
-Release 0.3.0 measured 10.4 s at 1,400 mirrors with nothing beside it. One control run of 0.2.0 and one repetition both exceeded our
-190 s timeout before they printed figures, so a regression is neither shown nor excluded.
+## Fitting 1,400 mirrors on one machine
+
+Release 0.3.0 gave 10.4, 13.2 and 6.4 s at 1,400 mirrors, and once 10.1 copies. We suspected its extra commits of late deltas and the
+ranking of holders. Profiles showed 4% for the first and under 1% for the second. They showed a congestion collapse instead: in the first
+minute about half of the processor time opened TLS connections that overloaded peers closed. Each failed probe moved on to the next
+candidate of each of 16 shards, and a lagging holder was probed twice a second. Background probes now have a budget like TCP's slow start.
+
+The remaining cost is flat: half is 16 HTTP requests a second with cold processor caches. These runs have that budget, 320 mirrors and 8 cores:
+
+| JVM options | Cores used by mirrors | Version stored after, mean | Lookups' p99 |
+|---|--:|--:|--:|
+| G1, four event loops, no optimising compiler; two runs | 6.4, saturated | 0.90 s, 0.72 s | 582 ms, 550 ms |
+| With the optimising compiler, which still took 29% after two minutes | 6.5, saturated | 1.23 s | 1,376 ms |
+| Without it; parallel collector, huge pages, larger initial heap, two event loops. Kept | 5.1 | 0.51 s | 291 ms |
+
+We did not measure the probe budget alone at 1,400. With it and those options, a run beside a process that took 4 of the 32 cores gave 5.3 s.
+The benchmark's own polls were a tenth of the requests. With half as many, a warm-up of 80 s instead of 40 and nearly all cores, it gave 3.0 s.
+
+Not built: polling only the recently useful upstreams would save about a third of the requests. It would also slow dissemination, and
+a real mirror does not notice 16 requests a second.

@@ -177,3 +177,14 @@ Reading this code also showed that a late delta was stored only with the next ve
 
 When all mirrors had missed the last versions of an origin without a majority, they took 56 to 69 s to catch up. Each of 16 shards made the later
 ones wait 4 s for a source. Now only the first does, and five runs took 20 to 26 s.
+
+## Timeouts that added up
+
+After an origin restart without a majority, every holder lacks the same deltas, and only the origin has the records. Catching up took 20 to
+26 s, but once 101 s on a saturated machine. We had blamed the load. With 8 full mirrors and 5 origin nodes on 3 cores, each mirror's
+status showed shards becoming ready in lockstep, 10 in 58 s. A shard's 8 s timeout began only when its turn came. On an idle machine, polls of
+unready holders end at once, so all turns come in the first pass. On a slow one a poll is always running, and the first shard keeps the turn.
+
+A timeout that has expired now counts for the following shards: 12 shards in 30 s. The remainder was a second timeout, after mirrors
+exchanged what each had fetched from the origin. That no longer counts as progress while no holder is ready, except in a new fleet. The first
+version never cleared the expired timeout, so every later repair would have gone to the origin without waiting; review found that.
