@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.finchpost</groupId>
     <artifactId>finchpost</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>finchpost-checker</artifactId>
   <description>Checks recorded histories against the promises. It depends on no other module.</description>

@@ -39,7 +39,7 @@ import picocli.CommandLine.Model.CommandSpec;
 @Command(
         name = "finchpost",
         description = "Verified company-review lookups through untrusted mirrors.",
-        version = "finchpost 0.3.0",
+        version = "finchpost 0.4.0",
         mixinStandardHelpOptions = true,
         showDefaultValues = true,
         scope = CommandLine.ScopeType.INHERIT)
