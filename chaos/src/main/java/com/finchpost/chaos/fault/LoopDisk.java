@@ -74,9 +74,9 @@ public final class LoopDisk implements Closeable {
         }
     }
 
-    /** The options remove ext4's own early commits, which would hide a missing fsync. */
+    /** The options remove ext4's own early commits and data writes, which would hide a missing fsync. */
     private void mountImage() throws IOException {
-        runCommand("mount", "-o", "loop,discard,commit=600,noauto_da_alloc", image, mountPoint);
+        runCommand("mount", "-o", "loop,discard,commit=600,noauto_da_alloc,data=writeback", image, mountPoint);
     }
 
     /** A bind mount keeps {@code lost+found} and the filler file out of the node's directory. */

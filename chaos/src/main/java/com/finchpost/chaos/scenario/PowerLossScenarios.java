@@ -1,5 +1,7 @@
 package com.finchpost.chaos.scenario;
 
+import static java.util.Objects.requireNonNull;
+import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.OriginDisk;
 import com.finchpost.chaos.workload.Writers;
@@ -86,6 +88,47 @@ final class PowerLossScenarios {
             entry.getKey().deleteSegmentsAfter(entry.getValue());
         }
         run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    /** The power fails as soon as a node with an empty disk has installed a checkpoint. */
+    static void cutPowerAfterCheckpoint(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> receiver = run.selectOrigins(1, false);
+        run.killNodes(receiver);
+        run.cluster.wipeNode(receiver.getFirst());
+        run.injector.startNodes(receiver);
+        run.waiter.awaitReadyOrigins();
+        stopWithoutPower(run);
+        run.injector.startNodes(run.injector.listOrigins());
+    }
+
+    /**
+     * A majority of followers is killed between the write of an entry and its fsync, and loads that entry from the page
+     * cache. They elect a leader and commit writes. After a power loss, the other nodes continue without that leader.
+     */
+    static void cutPowerAfterRestart(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> followers;
+        // Without writes, the stalled fsync is that of a seal, and rarely that of a full segment.
+        try (var _ = run.workload.getWriters().pauseAllWriters()) {
+            followers = stallMajorityFsyncs(run, false);
+            run.sleepSeconds(2, 3);
+            run.killNodes(followers);
+        }
+        run.injector.getLinks().blockAllLinks();
+        run.injector.startNodes(followers);
+        Map<String, Breakpoint> applyBreakpointById = new HashMap<>();
+        for (String follower : followers) {
+            run.waiter.awaitStart(follower);
+            // The synced store would otherwise replace the entry.
+            applyBreakpointById.put(follower, run.setBreakpoint(follower, Breakpoint.Location.LOG_APPLY));
+        }
+        // A new term opens a new segment. The previous leader would append to the old one, and so sync it.
+        run.injector.getLinks().setMode(followers, followers, LinkMode.OPEN);
+        String successor = run.waiter.awaitLeader();
+        requireNonNull(applyBreakpointById.get(successor)).releaseThreads();
+        run.waiter.awaitWrite();
+        stopWithoutPower(run);
+        run.injector.getLinks().healLinks(true);
+        continueWithMajority(run, run.listOtherOrigins(List.of(successor)));
     }
 
     private static List<String> stallMajorityFsyncs(ScenarioRun run, boolean includesLeader)

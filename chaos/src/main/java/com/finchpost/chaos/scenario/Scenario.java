@@ -48,6 +48,8 @@ public enum Scenario {
     FULL_DISK(DiskScenarios::fillDisk, Trait.LOOP_DISKS),
     POWER_LOSS(PowerLossScenarios::cutPower, Trait.LOOP_DISKS),
     POWER_LOSS_OVERRIDE(PowerLossScenarios::cutPowerAndOverrideGate, Trait.LOOP_DISKS),
+    POWER_LOSS_AFTER_CHECKPOINT(PowerLossScenarios::cutPowerAfterCheckpoint, Trait.LOOP_DISKS),
+    POWER_LOSS_AFTER_RESTART(PowerLossScenarios::cutPowerAfterRestart, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
     POWER_LOSS_DURING_FSYNC(PowerLossScenarios::cutPowerDuringFsync, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
     POWER_LOSS_DURING_DIRECTORY_FSYNC(
             PowerLossScenarios::cutPowerDuringDirectoryFsync, Trait.LOOP_DISKS, Trait.BREAKPOINTS),

@@ -15,10 +15,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Moves the origin in and out of the commit protocol that it uses for write bursts. Its transactions fill versions up to
- * their size limit, but all are refused, so the history needs no record of them.
+ * their size limit, but are refused or delete what they put, so the history needs no record of them.
  */
 public final class BurstWriter implements AutoCloseable {
     /** Longer than the origin stays in a burst. */
@@ -28,6 +30,16 @@ public final class BurstWriter implements AutoCloseable {
             null,
             List.of(new Precondition("burst.example", "score", true, null)),
             Collections.nCopies(50, Operation.ofPut("burst.example", "score", "x".repeat(Limits.MAX_VALUE_BYTES))));
+
+    /** Large enough for its log entry to be divided by shard, and to reach the mirrors in that form. */
+    private static final Transaction SELF_DELETING_TRANSACTION = new Transaction(
+            null,
+            List.of(),
+            IntStream.range(0, 16)
+                    .mapToObj(index -> "burst-" + index + ".example")
+                    .flatMap(company -> Stream.of(
+                            Operation.ofPut(company, "score", "x".repeat(50_000)), Operation.ofDeleteCompany(company)))
+                    .toList());
 
     private static final int REQUEST_COUNT = 3;
 
@@ -41,6 +53,7 @@ public final class BurstWriter implements AutoCloseable {
         var _ = executor.submit(() -> {
             while (true) {
                 executor.invokeAll(Collections.nCopies(REQUEST_COUNT, request));
+                client.writeTransactions(List.of(SELF_DELETING_TRANSACTION));
                 Thread.sleep(random.nextInt(MAX_PAUSE_MILLIS));
             }
         });
