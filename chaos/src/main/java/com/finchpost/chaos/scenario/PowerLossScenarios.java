@@ -1,8 +1,9 @@
 package com.finchpost.chaos.scenario;
 
 import static java.util.Objects.requireNonNull;
-import com.finchpost.chaos.fault.LinkMode;
+
 import com.finchpost.chaos.fault.Breakpoint;
+import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.chaos.fault.OriginDisk;
 import com.finchpost.chaos.workload.Writers;
 import com.finchpost.origin.admin.AdminClient;
