@@ -26,10 +26,10 @@ import java.util.stream.Stream;
  * compressing them again. It applies exactly like the plain batch. Releases up to 0.3.0 cannot decode it.
  *
  * <pre>
- * entry       = format || tag || u8 length || token_hash || u8 shard_bits || fragment... || section
+ * entry       = format || tag || u8 length || token_hash || varint shard_bits || fragment... || section
  * fragment    = varint content_length || varint length || a shard's mutations as a BlockFragment
  * section     = the CompressedBlock of transaction...
- * transaction = u8 length || id || content_hash || conditions || varint mutation_count || u8 shard...
+ * transaction = u8 length || id || content_hash || conditions || varint mutation_count || varint shard...
  * </pre>
  */
 public final class ShardedTransactions implements LogEntry.Batch {
@@ -79,7 +79,7 @@ public final class ShardedTransactions implements LogEntry.Batch {
     @Override
     public byte[] encode() {
         ByteWriter writer = batch.writeHeader(TAG, EncodedTransaction.sumEncodedBytes(batch.transactions()) / 2)
-                .writeU8(Integer.numberOfTrailingZeros(runsByShard.size()));
+                .writeVarint(Integer.numberOfTrailingZeros(runsByShard.size()));
         for (BlockFragment fragment :
                 runsByShard.parallelStream().map(MutationRun::compressContent).toList()) {
             writer.writeVarint(fragment.contentLength()).writeVarintPrefixed(Bytes.wrap(fragment.encoded()));
@@ -88,7 +88,7 @@ public final class ShardedTransactions implements LogEntry.Batch {
         for (EncodedTransaction transaction : batch.transactions()) {
             transaction.writeWithoutMutations(section);
             section.writeVarint(transaction.mutations().size());
-            transaction.mutations().forEach(mutation -> section.writeU8(getShard(mutation, runsByShard.size())));
+            transaction.mutations().forEach(mutation -> section.writeVarint(getShard(mutation, runsByShard.size())));
         }
         return writer.writeBytes(CompressedBlock.encode(section.toByteArray())).toByteArray();
     }

@@ -36,7 +36,7 @@ public final class MutationCodec {
         return writer.toByteArray();
     }
 
-    public static void writeMutation(ByteWriter writer, Mutation mutation) {
+    private static void writeMutation(ByteWriter writer, Mutation mutation) {
         switch (mutation) {
             case Mutation.Put put -> put.key().write(writer.writeU8(PUT)).writeVarintPrefixed(put.value());
             case Mutation.Delete delete -> delete.key().write(writer.writeU8(DELETE));
