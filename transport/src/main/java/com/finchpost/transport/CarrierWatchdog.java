@@ -3,8 +3,10 @@ package com.finchpost.transport;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs queued virtual threads on temporary platform threads while every carrier is pinned.
@@ -31,7 +34,10 @@ final class CarrierWatchdog {
 
     private static final int MAX_TEMPORARY_CARRIER_COUNT = 1024;
     private static final String CARRIER_CLASS_NAME = "jdk.internal.misc.CarrierThread";
-    private static final AtomicBoolean STARTED = new AtomicBoolean();
+
+    // Both guarded by the class.
+    private static final Set<Object> USERS = new HashSet<>();
+    private static @Nullable Thread watchdogThread;
 
     private final AtomicBoolean probeHasRun = new AtomicBoolean();
 
@@ -40,18 +46,31 @@ final class CarrierWatchdog {
 
     private CarrierWatchdog() {}
 
-    /** Starts the process's watchdog, a daemon thread, unless it is running. */
-    static void startOnce() {
-        if (!STARTED.getAndSet(true)) {
-            Thread.ofPlatform().name("carrier-watchdog").daemon().start(new CarrierWatchdog()::monitorScheduler);
+    /** Keeps the process's watchdog, a daemon thread, running until {@code user} is removed. */
+    static synchronized void addUser(Object user) {
+        USERS.add(user);
+        if (watchdogThread == null) {
+            watchdogThread = Thread.ofPlatform()
+                    .name("carrier-watchdog")
+                    .daemon()
+                    .start(new CarrierWatchdog()::monitorScheduler);
+        }
+    }
+
+    /** Ends the thread with the last user, so that a closed client leaves none in its host program. */
+    static synchronized void removeUser(Object user) {
+        USERS.remove(user);
+        if (USERS.isEmpty() && watchdogThread != null) {
+            watchdogThread.interrupt();
+            watchdogThread = null;
         }
     }
 
     private void monitorScheduler() {
-        while (true) {
+        while (!Thread.currentThread().isInterrupted()) {
             Thread.startVirtualThread(() -> probeHasRun.set(true));
             LockSupport.parkNanos(INTERVAL_NANOS);
-            if (!Thread.interrupted() && !probeHasRun.getAndSet(false)) {
+            if (!Thread.currentThread().isInterrupted() && !probeHasRun.getAndSet(false)) {
                 List<ForkJoinWorkerThread> carriers = listCarriers();
                 if (!carriers.isEmpty() && areBlocked(carriers) && !probeHasRun.get()) {
                     addTemporaryCarriers(carriers.getFirst().getPool());

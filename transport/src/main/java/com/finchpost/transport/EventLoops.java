@@ -30,7 +30,7 @@ public final class EventLoops implements AutoCloseable {
 
     private EventLoops(int threadCount) {
         // Every node, client and tool has event loops.
-        CarrierWatchdog.startOnce();
+        CarrierWatchdog.addUser(this);
         group = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("event-loop", true), EpollIoHandler.newFactory());
         resolver.allowCoreThreadTimeOut(true);
@@ -71,5 +71,6 @@ public final class EventLoops implements AutoCloseable {
     public void close() {
         group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
         resolver.shutdownNow();
+        CarrierWatchdog.removeUser(this);
     }
 }

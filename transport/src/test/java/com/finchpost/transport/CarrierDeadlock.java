@@ -23,20 +23,23 @@ final class CarrierDeadlock {
 
     /** The argument is the number of virtual threads that initialise the class. */
     static void main(String[] arguments) throws InterruptedException {
+        // The watchdog must restart after its last user, and continue while any remains.
+        EventLoops.create(1).close();
         try (var _ = EventLoops.create(1)) {
+            EventLoops.create(1).close();
             for (Thread thread : startBlockedThreads(Integer.parseInt(arguments[0]))) {
                 thread.join();
             }
         }
-        while (countTemporaryCarriers() > 0) {
+        while (countThreads("temporary-carrier") + countThreads("carrier-watchdog") > 0) {
             Thread.sleep(10);
         }
         IO.print(entryCount);
     }
 
-    static long countTemporaryCarriers() {
+    static long countThreads(String name) {
         return Thread.getAllStackTraces().keySet().stream()
-                .filter(thread -> thread.getName().equals("temporary-carrier"))
+                .filter(thread -> thread.getName().equals(name))
                 .count();
     }
 

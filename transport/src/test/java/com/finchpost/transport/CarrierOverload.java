@@ -14,7 +14,7 @@ final class CarrierOverload {
             long maxCount = 0;
             for (int step = 0; step < 60; step++) {
                 Thread.sleep(50);
-                maxCount = Math.max(maxCount, CarrierDeadlock.countTemporaryCarriers());
+                maxCount = Math.max(maxCount, CarrierDeadlock.countThreads("temporary-carrier"));
             }
             IO.print(maxCount);
         }

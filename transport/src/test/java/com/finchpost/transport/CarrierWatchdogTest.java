@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class CarrierWatchdogTest {
     @ParameterizedTest
     @CsvSource({"1, 1", "64, 500"})
-    void processWithEveryCarrierPinnedRecoversAndEndsItsTemporaryCarriers(int carrierCount, int loaderCount)
+    void processWithEveryCarrierPinnedRecoversAndEndsTheWatchdogThreads(int carrierCount, int loaderCount)
             throws IOException, InterruptedException {
         assertThat(runProgram(CarrierDeadlock.class, carrierCount, String.valueOf(loaderCount)))
                 .as("monitor entry count")
