@@ -119,6 +119,21 @@ Wrong guess: edits cause the expensive misses. Pages without any entry, mostly o
 - The first version declared heavy load by the rate alone. A review pointed out that a mirror with 40 Mbit/s passes that rate after a
   region's loss, when its uplink is the limit. A low uplink cap or a monthly cap now rules heavy load out.
 
+Together: release 0.3.0 and the new code ran side by side, and took turns on one core for twice 25 rounds of 1 s, at 150 edits/s.
+
+| | First 25 rounds | Next 25 rounds |
+|---|---|---|
+| Time in misses, against 100 for the transport in the same profile | 104 to 97 | 130 to 101 |
+| All time but the compiler's, likewise | 284 to 282 | 296 to 265 |
+| Lookups per CPU second against 0.3.0: minimum / median / maximum | 0.61 / 1.01 / 1.58 | 0.77 / 1.35 / 1.83 |
+
+So the gain is about a tenth, and it is not well resolved. Three invocations of `bench mirror` during these changes, on five cores of that host, gave
+0.22 to 0.27x nginx and 0.23 to 0.27x Netty at 2,900 to 5,000 lookups/s. They do not compare with earlier figures: edits outdated more entries per lookup,
+the compiler took 15% in the one that was profiled, and the only such invocation of 0.3.0 ended without a result.
+
+In these profiles, hits, collections, edits, compaction and other background work take 60 to 75 against the transport's 100. So a mirror without
+any miss would reach about 0.6x its own transport, and storage in answer form, which removes only some misses, was again not built.
+
 Calculated and not built:
 
 - **Reusing compressed blocks after a new review,** with the new one in a raw block and the oldest cut off at a block boundary: about 5% of the

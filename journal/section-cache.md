@@ -125,7 +125,7 @@ that is 90 times a mirror's share of the peak.
 
 Beyond the first 5,000 companies, a page's size falls almost as fast as its popularity, so every byte of the cache earns about the same.
 Compressing a short page to replace another is then wasted work, and it was half of such a miss. Under heavy load, a full cache now admits one in 16
-and sends the rest uncompressed. Together with level 1, the mean answer grew by 4 to 5%.
+and sends the rest uncompressed. Together with level 1, the mean answer grew by 3 to 5%.
 
 `experiments/lookup-cost/CacheSimulation.java` replays the benchmark's schedule on the real cache at 14,000 lookups/s, with estimated
 costs. The rows other than the first and the bold one are edits of `TieredCache.tryAdmitKey` or of the simulation.
