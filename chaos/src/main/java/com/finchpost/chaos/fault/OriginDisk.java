@@ -64,6 +64,10 @@ public record OriginDisk(NodeDirectory files) {
         return mapSegmentsByFirstIndex().lastKey();
     }
 
+    public long readOldestSegmentIndex() throws IOException {
+        return mapSegmentsByFirstIndex().firstKey();
+    }
+
     /** Deletes the segments whose first log index is above {@code firstIndex}. */
     public void deleteSegmentsAfter(long firstIndex) throws IOException {
         for (Path segment : mapSegmentsByFirstIndex().tailMap(firstIndex, false).values()) {

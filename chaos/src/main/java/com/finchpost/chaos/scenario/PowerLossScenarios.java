@@ -1,7 +1,5 @@
 package com.finchpost.chaos.scenario;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.chaos.fault.Breakpoint;
 import com.finchpost.chaos.fault.LinkMode;
 import com.finchpost.chaos.fault.OriginDisk;
@@ -91,6 +89,18 @@ final class PowerLossScenarios {
         run.injector.startNodes(run.injector.listOrigins());
     }
 
+    /** The power fails once every node has deleted log entries that it had applied, so that only its store has them. */
+    static void cutPowerAfterCompaction(ScenarioRun run) throws IOException, InterruptedException {
+        run.waiter.awaitWrite();
+        long writtenIndex = run.injector.getDisk(run.waiter.awaitLeader()).readNewestSegmentIndex();
+        for (String node : run.injector.listOrigins()) {
+            run.waiter.awaitStep(() -> run.injector.getDisk(node).readOldestSegmentIndex() > writtenIndex
+                    ? null
+                    : node + " retains log index " + writtenIndex);
+        }
+        cutPower(run);
+    }
+
     /** The power fails as soon as a node with an empty disk has installed a checkpoint. */
     static void cutPowerAfterCheckpoint(ScenarioRun run) throws IOException, InterruptedException {
         List<String> receiver = run.selectOrigins(1, false);
@@ -110,7 +120,11 @@ final class PowerLossScenarios {
         List<String> followers;
         // Without writes, the stalled fsync is that of a seal, and rarely that of a full segment.
         try (var _ = run.workload.getWriters().pauseAllWriters()) {
+            // All followers must stall on the same entry. One with a shorter log would append to its segment later.
+            Breakpoint proposals = run.setBreakpoint(run.waiter.awaitLeader(), Breakpoint.Location.PROPOSAL);
+            run.waiter.awaitBreakpoint(proposals);
             followers = stallMajorityFsyncs(run, false);
+            proposals.releaseThreads();
             run.sleepSeconds(2, 3);
             run.killNodes(followers);
         }
@@ -124,9 +138,16 @@ final class PowerLossScenarios {
         }
         // A new term opens a new segment. The previous leader would append to the old one, and so sync it.
         run.injector.getLinks().setMode(followers, followers, LinkMode.OPEN);
-        String successor = run.waiter.awaitLeader();
-        requireNonNull(applyBreakpointById.get(successor)).releaseThreads();
+        run.waiter.awaitCondition("a leader is elected", () -> {
+            // A winner counts as the leader only after it has applied its first entry.
+            applyBreakpointById.forEach((id, breakpoint) -> run.injector
+                    .fetchStatus(id)
+                    .filter(status -> id.equals(status.log().leaderId()))
+                    .ifPresent(_ -> breakpoint.releaseThreads()));
+            return run.cluster.findLeader().isPresent() ? null : "no node is the leader";
+        });
         run.waiter.awaitWrite();
+        String successor = run.waiter.awaitLeader();
         stopWithoutPower(run);
         run.injector.getLinks().healLinks(true);
         continueWithMajority(run, run.listOtherOrigins(List.of(successor)));

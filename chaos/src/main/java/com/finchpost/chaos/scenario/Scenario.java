@@ -49,6 +49,7 @@ public enum Scenario {
     POWER_LOSS(PowerLossScenarios::cutPower, Trait.LOOP_DISKS),
     POWER_LOSS_OVERRIDE(PowerLossScenarios::cutPowerAndOverrideGate, Trait.LOOP_DISKS),
     POWER_LOSS_AFTER_CHECKPOINT(PowerLossScenarios::cutPowerAfterCheckpoint, Trait.LOOP_DISKS),
+    POWER_LOSS_AFTER_COMPACTION(PowerLossScenarios::cutPowerAfterCompaction, Trait.LOOP_DISKS),
     POWER_LOSS_AFTER_RESTART(PowerLossScenarios::cutPowerAfterRestart, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
     POWER_LOSS_DURING_FSYNC(PowerLossScenarios::cutPowerDuringFsync, Trait.LOOP_DISKS, Trait.BREAKPOINTS),
     POWER_LOSS_DURING_DIRECTORY_FSYNC(
