@@ -145,3 +145,80 @@ itself; the rest is from parsing the next batch meanwhile. The command itself st
 
 The first version of that seal carried the proposer's manifest hash, like a timed one. A review found that a diverged follower would then
 have stopped every healthy node.
+
+## After 0.3.0: compressing once, and a shorter serial stage
+
+Twice etcd's rate needs about 115 µs of CPU per edit instead of 179, and at most 6 µs on any single thread. **These changes reduce CPU time,
+but the runs below do not show that they reach the target:** in every 32-core run the host withheld a large share of the processor time.
+
+### Each change
+
+One node and the load generator on 6 cores of a busy machine, 3M edits, one CPU profile per stage. Each change affects its own
+frames, which is how its gain is separated. In the later profiles the generator's unchanged code was up to 30% slower.
+
+| Change | Before, µs per edit | After | Paid on |
+|---|---|---|---|
+| Deltas joined from the log's fragments | 11.2 | 0.6 | Every node |
+| Log entries at zstd level 1 with a larger hash table | 12.0 | About 8, in the test below | The receiving node |
+| The commit's batch merged from sorted parts, instead of a concurrent map and a full sort | 4.0 | Under 1 | Every node |
+| One native write buffer per burst | 2.7 | 1.5 | Every node |
+| Buckets hashed directly after their edits; one object per branch, children decoded singly | 7.5 | 7.0 | Every node |
+| Serial part of the apply thread: mutations grouped by a sort, outcomes stored beside the tree | 3.3 | 2.6 | Every node |
+| Ids looked up once per entry, ahead of the apply thread | 3.2 | 2.3, plus the filter | Every node |
+
+Three nodes and the generator on the same 6 cores, 2M edits, with 1 to 23% CPU steal. Only these three runs of an alternating series finished.
+
+| | Edits/s | Nodes' CPU, µs | Disk, KB |
+|---|---|---|---|
+| After | 28,800 | 178 | 5.5 |
+| 0.3.0 | 17,700 | 305 | 7.7 |
+| After, with another benchmark on the cores | 27,600 | 183 | 6.0 |
+
+That overstates the gain on a large machine. Pages cost the same per commit at any rate, and 0.3.0 was barely fast enough to stay in a burst.
+
+A mirror's commits of 300 edits gained nothing: 184 µs per edit before and 187 after, in one `bench store` run each.
+
+### Joining zstd blocks
+
+We had rejected this because a frame's first block assumes the initial repeat offsets. zstd's multithreaded mode has the same problem, and
+solves it: every job but the first starts without them. With no overlap, and one byte as the first job, the second job is a fragment that can
+follow any other. So no payload format changes. A 0.3.0 mirror applied 250 MB of such deltas without a repair.
+
+| Compression of one shard's mutations | µs per edit | Bytes per edit |
+|---|---|---|
+| A whole version, level 3, as outside a burst | 8.6 to 10.4 | 343 |
+| One entry, level 3, as an ordinary frame | 7.9 to 8.9 | 397 |
+| One entry, level 3, as a job | 19.3 to 20.4 | 393 |
+| One entry, level 1, as a job | 8.5 to 10.2 | 425 |
+| The same with hash log 15, minimum match 6 and window log 18 (**chosen**) | 8.4 | 405 |
+
+So mirrors pay 18% more bytes above about 17,000 edits/s, over five times the design's burst, and nothing below it. We had expected a job
+to cost what a frame does. Its overhead grows with the tables, which suggests cold caches on the worker thread. With a single worker, zstd
+also spent 8 µs per edit spinning on its pool's mutex.
+
+A three-node cluster was upgraded from 0.3.0 one node at a time. 20,000 edits added 8 MB of log before, 19 MB with one old node left, and 8 MB after.
+
+### 32 cores
+
+One run each, with a profiler attached for 12 to 18 s. The last two also used glibc settings that retain freed memory.
+
+| State | Edits | CPU steal, mostly | Edits/s | Nodes' CPU, µs | Disk, KB |
+|---|---|---|---|---|---|
+| Level 3 jobs, no prefetching | 8M | 10 to 18%; under 8% at the end | 96,200; 123,800 in the last quarter | 197 | 5.5 |
+| All changes, 16 MiB memtable blocks, pre-touched heaps | 7M | 20 to 30% | 106,000 | 162 | 5.0 |
+| All changes, 16 MiB memtable blocks, LZ4 blobs | 7M | 25 to 35% | 84,800 | 177 | 6.5 |
+
+The first run corrected our belief that the apply thread had time to spare. On the followers it was never idle, and spent about 55% of its
+wall time decoding entries and looking up ids. Both were parallel, but in steps too short to wake the pool. Other threads now do both for the
+next eight committed entries. They read a store snapshot, so a Bloom filter of the latest million ids covers the versions after it, and any
+id that either does not rule out takes the exact path. In the later runs the thread waited for the log for 12 to 27% of the time.
+
+The next serial stage is the thread that copies a commit into RocksDB, at 4 to 5 µs per edit. In the second run the apply thread waited for it.
+
+| Not adopted | Why |
+|---|---|
+| LZ4 blobs (`experiments/burst-options`) | 2.5 µs per node instead of 7.2, but blob files are 42% larger, which costs about 1 µs again. 6.5 KB per edit is the disk's limit at 160,000 edits/s. Its run is inconclusive |
+| LZ4 with the existing `level=1` | 5.7 µs, hardly less than zstd. The patch sets level -1 |
+| 16 MiB memtable blocks (`experiments/burst-options`) | They avoid an `mprotect` per 64 KiB, but faulting in huge pages cost more: inserts took 2.2 µs instead of 1.8 |
+| Guava's `BloomFilter` for recent ids | 2.5 µs per edit, from a cache miss per bit. Ours keeps an id's bits in one word |
+| Storing values as references into the log's fragments | Not built. It would save an estimated 11 µs per node, but a read would decompress 120 KB, and erasing one value would rewrite its fragment |
