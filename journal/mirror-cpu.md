@@ -110,7 +110,7 @@ Wrong guess: edits cause the expensive misses. Pages without any entry, mostly o
 | Neither compressing nor caching a short page | That miss takes 240 and 194 µs, against 440 and 450 | [Yes](section-cache.md#sampled-admission) |
 | A zstd hash table of 2,048 entries; of 2,048 or 4,096 | −31, −26 µs; −13, −10 µs with fewer compressions | No: full pages grow by 5.6% and 2.4% |
 | A minimum match of 7 | −9, −2 µs | No |
-| `multiGet` instead of a seek (`experiments/lookup-cost/point-reads.patch`) | +23, +13 µs | No |
+| `multiGet` instead of a seek (`experiments/lookup-cost/point-reads.patch`, for release 0.3.0) | +23, +13 µs | No |
 | Filling the block cache in one read of 16 (the same patch) | −6, +2 µs | No |
 
 - Level 3 costs more in a busy mirror than in a loop, presumably because other work evicts its tables from the CPU's caches.
@@ -131,8 +131,8 @@ So the gain is about a tenth, and it is not well resolved. Three invocations of 
 0.22 to 0.27x nginx and 0.23 to 0.27x Netty at 2,900 to 5,000 lookups/s. They do not compare with earlier figures: edits outdated more entries per lookup,
 the compiler took 15% in the one that was profiled, and the only such invocation of 0.3.0 ended without a result.
 
-In these profiles, hits, collections, edits, compaction and other background work take 60 to 75 against the transport's 100. So a mirror without
-any miss would reach about 0.6x its own transport, and storage in answer form, which removes only some misses, was again not built.
+In these profiles, hits, collections, edits, compaction and other background work take 63 to 86 against the transport's 100. So on that host a mirror without
+any miss would reach 0.5 to 0.6x its own transport, and storage in answer form, which removes only some misses, was again not built.
 
 Calculated and not built:
 
