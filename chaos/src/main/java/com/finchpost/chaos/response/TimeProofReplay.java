@@ -19,6 +19,11 @@ public final class TimeProofReplay implements ResponseFault {
         this.sleepMillis = sleepMillis;
     }
 
+    /** Returns whether a proof has arrived since the clients last slept. */
+    public synchronized boolean hasProof() {
+        return lastProofBySleepMillis.containsKey(sleepMillis.getAsLong());
+    }
+
     @Override
     public synchronized byte[] rewriteBody(String path, byte[] body) {
         if (!path.equals("/v1/time")) {

@@ -114,6 +114,9 @@ final class MirrorScenarios {
     static void suspendClients(ScenarioRun run) throws IOException, InterruptedException {
         run.assignBehaviors(run.injector.listMirrors(), List.of(Behavior.FREEZE));
         run.sleepSeconds(3, 4);
+        for (Readers readers : run.workload.getReaders()) {
+            run.waiter.awaitStep(() -> readers.lookupAsReplayTarget() ? null : "no time proof is recorded");
+        }
         try (var _ = run.workload.suspendClients(SLEEP_DURATION)) {
             run.history.appendEvent(new Event.TimeJump(HistoryWriter.readTime(), SLEEP_DURATION.toMillis() * 1000));
             run.injector.advanceAllClocks(SLEEP_DURATION);
@@ -125,6 +128,10 @@ final class MirrorScenarios {
         }
         run.waiter.awaitLookup();
         run.sleepSeconds(8, 10);
+        for (Readers readers : run.workload.getReaders()) {
+            readers.lookupAsReplayTarget();
+            readers.lookupWithSlowClock();
+        }
     }
 
     private static boolean hasTrueClusterTime(ScenarioRun run, ClusterNode origin) {

@@ -53,7 +53,7 @@ public final class Readers {
         nameSuffix = "@" + language + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt());
     }
 
-    /** Returns the version of an answer from {@code node} alone. Like the next three methods, returns 0 on failure. */
+    /** Returns the version of an answer from {@code node} alone. Like every method that returns a version, returns 0 on failure. */
     public long lookupFromNode(NodeAddress node) throws IOException, InterruptedException {
         return lookupOnce(
                 openNewClient("confined", context.restrictNetwork(List.of(), List.of(node)), ResponseFault.NONE));
@@ -65,6 +65,18 @@ public final class Readers {
 
     public long lookupAsBrowser() throws IOException, InterruptedException {
         return lookupOnce(openBrowserClient());
+    }
+
+    /** Returns whether a time proof has been recorded that can be replayed after the next sleep. */
+    public boolean lookupAsReplayTarget() throws IOException, InterruptedException {
+        lookupOnce(openNewClient("replay-target", selectMirror(ThreadLocalRandom.current(), false), timeProofReplay));
+        return timeProofReplay.hasProof();
+    }
+
+    public void lookupWithSlowClock() throws IOException, InterruptedException {
+        RecordingClient client = openNewClient("wrong-clock", context.network(), ResponseFault.NONE);
+        client.setClockError(CLOCK_ERRORS.getFirst());
+        lookupOnce(client);
     }
 
     /** This client knows only the mirrors, keeps its state, and is offline between calls. */
