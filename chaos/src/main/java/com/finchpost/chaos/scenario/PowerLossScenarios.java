@@ -120,6 +120,8 @@ final class PowerLossScenarios {
         List<String> followers;
         // Without writes, the stalled fsync is that of a seal, and rarely that of a full segment.
         try (var _ = run.workload.getWriters().pauseAllWriters()) {
+            // The next seal closes a segment that the last write has filled.
+            run.sleepSeconds(2, 3);
             // All followers must stall on the same entry. One with a shorter log would append to its segment later.
             Breakpoint proposals = run.setBreakpoint(run.waiter.awaitLeader(), Breakpoint.Location.PROPOSAL);
             run.waiter.awaitBreakpoint(proposals);
