@@ -12,7 +12,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Ports for servers whose addresses must be known before they start. */
 public final class LoopbackPorts {
     // Below the ephemeral range, so that no outgoing connection takes a port before its server binds it.
-    private static final int FIRST_PORT = 10_000;
+    // Above 10080, the highest port that browsers block.
+    private static final int FIRST_PORT = 10_100;
     private static final int PORT_COUNT = 22_000;
 
     private static final AtomicInteger NEXT_INDEX =

@@ -8,10 +8,18 @@ import com.google.common.net.InetAddresses;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Checks a URL before the signed directory makes browsers, mirrors and the origin call it. */
 public final class AdvertisedUrl {
+    /** Browsers and Node.js refuse to fetch from these ports, although the origin's audits would succeed. */
+    private static final Set<Integer> BLOCKED_PORTS = Set.of(
+            1, 7, 9, 11, 13, 15, 17, 19, 20, 21, 22, 23, 25, 37, 42, 43, 53, 69, 77, 79, 87, 95, 101, 102, 103, 104,
+            109, 110, 111, 113, 115, 117, 119, 123, 135, 137, 139, 143, 161, 179, 389, 427, 465, 512, 513, 514, 515,
+            526, 530, 531, 532, 540, 548, 554, 556, 563, 587, 601, 636, 989, 990, 993, 995, 1719, 1720, 1723, 2049,
+            3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080);
+
     private AdvertisedUrl() {}
 
     /** Accepts only forms that Java and browsers parse alike, and plain HTTP only on loopback. */
@@ -23,6 +31,8 @@ public final class AdvertisedUrl {
                         && URI.create(url).getPort() <= 65_535,
                 "url '%s' must have the form https://host[:port][/path], with the host in lower-case ASCII",
                 url);
+        checkArgument(
+                !BLOCKED_PORTS.contains(URI.create(url).getPort()), "url '%s' has a port that browsers block", url);
         String host = extractHost(url);
         // Browsers read 0x7f000001 and 0177.0.0.1 as IPv4 addresses.
         checkArgument(

@@ -39,6 +39,12 @@ class AdvertisedUrlTest {
     }
 
     @Test
+    void portThatBrowsersBlockIsRefused() {
+        assertThatThrownBy(() -> AdvertisedUrl.checkSyntax("https://mirror.example:10080"))
+                .hasMessageContaining("browsers block");
+    }
+
+    @Test
     void privateAddressesAreRefused() {
         for (String host : List.of(
                 "127.0.0.1",
