@@ -72,7 +72,7 @@ class FinchpostCommandTest {
     void httpsUrlWithoutACertificateCausesAWarning(@TempDir Path directory) throws IOException {
         Path specFile = Files.writeString(directory.resolve("network.json"), """
                 {"format": 1, "network_id": "test.example", "origins": [{"id": "a", "region": "r",
-                 "url": "https://127.0.0.1:1", "server": {"listen": "127.0.0.1:1"}, "peer_address": "127.0.0.1:2"}]}
+                 "url": "https://127.0.0.1:3", "server": {"listen": "127.0.0.1:3"}, "peer_address": "127.0.0.1:2"}]}
                 """);
 
         assertThat(CommandResult.runSuccessfully(
@@ -90,7 +90,7 @@ class FinchpostCommandTest {
     void fileNameInPlaceOfTheAuthorityCertificateCreatesNoNetwork(@TempDir Path directory) throws IOException {
         Path specFile = Files.writeString(directory.resolve("network.json"), """
                 {"format": 1, "network_id": "test.example", "ca_certificate": "ca.pem", "origins": [{"id": "a", "region": "r",
-                 "url": "http://127.0.0.1:1", "server": {"listen": "127.0.0.1:1"}, "peer_address": "127.0.0.1:2"}]}
+                 "url": "http://127.0.0.1:3", "server": {"listen": "127.0.0.1:3"}, "peer_address": "127.0.0.1:2"}]}
                 """);
         Path network = directory.resolve("network");
 
