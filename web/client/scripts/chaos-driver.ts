@@ -6,6 +6,7 @@ import {
   type FetchFunction,
   FinchpostClient,
   hashPartitionKey,
+  LookupError,
   MemoryStateStore,
   Query,
   type RangeResult,
@@ -62,6 +63,11 @@ Verifier.prototype.verifyAnswer = async function (...parameters) {
 
 function sendMessage(message: object): void {
   console.log(JSON.stringify(message));
+}
+
+function formatError(error: unknown): string {
+  const failure = error instanceof LookupError ? error.failures[0] : undefined;
+  return String(error) + (failure ? `; ${failure.nodeId}: ${failure.message}` : '');
 }
 
 function createRelayedFetch(clientId: number): FetchFunction {
@@ -157,7 +163,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     void executeCall(message)
       .then(
         (result) => ({ result }),
-        (error: unknown) => ({ error: String(error) }),
+        (error: unknown) => ({ error: formatError(error) }),
       )
       .then((outcome) => {
         sendMessage({ call_id: message.call_id, ...outcome });

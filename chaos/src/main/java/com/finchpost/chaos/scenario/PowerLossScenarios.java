@@ -91,6 +91,10 @@ final class PowerLossScenarios {
 
     /** The power fails once every node has deleted log entries that it had applied, so that only its store has them. */
     static void cutPowerAfterCompaction(ScenarioRun run) throws IOException, InterruptedException {
+        // A checkpoint transfer that an earlier scenario interrupted suspends its sender's compaction for 5 minutes.
+        run.killNodes(run.injector.listOrigins());
+        run.injector.startNodes(run.injector.listOrigins());
+        run.waiter.awaitReadyOrigins();
         run.waiter.awaitWrite();
         long writtenIndex = run.injector.getDisk(run.waiter.awaitLeader()).readNewestSegmentIndex();
         for (String node : run.injector.listOrigins()) {
