@@ -187,6 +187,62 @@ runs, seeds 608 to 611, without checking their histories.
 Two mutants survived a run. `ts-shared-floor` had only 15 answers for its race, so the three mutants of concurrent floors now run for 120 s.
 `wait-for-log-fsync` was reported in one of two runs, and we do not know why the other missed it. `directory-fsync` survived three runs on two machines, so its schedule no longer exposes it; the cause is unknown.
 
+## Mutants that depended on timing
+
+| Mutant | Why it survived | Directed step |
+|---|---|---|
+| `directory-fsync` | ext4 commits a new file's name with the file's own `fdatasync`: on an image, such a file survived without any directory fsync. No power loss on ext4 needs the guard; POSIX does. Its first version also disabled a checkpoint's fsync, which is now `checkpoint-fsync` | Directory fsyncs stall, and the power loss deletes the segments created since |
+| `wait-for-log-fsync` | From reading: a segment that fills, or a store sync just before the power loss, leaves no acknowledged write to lose | The stall starts on a nearly empty segment, and ends between two store syncs |
+| `state-fsync` | The shuffle put the power loss first, and a slow machine left no time for a second one | `power-loss-after-compaction` waits until the log has lost the write |
+| `ts-shared-floor` and two others | They needed a race between random readers. Running them for 120 s only improved the odds | `overtaken-tab` |
+| `ts-time-proof`, `ts-time-nonce` | A saturated Node.js accepted only 99 and 177 answers in those runs, none for the reader that matters | `client-sleep` waits for a proof to replay, and then runs both readers itself |
+| `log-recovery` | It did not survive, but waited 3 minutes for a node that had exited | The wait ends at the exit |
+
+Listing the origin's fsyncs and repairs showed three more guards without a mutant: `checkpoint-fsync`, `term-file-repair` and `recovered-log-fsync`.
+The last needs an entry that stays in the page cache across a restart, in a segment that nothing syncs afterwards. It survived four designs:
+
+1. The previous leader won again, and appended its remaining entries to that segment.
+2. We suspected ext4's ordered data mode, and mounted with `data=writeback`. That was not the cause, but stays as the harsher setting.
+3. The followers elected one of themselves, which opens a new segment. That was reported once in two runs with a working election. Probably
+   the last write had filled the segment, so that the stalled fsync was that of an empty one.
+4. A leader kept from resigning was to commit the one entry alone. Nothing was reported, and we did not find out why.
+
+The third design with a seal before the stall was reported in both of its runs.
+
+`directory-fsync` disables the fsyncs after a term file's rename and after a truncation too. No schedule exposes those two alone.
+
+## The floor of background requests, again
+
+The earlier fixes had left two ways to raise a floor that no lookup had returned: a root comparison with a lead of over 5 s, and a directory refresh
+that the answering mirror serves from a newer version. `background-requests` failed four lookups on its first run (seed 700, both clients), after
+48 minutes of random schedules had passed. Now only a returned answer raises the floor. That seed passes, and five mutants each restore one way.
+
+## A port that browsers block
+
+In seed 805, TypeScript clients failed 27 lookups while an honest mirror was serving. It had drawn port 10080, to which `fetch` refuses to connect. The same would
+happen to a volunteer, unnoticed, because the origin audits with the Java transport. The origin now refuses such URLs, and local clusters draw higher ports. The
+port does not follow from the seed, so we did not repeat the run.
+
+## Two more failures of the check for 0.4.0
+
+Seeds 800 to 815, 817, 823 and 825 ran on 24 cores, up to nine at once beside mutants and builds. That was too many: the load average passed 300.
+
+In seed 813, a TypeScript client with one mirror gave up after 5.3 s of network errors. Half of the mirrors had been killed, and that one
+answered its probes within 0.5 s. A mirror with a late timer limits new connections, which would explain it, but the history had
+only the error's class. It now has the message too. We have neither reproduced nor fixed this.
+
+In seed 814, `power-loss-after-compaction` waited in vain for a compaction. `checkpoint-crash` had killed the receiver of that node's
+checkpoint, which suspends compaction for 5 minutes. The scenario now restarts the nodes first. It passes and still exposes its mutant, but has not run again in that order.
+
+All but the last two seeds ran the fourth design of `power-loss-after-restart`, and seed 816 was never started.
+
+## Strictness that tests had lost
+
+- The log entry fuzzer exempted compressed entries from its round trip, by decoding the same input twice. It compares values again.
+- A catch-up of 101 s had passed, because a mirror that was down is exempt from the 60 s bound. `isolated-catch-up` now applies it.
+- `--bursts` sent only refused transactions, so no burst's compressed fragments reached a mirror. It now also sends one that deletes its own records.
+- The cache test that allows 10 missing entries stays: the index is set-associative with a random hash, and every entry found is still compared.
+
 ## Earlier totals
 
 | Runs | History | Answers | Acknowledged writes | Violations |
@@ -199,3 +255,6 @@ Two mutants survived a run. `ts-shared-floor` had only 15 answers for its race, 
 | 8 at `2c0361f`, first seed 300 | 1.4 h | 169,771 | 34,307 | 1 of availability: the refused key rotation |
 | 11 for release 0.2.0, first seed 400 | 1.7 h | 406,122 | 59,359 | 13 of availability: the only honest mirror |
 | 8 with the narrower excuses, at successive commits: seeds 420, 502 and 504 to 509 | 1.3 h | | | 1 of availability: the starved TypeScript lookup |
+| 17 for release 0.3.0, two with real power losses | 3.35 h | 687,371 | 96,834 | 2 of availability: floors that background requests raised |
+| 6 after the first fix of those | 48 min | 224,648 | | None |
+| 5 before release 0.4.0, seeds 700 to 704; a sixth, seed 702, was stopped unchecked | 19 min | | | 4 of availability: `background-requests` before its fix |
