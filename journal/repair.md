@@ -178,6 +178,14 @@ Reading this code also showed that a late delta was stored only with the next ve
 When all mirrors had missed the last versions of an origin without a majority, they took 56 to 69 s to catch up. Each of 16 shards made the later
 ones wait 4 s for a source. Now only the first does, and five runs took 20 to 26 s.
 
+## A day offline at two sizes
+
+| Release | Records | Cores | Edits/s | Slowest first answer | Bytes against the changed records | Lookups' p99 |
+|---|--:|---|--:|--:|--:|--:|
+| 0.2.0 | 1,000,000 | 32, nearly idle | 300 | 3.9 s | 0.40x | 149 ms |
+| 0.3.0 | 200,000 | 8 of a busy machine | 100 | 6.4 s | 0.40x | 282 ms |
+| 0.4.0 | 200,000 | 8 of a busy machine; mirrors shed requests | 300 | 11.3 s | 0.40x | 909 ms |
+
 ## Timeouts that added up
 
 After an origin restart without a majority, every holder lacks the same deltas, and only the origin has the records. Catching up took 20 to

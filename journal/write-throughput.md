@@ -222,3 +222,12 @@ The next serial stage is the thread that copies a commit into RocksDB, at 4 to 5
 | 16 MiB memtable blocks (`experiments/burst-options`) | They avoid an `mprotect` per 64 KiB, but faulting in huge pages cost more: inserts took 2.2 µs instead of 1.8 |
 | Guava's `BloomFilter` for recent ids | 2.5 µs per edit, from a cache miss per bit. Ours keeps an id's bits in one word |
 | Storing values as references into the log's fragments | Not built. It would save an estimated 11 µs per node, but a read would decompress 120 KB, and erasing one value would rewrite its fragment |
+
+## Closing runs on 32 cores
+
+| Release | Origin, edits/s | etcd, edits/s | CPU per edit, origin / etcd, µs |
+|---|---|---|---|
+| 0.3.0, quiet host | 110,200; 114,500; 107,900 | 81,400; 78,700; 78,200 | 179 / 49 |
+| 0.4.0, slow host | 94,100 | 36,700 | 187 / 151 |
+
+The second ratio is 2.6, but the unchanged etcd took three times its usual processor time, so we do not claim it.
