@@ -12,6 +12,13 @@ that ran nothing else.
 ./finchpost bench network --json --warmup 50 --duration 20
 ```
 
+## Release 0.4.0 on a busy host
+
+Its first three runs had a p99 of 165, 291 and 461 ms, with up to 36% CPU steal; the first also overlapped the end of a fault test. We suspected the
+new probe budget, and ran one pair with the third run's seed. Release 0.3.0 gave 173 ms at about 17% steal, and 0.4.0 gave 221 ms at about 29%.
+Their mirrors answered 104 and 103 lookups per CPU-second, half the usual number. A fourth run, at 1% steal, gave 148 ms.
+So the host explains the misses, although one pair cannot exclude a small regression.
+
 ## The third series
 
 The candidate is `8c9382248d46`. Every run, in execution order. No lookup failed, and no answer was wrong.
