@@ -4,8 +4,8 @@ import { it } from 'node:test';
 import { FINCHPOST_COMMAND, runCommand } from '../../../client/test/support/test-cluster.js';
 
 const MAX_COUNTS = {
-  idle_round_trips: 2,
-  new_connection_round_trips: 4,
+  idle_round_trips: 1,
+  new_connection_round_trips: 3,
   lookups_for_20_pages: 1,
   other_page_requests: 0,
   wrong_answers: 0,

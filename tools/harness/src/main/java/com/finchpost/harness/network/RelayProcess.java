@@ -22,14 +22,15 @@ public final class RelayProcess {
 
     /**
      * Every emulated address is local. The rules still send a packet to the device first, unless it came from there.
-     * CUBIC is set on the route, because a namespace cannot always change its default.
+     * CUBIC is set on the route, because a namespace cannot always change its default. The initial window is that of
+     * packaging/bin/tune-tcp.
      */
     private static final String IP_COMMANDS = """
             link set lo up
             link set DEVICE up mtu %d txqueuelen 30000
             address add CONTROL/32 dev lo
             route add local PREFIX dev lo
-            route add PREFIX dev DEVICE table 100 src %s congctl cubic
+            route add PREFIX dev DEVICE table 100 src %s congctl cubic initcwnd 32
             rule add priority 10 from CONTROL lookup local
             rule add priority 11 to CONTROL lookup local
             rule add priority 12 iif lo to PREFIX lookup 100
@@ -39,12 +40,14 @@ public final class RelayProcess {
             .replace("CONTROL", EmulatedAddresses.CONTROL_HOST)
             .replace("PREFIX", EmulatedAddresses.PREFIX);
 
-    /** The emulated hosts share one kernel, but must not share its cached TCP metrics or its connection limits. */
     private static final List<String> KERNEL_SETTINGS = List.of(
             "net.ipv4.conf.all.accept_local=1",
             "net.ipv4.conf.all.rp_filter=0",
             "net.ipv4.conf." + DEVICE_NAME + ".rp_filter=0",
-            "net.ipv4.tcp_no_metrics_save=1");
+            // The emulated hosts share one kernel, but must not share its cached TCP metrics.
+            "net.ipv4.tcp_no_metrics_save=1",
+            // As in packaging/sysctl/60-finchpost.conf.
+            "net.ipv4.tcp_slow_start_after_idle=0");
 
     private RelayProcess() {}
 
