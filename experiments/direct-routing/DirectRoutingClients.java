@@ -67,7 +67,7 @@ final class DirectRoutingClients implements SimulatedClient.Factory {
     @Override
     public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
         HttpTransport transport = fleet.network.createTransport(
-                fleet.eventLoops, fleet.getLinkDelay(clientIndex).andThen(recorder.createTrafficCounter()));
+                fleet.eventLoops, fleet.bindClientAddress(clientIndex).andThen(recorder.createTrafficCounter()));
         var client = new DirectClient(transport, fleet.getClientRegion(clientIndex));
         return new SimulatedClient(client::lookupCompany, transport, () -> {
             client.executor.shutdownNow();

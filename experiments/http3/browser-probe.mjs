@@ -1,4 +1,4 @@
-// Usage: browser-probe.mjs chrome|firefox h2|h2-tuned|h3 [cpu|blocked]. Runs from the repository's root; see journal/http3.md.
+// Usage: browser-probe.mjs chrome|firefox h2|h3 [cpu|blocked]. Runs from the repository's root; see journal/http3.md.
 import { execFileSync, spawn } from 'node:child_process';
 import { createHash, X509Certificate } from 'node:crypto';
 import { once } from 'node:events';
@@ -11,7 +11,6 @@ const { launch } = createRequire(`${process.cwd()}/web/`)('puppeteer-core');
 const [browserName, variant, mode] = process.argv.slice(2);
 const PORT_COUNT = mode === 'cpu' ? 4 : 24;
 const directory = fs.mkdtempSync(`${tmpdir()}/http3-`);
-if (variant === 'h2-tuned') execFileSync('sysctl', ['net.ipv4.tcp_slow_start_after_idle=0']);
 const server = spawn(
   `${process.env.JAVA_HOME}/bin/java`,
   ['--enable-native-access=ALL-UNNAMED', '-Xmx512m', '-XX:+UseSerialGC', '-cp', 'tools/cli/target/lib/*',
@@ -33,9 +32,11 @@ const browser = await launch({
   executablePath: browserName === 'firefox' ? '/usr/bin/firefox-esr' : '/usr/bin/chromium',
   userDataDir: profile,
   protocolTimeout: 600_000,
-  args: browserName === 'firefox' ? [] : ['--no-sandbox', '--no-proxy-server', '--disable-gpu',
+  args: browserName === 'firefox' ? [] : ['--no-sandbox', '--no-proxy-server', '--disable-gpu', '--enable-net-benchmarking',
     `--ignore-certificate-errors-spki-list=${keyHash}`, '--origin-to-force-quic-on=10.1.0.1:1'],
-  extraPrefsFirefox: { 'network.proxy.type': 0, 'network.http.http3.disable_when_third_party_roots_found': false },
+  // Puppeteer turns speculative connections off; 20 is Firefox's default.
+  extraPrefsFirefox: { 'network.http.speculative-parallel-limit': Number(process.env.SPECULATIVE_LIMIT ?? 20),
+    'network.proxy.type': 0, 'network.http.http3.disable_when_third_party_roots_found': false },
 });
 const page = await browser.newPage();
 await page.goto(`https://10.1.0.1:${9000 + PORT_COUNT}/healthz`);
@@ -95,12 +96,18 @@ if (mode === 'cpu') {
   await measurePhase('open', 5);
   if (mode !== 'blocked') {
     await measurePhase('idle-45s', 1, 45_000);
+    if (browserName === 'chrome') {
+      // From here on there is no TCP connection beside the QUIC one, as for a user who returns later.
+      await page.evaluate('chrome.benchmarking.closeConnections()');
+      await measurePhase('reconnect', 1);
+      await measurePhase('reconnect-idle-45s', 1, 45_000);
+    }
     await setLinks({ loss_percent: 1 });
     await measurePhase('open-lossy', 50);
   }
   await setLinks({ loss_percent: 0, block_udp: true });
   await measurePhase('udp-blocked-first', 1);
-  await measurePhase('udp-blocked-later', 3);
+  for (const index of [2, 3, 4]) await measurePhase(`udp-blocked-${index}`, 1);
 }
 await browser.close();
 server.stdin.end();

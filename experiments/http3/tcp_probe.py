@@ -59,11 +59,11 @@ async def measure_variant(port: int, rto_min_ms: int, response_bytes: int) -> st
 
 
 async def main() -> None:
-    if "no-idle-restart" in sys.argv:
-        subprocess.run(["sysctl", "-q", "net.ipv4.tcp_slow_start_after_idle=0"], check=True)
-    if "initcwnd" in sys.argv:
-        route = subprocess.check_output(["ip", "route", "show", "table", "100"], text=True).split()
-        subprocess.run(["ip", "route", "change", *route, "table", "100", "initcwnd", "32"], check=True)
+    idle_restart = int("no-idle-restart" not in sys.argv)
+    subprocess.run(["sysctl", "-q", f"net.ipv4.tcp_slow_start_after_idle={idle_restart}"], check=True)
+    route = subprocess.check_output(["ip", "route", "show", "table", "100"], text=True).split()
+    route[route.index("initcwnd") + 1] = "32" if "initcwnd" in sys.argv else "10"
+    subprocess.run(["ip", "route", "change", *route, "table", "100"], check=True)
     variants = [(rto_min_ms, size) for size in (14_700, 1_200) for rto_min_ms in (200, 50, 20)]
     results = await asyncio.gather(*(measure_variant(9000 + index, *each) for index, each in enumerate(variants)))
     print("\n".join(results))

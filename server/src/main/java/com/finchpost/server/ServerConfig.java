@@ -17,10 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param forwardedHeader the header in which a reverse proxy on loopback reports the client's address
  * @param uplinkMbps cap on the node's outgoing rate in Mbit/s; null for none
  * @param monthlyTrafficGb cap on the node's sent and received bytes per UTC month, in 10^9 bytes; null for none
- * @param http3 also serves HTTP/3, on the UDP port of {@code listen}; null for false. It saves browsers one or two
- *     round trips and most loss timeouts. It is off because it costs more CPU and memory, runs on one event loop, and
- *     stalls browsers whose UDP becomes blocked. Turn it on for a mirror with spare capacity and an open UDP port. The
- *     figures are in journal/http3.md.
+ * @param http3 also serves HTTP/3, on the UDP port of {@code listen}; null for false. It saves browsers a round trip
+ *     on a new connection, and most loss timeouts. It is off because it adds a round trip after 45 s of idling,
+ *     costs three times the CPU, and stalls browsers whose UDP becomes blocked. Turn it on for a mirror with
+ *     spare capacity whose clients have lossy links. The figures are in journal/http3.md.
  */
 public record ServerConfig(
         String listen,

@@ -10,6 +10,9 @@ import com.finchpost.transport.LoopbackPorts;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DatagramPacket;
 import io.netty.handler.codec.quic.QuicStreamResetException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +57,7 @@ class Http3Test extends ServerFixture {
     }
 
     @Test
-    void completesLargeExchangeAndThenRetiresConnection() throws IOException {
+    void completesLargeExchangeAndRetiresConnectionNearItsMemoryShare() throws IOException {
         HttpServer server = startServer(createHttp3Config());
         Http3TestClient client = connect(server, "127.0.0.1");
         byte[] body = new byte[2 << 20];
@@ -61,10 +65,44 @@ class Http3Test extends ServerFixture {
 
         assertThat(client.startRequest("POST", "/echo", 0).endRequest(body).awaitBody())
                 .isEqualTo(body);
-        assertThat(client.connectionHandler.isGoAwayReceived()).isTrue();
+        assertThat(client.connectionHandler.isGoAwayReceived()).isFalse();
         assertThat(server.getTrafficMeter().getSentBytes()).isGreaterThan(body.length);
         assertThat(server.getTrafficMeter().getReceivedBytes()).isGreaterThan(body.length);
+
+        awaitMetric(server, ACTIVE_REQUESTS, 0);
+        // One client is retired at 67% of the limit, and disconnected at 80%.
+        server.getMemoryBudget().setLimit((long) (server.getMetrics().getTotal(MEMORY) / 0.73));
+        assertThat(client.sendGet("/hello").awaitText()).isEqualTo("hello");
+        await().atMost(TIMEOUT).until(client.connectionHandler::isGoAwayReceived);
         awaitMetric(server, CONNECTIONS, 0);
+    }
+
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void chargesDataBehindGapAsSmallestFragments() throws IOException {
+        HttpServer server = startServer(createHttp3Config());
+        AtomicInteger uploadPacketCount = new AtomicInteger(Integer.MIN_VALUE);
+        Http3TestClient client = connect(server, "127.0.0.1", new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+                boolean isFull = ((DatagramPacket) message).content().readableBytes() > 1000;
+                int count = uploadPacketCount.addAndGet(isFull ? 1 : 0);
+                // Only packets 2 to 4 of the upload arrive, and no retransmission.
+                if (count == 1 || count > 4) {
+                    ReferenceCountUtil.release(message);
+                    promise.trySuccess();
+                } else {
+                    context.write(message, promise);
+                }
+            }
+        });
+        Http3TestClient.Call upload = client.startRequest("POST", "/echo", 10_000);
+        awaitMetric(server, ACTIVE_REQUESTS, 1);
+        double initialBytes = server.getMetrics().getTotal(MEMORY);
+
+        uploadPacketCount.set(0);
+        upload.endRequest(new byte[10_000]);
+        await().atMost(TIMEOUT).until(() -> server.getMetrics().getTotal(MEMORY) > initialBytes + 3 * 1000 * 32);
     }
 
     @Test
@@ -106,6 +144,24 @@ class Http3Test extends ServerFixture {
 
         HttpServer tcpServer = startServer(createTlsConfig());
         assertThat(sendGet(transport, tcpServer, "/hello").join().headers()).doesNotContainKey("alt-svc");
+    }
+
+    @Test
+    void appliesCustomizerToUdpSocket() throws IOException {
+        CompletableFuture<Object> firstMessage = new CompletableFuture<>();
+        var observer = new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                firstMessage.complete(message);
+                context.fireChannelRead(message);
+            }
+        };
+        HttpServer server = startServer(
+                createHttp3Config(),
+                runtime.withServerCustomizer((channel, _) -> channel.pipeline().addLast(observer)));
+
+        assertThat(connect(server, "127.0.0.1").sendGet("/hello").awaitText()).isEqualTo("hello");
+        assertThat(firstMessage).isCompletedWithValueMatching(DatagramPacket.class::isInstance);
     }
 
     @Test
@@ -164,6 +220,7 @@ class Http3Test extends ServerFixture {
         }
 
         awaitMetric(server, CONNECTIONS, 128);
+        assertThat(server.getMetrics().getTotal(MEMORY)).isGreaterThan(128 * 1200 * 32);
         assertThat(connect(server, "127.0.0.3").sendGet("/hello").awaitText()).isEqualTo("hello");
     }
 

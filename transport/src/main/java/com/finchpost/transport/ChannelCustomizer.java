@@ -12,6 +12,8 @@ public interface ChannelCustomizer {
      * Called on the channel's event loop, before an outgoing channel connects or an accepted one reads. Handlers
      * appended with {@code addLast} see the bytes on the wire and may delay connect, read, write and close events. A
      * handler that delays reads must fire {@code channelReadComplete} after them, because that flushes the responses.
+     *
+     * <p>A server with HTTP/3 also passes its UDP socket, once, with its own address as {@code remoteAddress}.
      */
     void customize(Channel channel, InetSocketAddress remoteAddress);
 

@@ -123,6 +123,10 @@ final class Connection {
         }
     }
 
+    boolean hasMemoryHeadroom() {
+        return memory.hasHeadroom();
+    }
+
     boolean isDraining() {
         return draining;
     }

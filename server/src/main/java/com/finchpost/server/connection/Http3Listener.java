@@ -2,6 +2,7 @@ package com.finchpost.server.connection;
 
 import com.finchpost.server.admission.AdmissionController;
 import com.finchpost.server.admission.EventLoopDelay;
+import com.finchpost.server.admission.MemoryBudget;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.CloseOnException;
 import io.netty.bootstrap.Bootstrap;
@@ -22,14 +23,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,11 @@ final class Http3Listener {
 
     private static final int RECEIVE_WINDOW_BYTES = 64 * 1024;
 
+    private static final int CONNECTION_ID_BYTES = 20;
+
+    /** The flags, the connection id, the packet number and the authentication tag. */
+    private static final int MIN_PACKET_OVERHEAD_BYTES = 1 + CONNECTION_ID_BYTES + 1 + 16;
+
     /** A NAT may change a client's port. A connection that exceeds this is closed. */
     private static final int MAX_ADDRESSES_PER_CONNECTION = 4;
 
@@ -60,7 +67,7 @@ final class Http3Listener {
     private final Predicate<Connection> registerConnection;
     private final int unvalidatedSlot;
     private final ConnectionMeter unvalidatedMeter;
-    private final SequencedSet<Channel> pendingHandshakes = new LinkedHashSet<>();
+    private final SequencedMap<QuicChannel, MemoryBudget.Account> pendingHandshakes = new LinkedHashMap<>();
     private final Map<InetSocketAddress, Http3Protocol> protocolsByAddress = new HashMap<>();
 
     /** {@code registerConnection} returns false if the server is closing. */
@@ -73,7 +80,7 @@ final class Http3Listener {
         this.unvalidatedMeter = new ConnectionMeter(dispatcher, unvalidatedSlot);
     }
 
-    Bootstrap createBootstrap(EventLoopGroup group) {
+    Bootstrap createBootstrap(EventLoopGroup group, Consumer<Channel> customizeSocket) {
         ChannelHandler codec = Http3.newQuicServerCodecBuilder()
                 .sslEngineProvider(channel -> tls.createQuicEngine(channel.alloc()))
                 .initialCongestionWindowPackets(INITIAL_WINDOW_PACKETS)
@@ -82,6 +89,7 @@ final class Http3Listener {
                 .initialMaxStreamDataBidirectionalRemote(RECEIVE_WINDOW_BYTES)
                 .initialMaxStreamsBidirectional(Http3Protocol.MAX_CONCURRENT_STREAMS)
                 .activeMigration(false)
+                .localConnectionIdLength(CONNECTION_ID_BYTES)
                 .handler(new ChannelInitializer<QuicChannel>() {
                     @Override
                     protected void initChannel(QuicChannel channel) {
@@ -92,6 +100,7 @@ final class Http3Listener {
         return new Bootstrap().group(group).channel(EpollDatagramChannel.class).handler(new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
+                customizeSocket.accept(channel);
                 channel.pipeline().addLast(new DatagramMeter(), codec);
             }
         });
@@ -108,7 +117,7 @@ final class Http3Listener {
             channel.close();
             return;
         }
-        pendingHandshakes.add(channel);
+        pendingHandshakes.put(channel, admission.getConnectionMemory().openAccount(unvalidatedSlot));
         Future<?> timeout = channel.eventLoop()
                 .schedule(() -> channel.close(), dispatcher.requestTimeoutNanos, TimeUnit.NANOSECONDS);
         channel.closeFuture().addListener(ignored -> endHandshake(channel, timeout));
@@ -117,15 +126,28 @@ final class Http3Listener {
             // Only TCP connections wait for the uplink.
             channel.close();
         } else if (pendingHandshakes.size() > MAX_PENDING_HANDSHAKES) {
-            pendingHandshakes.getFirst().close();
+            pendingHandshakes.firstEntry().getKey().close();
         }
     }
 
-    private void endHandshake(Channel channel, Future<?> timeout) {
-        if (pendingHandshakes.remove(channel)) {
+    private void endHandshake(QuicChannel channel, Future<?> timeout) {
+        MemoryBudget.Account memory = pendingHandshakes.remove(channel);
+        if (memory != null) {
+            memory.close();
             timeout.cancel(false);
             admission.getConnectionQuota().release(unvalidatedSlot, 1);
         }
+    }
+
+    /** Uses the library's byte counts, because a handshake accepts datagrams from any address. */
+    private void updateHandshakeCharges() {
+        Map.copyOf(pendingHandshakes).forEach((channel, memory) -> {
+            var statistics = channel.collectStats().getNow();
+            if (statistics != null && !memory.tryResize(Http3Protocol.estimateNativeBytes(statistics.recvBytes()))) {
+                dispatcher.shedConnectionCount.increment();
+                channel.close();
+            }
+        });
     }
 
     /** Moves a connection to its client's quotas when its handshake completes, and tracks its addresses. */
@@ -198,9 +220,17 @@ final class Http3Listener {
                 return;
             }
             context.fireChannelRead(packet);
+            // The datagram may have completed a handshake, or added its address to a connection.
+            protocol = protocolsByAddress.get(sender);
             if (protocol != null) {
-                protocol.recordReceived(byteCount);
+                protocol.recordReceived(Math.max(0, byteCount - MIN_PACKET_OVERHEAD_BYTES));
             }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            context.fireChannelReadComplete();
+            updateHandshakeCharges();
         }
 
         @Override

@@ -1,6 +1,7 @@
 package com.finchpost.server.connection;
 
 import com.finchpost.transport.CloseOnException;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,11 +29,8 @@ final class Http3Protocol extends ChannelInboundHandlerAdapter implements Connec
     /** An estimate of a stream's channel and pipeline. */
     private static final int STREAM_BYTES = 2 * 1024;
 
-    /**
-     * The QUIC library does not report its buffers, so every received byte stays charged. Beyond this many, the client is
-     * told to open a new connection.
-     */
-    private static final int MAX_RECEIVED_BYTES = 240 * 1024;
+    /** A frame of 6 bytes that arrives out of order takes two allocations and a tree entry. See journal/http3.md. */
+    private static final int MAX_MEMORY_PER_FRAME_BYTE = 32;
 
     /** Closing discards unacknowledged packets, so the last response gets this long for retransmissions. */
     private static final long CLOSE_DELAY_MILLIS = 1000;
@@ -42,6 +40,10 @@ final class Http3Protocol extends ChannelInboundHandlerAdapter implements Connec
 
     final Connection connection;
     private long receivedBytes;
+
+    /** Stream data that has left the QUIC library. It stays charged once, for the HTTP/3 decoder's buffers. */
+    private long deliveredBytes;
+
     private long nextStreamId;
     private int openStreamCount;
 
@@ -87,17 +89,25 @@ final class Http3Protocol extends ChannelInboundHandlerAdapter implements Connec
                 /* disableQpackDynamicTable= */ true);
     }
 
-    void recordReceived(int byteCount) {
-        receivedBytes += byteCount;
+    /** The QUIC library does not report its buffers, so all {@code undeliveredBytes} count as the smallest fragments. */
+    static long estimateNativeBytes(long undeliveredBytes) {
+        return NATIVE_STATE_BYTES + MAX_MEMORY_PER_FRAME_BYTE * undeliveredBytes;
+    }
+
+    /** Acknowledgements count too, so the charge only grows. A client that nears its share is told to reconnect. */
+    void recordReceived(int frameBytes) {
+        receivedBytes += frameBytes;
         connection.updateMemoryCharge();
-        if (receivedBytes > MAX_RECEIVED_BYTES && !connection.isDraining()) {
+        if (!connection.hasMemoryHeadroom() && !connection.isDraining()) {
             connection.startDrain();
         }
     }
 
     @Override
     public long measureRetainedBytes() {
-        return NATIVE_STATE_BYTES + receivedBytes + (long) retainedStreamCount * STREAM_BYTES;
+        return estimateNativeBytes(Math.max(0, receivedBytes - deliveredBytes))
+                + deliveredBytes
+                + (long) retainedStreamCount * STREAM_BYTES;
     }
 
     @Override
@@ -122,6 +132,13 @@ final class Http3Protocol extends ChannelInboundHandlerAdapter implements Connec
         openStreamCount++;
         updateCloseTimer();
         Http3Stream handler = Http3Stream.attach(connection, stream);
+        stream.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object message) {
+                deliveredBytes += ((ByteBuf) message).readableBytes();
+                context.fireChannelRead(message);
+            }
+        });
         stream.closeFuture().addListener(ignored -> {
             openStreamCount--;
             retainedStreamCount -= handler.hasInputEnded() ? 1 : 0;

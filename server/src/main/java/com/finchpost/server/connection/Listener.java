@@ -89,9 +89,13 @@ public final class Listener {
         RetransmissionTimeout.lowerMinimum(listening);
         serverChannel = listening;
         if (tls != null && dispatcher.servesHttp3) {
+            var udpAddress =
+                    new InetSocketAddress(address.getAddress(), getAddress().getPort());
             datagramChannel = bindSocket(
-                    new Http3Listener(tls, dispatcher, this::registerConnection).createBootstrap(eventLoops.getGroup()),
-                    new InetSocketAddress(address.getAddress(), getAddress().getPort()),
+                    new Http3Listener(tls, dispatcher, this::registerConnection)
+                            .createBootstrap(
+                                    eventLoops.getGroup(), channel -> customizer.customize(channel, udpAddress)),
+                    udpAddress,
                     "UDP ");
         }
     }

@@ -90,7 +90,7 @@ final class Fleet implements Closeable {
         return regions.get(clientIndex % regions.size());
     }
 
-    ChannelCustomizer getLinkDelay(int clientIndex) {
+    ChannelCustomizer bindClientAddress(int clientIndex) {
         return bindClientAddress(clientIndex, regions.size());
     }
 
@@ -119,7 +119,7 @@ final class Fleet implements Closeable {
         return new VerifyingClientFactory(
                 network,
                 eventLoops,
-                this::getLinkDelay,
+                this::bindClientAddress,
                 (builder, clientIndex) ->
                         builder.region(settings.regionIsKnown() ? getClientRegion(clientIndex) : null));
     }

@@ -187,7 +187,7 @@ public final class HonestMirrorBenchmark {
     private ChannelCustomizer createNetworkPath(int clientIndex) {
         List<String> originHosts =
                 fleet.cluster.getOrigins().stream().map(ClusterNode::getHost).toList();
-        return fleet.getLinkDelay(clientIndex)
+        return fleet.bindClientAddress(clientIndex)
                 .andThen((channel, address) -> new PacketLoss(() -> originHosts.contains(address.getHostString()))
                         .customize(channel, address));
     }

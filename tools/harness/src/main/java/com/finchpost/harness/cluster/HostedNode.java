@@ -23,13 +23,14 @@ final class HostedNode {
     private NodeControl.@Nullable Acknowledgement acknowledged;
     private boolean hasSynced;
 
-    HostedNode(NodeDirectory files, ClusterNode.Role role, NodeRuntime sharedRuntime, ChannelCustomizer linkDelay)
+    HostedNode(
+            NodeDirectory files, ClusterNode.Role role, NodeRuntime sharedRuntime, ChannelCustomizer clientCustomizer)
             throws IOException {
         this.files = files;
         InstantSource offsetClock = () -> Instant.now().plusMillis(clockOffsetMillis);
-        runtime = sharedRuntime.withClock(offsetClock.withZone(ZoneOffset.UTC)).withClientCustomizer(linkDelay);
+        runtime = sharedRuntime.withClock(offsetClock.withZone(ZoneOffset.UTC)).withClientCustomizer(clientCustomizer);
         mirror = role == ClusterNode.Role.MIRROR
-                ? new FaultyMirror(MirrorConfig.readFile(files.getMirrorConfigFile()), runtime, linkDelay)
+                ? new FaultyMirror(MirrorConfig.readFile(files.getMirrorConfigFile()), runtime, clientCustomizer)
                 : null;
     }
 

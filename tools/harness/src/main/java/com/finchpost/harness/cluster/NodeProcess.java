@@ -29,11 +29,11 @@ public final class NodeProcess {
                 .toList();
         Duration pollInterval = POLL_INTERVAL.multipliedBy(Math.ceilDiv(nodes.size(), NODES_PER_POLL_INTERVAL));
         for (ClusterNode node : nodes) {
-            ChannelCustomizer linkDelay = EmulatedNetwork.isActive()
+            ChannelCustomizer clientCustomizer = EmulatedNetwork.isActive()
                     ? EmulatedAddresses.bindSource(node.getHost())
                     : linkDelayByRegion.computeIfAbsent(node.region(), topology::createLinkDelay);
             HostedNode hosted =
-                    new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, linkDelay);
+                    new HostedNode(new NodeDirectory(directory, node.id()), node.role(), runtime, clientCustomizer);
             // Starting a node loads classes and opens a store, which would pin a carrier of virtual threads.
             Thread.ofPlatform().name(node.id()).start(() -> pollControl(hosted, pollInterval));
         }

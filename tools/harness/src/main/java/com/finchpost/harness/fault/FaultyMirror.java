@@ -32,13 +32,13 @@ public final class FaultyMirror implements Closeable {
     private @Nullable Closeable faultResource;
     private long pinnedNanos;
 
-    public FaultyMirror(MirrorConfig config, NodeRuntime runtime, ChannelCustomizer linkDelay) {
+    public FaultyMirror(MirrorConfig config, NodeRuntime runtime, ChannelCustomizer clientCustomizer) {
         this.config = config;
         PacketLoss loss = new PacketLoss(() -> effectiveBehavior == Behavior.UNREACHABLE);
         this.runtime = runtime.withHandlerDecorator(
                         new FaultDecorator(() -> effectiveBehavior, () -> oldVersion, this::getNewestRoot))
                 .withServerCustomizer(loss)
-                .withClientCustomizer(loss.andThen(linkDelay));
+                .withClientCustomizer(loss.andThen(clientCustomizer));
     }
 
     /** Starts or stops the node as {@code behavior} requires at this moment. */

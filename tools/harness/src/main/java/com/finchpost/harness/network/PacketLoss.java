@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.DatagramPacket;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
@@ -12,7 +13,7 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Silences a node's connections while {@code isDropping} holds, so that its peers notice only by timeout. A connection
- * that lost bytes stays silent afterwards, because TCP never delivers a stream with a gap.
+ * that lost bytes stays silent afterwards, because TCP never delivers a stream with a gap. A UDP socket recovers.
  */
 public record PacketLoss(BooleanSupplier isDropping) implements ChannelCustomizer {
     /** Longer than any peer's timeout, so that closing a silent connection does not alert the peer. */
@@ -53,11 +54,12 @@ public record PacketLoss(BooleanSupplier isDropping) implements ChannelCustomize
         }
 
         private boolean tryDrop(Object message) {
-            silent |= isDropping.getAsBoolean();
-            if (silent) {
+            boolean isDropped = silent || isDropping.getAsBoolean();
+            if (isDropped) {
+                silent = !(message instanceof DatagramPacket);
                 ReferenceCountUtil.release(message);
             }
-            return silent;
+            return isDropped;
         }
     }
 }
