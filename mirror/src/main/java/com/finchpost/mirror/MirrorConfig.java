@@ -11,6 +11,7 @@ import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.replica.NodeCache;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.store.DiskQuota;
 import com.finchpost.transport.AddressPolicy;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param laterTrustRoots its successors when the mirror joined, so that it never follows a key that was replaced by then
  * @param mirrors the peers to contact before the mirror has a directory
  * @param diskQuotaBytes limit of everything under {@code dataDirectory}; null for none
- * @param cacheBytes memory for cached answers
- * @param diskCacheBytes disk for cached answers under heavy load; null for a share of the store's size
+ * @param cacheBytes heap for cached answers that the page file lacks or holds as differences
+ * @param diskCacheBytes limit of the page file, which also stays within the quota; null for 3 GiB
  */
 public record MirrorConfig(
         int format,
@@ -93,7 +94,7 @@ public record MirrorConfig(
         this.mirrors = mirrors == null ? List.of() : List.copyOf(mirrors);
         this.server = server;
         this.diskQuotaBytes = diskQuotaBytes;
-        this.cacheBytes = requireNonNullElse(cacheBytes, 80L * 1024 * 1024);
+        this.cacheBytes = requireNonNullElse(cacheBytes, NodeCache.DEFAULT_BUFFER_BYTES);
         this.diskCacheBytes = diskCacheBytes;
         this.caCertificate = caCertificate;
         this.allowPrivateAddresses = requireNonNullElse(allowPrivateAddresses, false);

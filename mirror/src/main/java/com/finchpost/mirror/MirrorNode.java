@@ -1,5 +1,7 @@
 package com.finchpost.mirror;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.mirror.enrolment.Enroller;
 import com.finchpost.mirror.forward.BatchSender;
 import com.finchpost.mirror.forward.Forwarder;
@@ -9,8 +11,8 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Scheduler;
 import com.finchpost.mirror.status.MirrorStatus;
 import com.finchpost.mirror.status.StatusService;
-import com.finchpost.mirror.storage.FileCacheBudget;
 import com.finchpost.mirror.storage.MirrorStore;
+import com.finchpost.mirror.storage.PageFileBudget;
 import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.mirror.sync.StoreSink;
 import com.finchpost.mirror.sync.Synchronizer;
@@ -22,11 +24,11 @@ import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.PurgeStatus;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
-import com.finchpost.replica.cache.FileCache;
-import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
@@ -35,9 +37,11 @@ import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
@@ -92,25 +96,26 @@ public final class MirrorNode implements AutoCloseable {
         resources.register(store::close);
         resources.register(replica::close);
         resources.register(store::stopSavingVersions);
-        FileCache fileCache = resources.register(FileCache.start(
-                config.resolvePath(FileCacheBudget.FILE_NAME),
-                () -> FileCacheBudget.computeBytes(
-                        replica, store.getDiskUsageBytes(), config.diskCacheBytes(), config.createDiskQuota()),
-                runtime));
-        PurgeStatus.register(server, () -> fileCache.getFileBytes() > 0 ? 0 : store.getPurgedVersion());
+        EntryCache cache =
+                resources.register(startCache(config, replica, store, runtime)).getEntries();
+        PurgeStatus.register(server, () -> Math.min(store.getPurgedVersion(), cache.getPurgedVersion()));
         var timeRouter =
                 new TimeRouter(new TimeRelay(peers, holders, replica, transport, server.getMetrics()), transport);
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
                 replica,
-                new TieredCache(config.cacheBytes(), fileCache),
+                cache,
                 timeRouter,
                 new Forwarder(holders, transport, server.getMetrics()),
                 store::getReadyShards);
-        var batchSender = new BatchSender(holders, transport, runtime.getExecutor(), server.getMetrics());
-        resources.register(ReplicaEndpoints.registerRefresh(
-                server, runtime, replica, sections, batchSender, config.cacheBytes())::close);
+        // One batch at a time, so that lookups find a free disk thread.
+        var batchSender = new BatchSender(
+                holders,
+                transport,
+                MoreExecutors.newSequentialExecutor(runtime.getDiskExecutor()),
+                server.getMetrics());
+        resources.register(ReplicaEndpoints.registerRefresh(server, runtime, replica, sections, batchSender)::close);
 
         var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), store);
         var sink = new StoreSink(replica, store, directory, ownership);
@@ -194,6 +199,17 @@ public final class MirrorNode implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static NodeCache startCache(MirrorConfig config, Replica replica, MirrorStore store, NodeRuntime runtime)
+            throws IOException {
+        // A crash of a release before the page file can have left its cache, with values that were removed since.
+        Files.deleteIfExists(config.resolvePath("section-cache"));
+        var limits = new NodeCache.Limits(
+                requireNonNullElse(config.diskCacheBytes(), NodeCache.DEFAULT_FILE_BYTES),
+                config.cacheBytes(),
+                () -> PageFileBudget.computeBytes(config.createDiskQuota(), store::getReservedBytes));
+        return NodeCache.start(Path.of(config.dataDirectory()), limits, replica, runtime.getClock());
     }
 
     private static void lockDataDirectory(MirrorConfig config, Closer resources) throws IOException {

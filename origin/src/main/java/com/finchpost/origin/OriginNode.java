@@ -28,6 +28,7 @@ import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
 import com.finchpost.server.HttpException;
@@ -54,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
 public final class OriginNode implements AutoCloseable {
-    private static final long LOOKUP_CACHE_BYTES = 64L << 20;
+    private static final long PAGE_FILE_BYTES = 1L << 30;
     private static final int AUDIT_ROUNDS_PER_INTERVAL = 30;
     private static final Duration BACKUP_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
@@ -199,7 +200,12 @@ public final class OriginNode implements AutoCloseable {
         new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
         new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
         new RecordEndpoints(state, publisher.getSignedVersions()).registerRoutes(router, runtime.getExecutor());
-        OriginPurge purge = new OriginPurge(state, config.getFiles().getBackupDirectory());
+        NodeCache cache = resources.register(NodeCache.start(
+                config.getFiles().getDataDirectory(),
+                NodeCache.Limits.ofFile(PAGE_FILE_BYTES),
+                replica,
+                runtime.getClock()));
+        OriginPurge purge = new OriginPurge(state, config.getFiles().getBackupDirectory(), cache.getEntries());
         purge.registerRoutes(server, runtime.getExecutor());
         tasks.startTask("purge", OriginPurge.INTERVAL, purge::advancePurge);
         ExportEndpoints exports = new ExportEndpoints(state);
@@ -212,7 +218,7 @@ public final class OriginNode implements AutoCloseable {
                 server,
                 runtime,
                 replica,
-                LOOKUP_CACHE_BYTES,
+                cache.getEntries(),
                 batchRoot -> CompletableFuture.completedFuture(
                         publisher.requireTimeSigner().signTime(time.requireUpperBoundMillis(), batchRoot)));
         monitor.register(server, runtime.getExecutor());

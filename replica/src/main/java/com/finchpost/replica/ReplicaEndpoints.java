@@ -6,9 +6,8 @@ import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
-import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.replica.lookup.BatchingExecutor;
-import com.finchpost.replica.lookup.HeavyLoadDetector;
 import com.finchpost.replica.lookup.LookupHandler;
 import com.finchpost.replica.lookup.RefreshSource;
 import com.finchpost.replica.lookup.Refresher;
@@ -42,12 +41,12 @@ public final class ReplicaEndpoints {
 
     /** Registers the routes of a node that holds every shard and never forwards. */
     public static void registerOrigin(
-            HttpServer server, NodeRuntime runtime, Replica replica, long cacheBytes, TimeSource timeSource) {
+            HttpServer server, NodeRuntime runtime, Replica replica, EntryCache cache, TimeSource timeSource) {
         registerMirror(
                 server,
                 runtime,
                 replica,
-                new TieredCache(cacheBytes, null),
+                cache,
                 timeSource,
                 SectionSource.NONE,
                 () -> ReadyShards.of(replica.getLatestVersion(), 1, Set.of(0)));
@@ -59,18 +58,16 @@ public final class ReplicaEndpoints {
             HttpServer server,
             NodeRuntime runtime,
             Replica replica,
-            TieredCache cache,
+            EntryCache cache,
             TimeSource timeSource,
             SectionSource forwarder,
             Supplier<ReadyShards> readyShards) {
-        server.getMemoryBudget().setLimit(MemoryBudget.computeLimit(cache.getMaxMemoryBytes()));
+        server.getMemoryBudget().setLimit(MemoryBudget.computeLimit(cache.getMaxHeapBytes()));
         Router router = server.getRouter();
-        var loadDetector = new HeavyLoadDetector(server.getConfig());
         SectionLoader sections = new SectionLoader(
                 replica,
                 forwarder,
                 cache,
-                () -> loadDetector.recordProof(System.nanoTime()),
                 new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
                 server.getMetrics());
         addQueryRoute(
@@ -115,12 +112,7 @@ public final class ReplicaEndpoints {
 
     /** Serves batches of differences, and starts to request them from {@code source}. Origin nodes do neither. */
     public static Refresher registerRefresh(
-            HttpServer server,
-            NodeRuntime runtime,
-            Replica replica,
-            SectionLoader sections,
-            RefreshSource source,
-            long cacheBytes) {
+            HttpServer server, NodeRuntime runtime, Replica replica, SectionLoader sections, RefreshSource source) {
         server.getRouter()
                 .post(
                         SectionBatch.PATH,
@@ -128,12 +120,13 @@ public final class ReplicaEndpoints {
                         SectionBatch.MAX_REQUEST_BYTES,
                         new SectionBatchHandler(
                                 replica, new SectionHandler(replica, sections), runtime.getScheduler()));
-        server.getMemoryBudget()
-                .setLimit(MemoryBudget.computeLimit(cacheBytes + Refresher.computeHeapBytes(cacheBytes)));
-        // Refreshing saves round trips but no bytes, so a mirror with a monthly cap tracks no sub-query.
-        boolean capped = server.getMonthlyTraffic().getCapBytes().isPresent();
-        return Refresher.start(
-                replica, sections, source, capped ? 0 : cacheBytes, runtime.getExecutor(), server.getMetrics());
+        Refresher refresher =
+                Refresher.start(replica, sections, source, runtime.getDiskExecutor(), server.getMetrics());
+        // Refreshing saves round trips but no bytes.
+        if (server.getMonthlyTraffic().getCapBytes().isPresent()) {
+            refresher.close();
+        }
+        return refresher;
     }
 
     private static void addQueryRoute(Router router, String path, TrafficClass trafficClass, Handler handler) {

@@ -137,7 +137,8 @@ class ReplicaTest extends OriginTestBase {
         AtomicLong nowMillis = new AtomicLong(root.header().timestampMillis() + Limits.MAX_ROOT_AGE_MILLIS - 1);
         Replica replica = createReplica(() -> Instant.ofEpochMilli(nowMillis.get()));
         TestServer server = closeAfterTest(new TestServer(directory.resolve("expiring"), runtime));
-        ReplicaEndpoints.registerOrigin(server.getHttpServer(), runtime, replica, 1 << 20, TestOrigin::signTime);
+        ReplicaEndpoints.registerOrigin(
+                server.getHttpServer(), runtime, replica, origin.getCache(), TestOrigin::signTime);
         publishLatest(replica);
         replica.activate(root);
         assertThat(server.lookUpValue(SCORE_KEY)).isEqualTo("absent@1");

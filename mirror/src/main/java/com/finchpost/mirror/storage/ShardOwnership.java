@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.finchpost.files.DiskUsage;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.replica.NodeCache;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -71,8 +72,9 @@ public final class ShardOwnership {
             bytesByShard = Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard));
             long largestShardBytes =
                     bytesByShard.values().stream().max(Long::compare).orElse(0L);
+            long reservedBytes = store.getReservedBytes() - PageFileBudget.measureFileBytes(dataDirectory);
             shardLimit = quotaPolicy.updateShardLimit(
-                    ownedShards.size(), largestShardBytes, measureOtherBytes(), store.getReservedBytes(), now);
+                    ownedShards.size(), largestShardBytes, measureOtherBytes(), reservedBytes, now);
         }
         Set<Integer> selected = assignedShards.stream()
                 .filter(shard -> shard < newShardCount)
@@ -89,11 +91,11 @@ public final class ShardOwnership {
         listed = ownEntry != null;
     }
 
-    /** Omits the cache file, which shrinks to the space that is left. */
+    /** Omits the page file, which shrinks to the space that is left. */
     private long measureOtherBytes() {
         return Stream.ofNullable(dataDirectory.toFile().list())
                 .flatMap(Stream::of)
-                .filter(name -> !name.equals(STORE_DIRECTORY_NAME) && !name.equals(FileCacheBudget.FILE_NAME))
+                .filter(name -> !name.equals(STORE_DIRECTORY_NAME) && !name.equals(NodeCache.DIRECTORY_NAME))
                 .mapToLong(name -> DiskUsage.measureBytes(dataDirectory.resolve(name)))
                 .sum();
     }

@@ -37,6 +37,7 @@ class RefreshTest extends FleetTestBase {
         for (int count = 0; count < 3; count++) {
             assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("1@1");
         }
+        await().atMost(TIMEOUT).until(() -> mirror.cache().getEntries().getWrittenBytes() > 0);
     }
 
     @Test

@@ -11,9 +11,9 @@ import com.finchpost.mirror.time.TimeRouter;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
-import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.lookup.Refresher;
 import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.replica.testing.TestOrigin;
@@ -38,7 +38,8 @@ public record TestMirror(
         HolderTable holders,
         MirrorStore store,
         TimeRouter timeRouter,
-        Refresher refresher)
+        Refresher refresher,
+        NodeCache cache)
         implements AutoCloseable {
     public static final int SHARD_COUNT = 2;
 
@@ -54,11 +55,12 @@ public record TestMirror(
         MirrorStore store =
                 new MirrorStore(replica, directory.resolve("store"), null, holders, transport, metrics, scrubPeriod);
         var timeRouter = new TimeRouter(new TimeRelay(peers, holders, replica, transport, metrics), transport);
+        NodeCache cache = NodeCache.start(directory, NodeCache.Limits.ofFile(8 << 20), replica, runtime.getClock());
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server.getHttpServer(),
                 runtime,
                 replica,
-                new TieredCache(1 << 20, null),
+                cache.getEntries(),
                 timeRouter,
                 new Forwarder(holders, transport, metrics),
                 store::getReadyShards);
@@ -76,8 +78,8 @@ public record TestMirror(
                         runtime,
                         replica,
                         sections,
-                        new BatchSender(holders, transport, runtime.getExecutor(), metrics),
-                        1 << 20));
+                        new BatchSender(holders, transport, runtime.getExecutor(), metrics)),
+                cache);
         mirror.setOwnedShards(shards);
         return mirror;
     }
@@ -112,6 +114,7 @@ public record TestMirror(
     public void close() {
         refresher.close();
         server.close();
+        cache.close();
         store.close();
         holders.close();
         replica.close();

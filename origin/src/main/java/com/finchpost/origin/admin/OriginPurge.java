@@ -8,6 +8,7 @@ import com.finchpost.origin.state.LogIndexTable;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.replica.PurgeStatus;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.Request;
@@ -22,26 +23,28 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
-/** Forced erasure, and the version through which this node's store, log and checkpoints are purged. */
+/** Forced erasure, and the version through which this node's store, log, checkpoints and page file are purged. */
 public final class OriginPurge {
     public static final Duration INTERVAL = Duration.ofSeconds(1);
     static final String PATH = "/v1/admin/purge";
 
     private final ReplicatedState state;
     private final Path backupDirectory;
+    private final EntryCache cache;
     private volatile long purgedVersion;
 
     /** The reply to a request: nodes will purge through {@code version}. */
     record Requested(long version) {}
 
-    public OriginPurge(ReplicatedState state, Path backupDirectory) {
+    public OriginPurge(ReplicatedState state, Path backupDirectory, EntryCache cache) {
         this.state = state;
         this.backupDirectory = backupDirectory;
+        this.cache = cache;
     }
 
     public void registerRoutes(HttpServer server, Executor executor) {
         server.getRouter().post(PATH, TrafficClass.OPERATIONS, 2, Handler.ofBlocking(executor, this::requestPurge));
-        PurgeStatus.register(server, () -> purgedVersion);
+        PurgeStatus.register(server, () -> Math.min(purgedVersion, cache.getPurgedVersion()));
     }
 
     /** Call it once per {@link #INTERVAL}, from one thread. */

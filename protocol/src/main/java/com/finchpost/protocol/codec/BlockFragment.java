@@ -36,11 +36,10 @@ public record BlockFragment(byte[] encoded, int contentLength) {
     /** The encoding byte and two varints. */
     private static final int MAX_SECTION_HEADER_BYTES = 11;
 
-    /** With {@code fast}, a full page of reviews takes half the time and 4% more bytes. */
-    public static BlockFragment compress(byte[] content, boolean fast) {
+    public static BlockFragment compress(byte[] content) {
         return content.length < CompressedBlock.MIN_COMPRESSIBLE_BYTES
                 ? new BlockFragment(content, content.length)
-                : selectShorter(extractBlocks(CompressedBlock.compressFrame(content, fast)), content);
+                : selectShorter(extractBlocks(CompressedBlock.compressFrame(content)), content);
     }
 
     static BlockFragment selectShorter(byte[] blocks, byte[] content) {

@@ -32,7 +32,7 @@ public final class CompressedBlock {
 
     public static byte[] encode(byte[] content) {
         if (content.length >= MIN_COMPRESSIBLE_BYTES) {
-            byte[] frame = compressFrame(content, false);
+            byte[] frame = compressFrame(content);
             if (frame.length < content.length) {
                 return new ByteWriter(frame.length + 11)
                         .writeU8(ZSTD)
@@ -49,6 +49,17 @@ public final class CompressedBlock {
                 .writeU8(IDENTITY)
                 .writeVarintPrefixed(Bytes.wrap(content))
                 .toByteArray();
+    }
+
+    /** Compresses a well-formed block if it is uncompressed and that makes it smaller. */
+    public static byte[] compressIfUncompressed(byte[] block) {
+        try {
+            return block.length < MIN_COMPRESSIBLE_BYTES || block[0] != IDENTITY
+                    ? block
+                    : encode(decode(block, block.length));
+        } catch (VerificationException e) {
+            throw new IllegalArgumentException("block is malformed", e);
+        }
     }
 
     /** Returns the content of {@code block}, which must hold nothing else. */
@@ -77,8 +88,8 @@ public final class CompressedBlock {
         };
     }
 
-    static byte[] compressFrame(byte[] content, boolean fast) {
-        int level = fast || content.length < MIN_LEVEL_3_BYTES ? 1 : 3;
+    static byte[] compressFrame(byte[] content) {
+        int level = content.length < MIN_LEVEL_3_BYTES ? 1 : 3;
         // zstd shrinks the window to the content, and emits a single segment when the window covers it.
         return COMPRESSORS.useContext(
                 content.length,

@@ -20,7 +20,7 @@ class BlockFragmentTest {
     @CsvSource({"0, 1", "639, 2", "640, 1", "5000, 2", "5000, 256", "70000, 20", "300000, 1", "300000, 3"})
     void embeddedFragmentDecodesToTheConcatenation(int length, int symbolCount) throws VerificationException {
         byte[] content = createBytes(length, symbolCount);
-        BlockFragment fragment = BlockFragment.compress(content, false);
+        BlockFragment fragment = BlockFragment.compress(content);
         assertThat(fragment.encoded().length < length).isEqualTo(length >= 640 && symbolCount < 256);
 
         for (int affixLength : new int[] {0, 1, 700, 128 * 1024}) {

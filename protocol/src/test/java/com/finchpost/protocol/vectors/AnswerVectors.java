@@ -238,7 +238,7 @@ public final class AnswerVectors {
             c.cursors.put(0, Bytes.ofUtf8("review/2").appendByte(0));
             c.sectionEncoder = proof -> {
                 ByteWriter section = new ByteWriter();
-                BlockFragment.compress(Arrays.copyOfRange(proof, 8, proof.length), false)
+                BlockFragment.compress(Arrays.copyOfRange(proof, 8, proof.length))
                         .embedBetween(Arrays.copyOf(proof, 8), new byte[0])
                         .forEach(section::writeBytes);
                 return section.toByteArray();

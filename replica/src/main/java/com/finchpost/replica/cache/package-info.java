@@ -1,9 +1,12 @@
 /**
- * A bounded cache of byte strings that are derived from subtrees.
+ * A persistent cache of byte strings that are derived from subtrees. See docs/mirror.md.
  *
  * <p>An entry carries the hash of its subtree, and the reader compares that with the version being served, so nothing
- * expires or is invalidated. A {@code LogCache} is a circular log in a few large segments, with a lossy
- * {@code CacheIndex}, so the garbage collector has no entries to trace. Reads take no lock: an entry that is
- * overwritten meanwhile fails its checksum and is a miss.
+ * is invalidated. The {@code PageFile} is an append-only log of checksummed {@code PageRecord}s in memory-mapped
+ * {@code Segment}s, with a lossy {@code PageIndex} from a key to its newest record. Space is reclaimed only by deleting
+ * a whole segment. Reads take no lock, and whatever goes wrong in one is a miss.
+ *
+ * <p>{@code EntryCache} is the policy: by a {@code FrequencySketch} and a {@code WriteBudget}, it decides whether an
+ * entry is appended whole, as a {@code BlockDifference}, or not at all.
  */
 package com.finchpost.replica.cache;

@@ -43,8 +43,7 @@ final class PartitionProver {
             Function<List<TrieLeaf>, List<Bytes>> valueReader,
             TrieNode subtree,
             Query query,
-            @Nullable PartitionProof outdated,
-            Function<byte[], BlockFragment> compressor) {
+            @Nullable PartitionProof outdated) {
         PartitionProver prover = new PartitionProver();
         SubtreeProof proof = TrieProver.proveSubtree(subtree, query.ranges(), prover::createPlaceholders);
         List<ProofNode> nodes = proof.root().listNodes();
@@ -59,7 +58,7 @@ final class PartitionProver {
                 prover.reuseValues(outdated.fragment(), codec);
             }
             prover.readValues(valueReader);
-            fragment = compressor.apply(codec.encodeNodes(prover.replacePlaceholders(fragmentNodes)));
+            fragment = BlockFragment.compress(codec.encodeNodes(prover.replacePlaceholders(fragmentNodes)));
         }
         byte[] suffix =
                 codec.encodeNodes(prover.replacePlaceholders(nodes.subList(fragmentNodes.size(), nodes.size())));

@@ -2,7 +2,6 @@ package com.finchpost.replica.lookup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.protocol.codec.BlockFragment;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
@@ -15,8 +14,10 @@ import com.finchpost.protocol.proof.ProofNode;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.Replica;
 import com.finchpost.replica.cache.CacheEntry;
-import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.replica.cache.CacheKey;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.store.RebuiltPartition;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.TrieLeaf;
@@ -25,8 +26,11 @@ import com.finchpost.store.trie.TrieProver;
 import com.finchpost.store.trie.TrieSearch;
 import com.finchpost.transport.MemoryAccount;
 import com.google.common.base.Suppliers;
+import com.google.common.primitives.Ints;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -46,96 +50,131 @@ final class SectionCache {
     private static final int PARTITION_PROOF = 1;
     private static final int OUTLINE = 2;
 
-    /** Under heavy load, a fragment of up to this size is compressed and cached only if the cache admits its key. */
-    private static final int MAX_SHORT_FRAGMENT_BYTES = 12 * 1024;
+    /** A section of more ranges is not refreshed ahead. */
+    private static final int MAX_LISTED_RANGE_COUNT = 2;
 
     /** The copies of a value that are reachable at once while its section is encoded and compressed. */
     private static final long VALUE_COPY_COUNT = 5;
 
-    private final TieredCache entries;
-    private final BooleanSupplier heavyLoad;
+    private final EntryCache entries;
+    private final Replica replica;
+    private final LongAdder repeatedReadCount = new LongAdder();
 
-    /** Calls {@code heavyLoad} once for each partition proof that it builds. */
-    SectionCache(TieredCache entries, BooleanSupplier heavyLoad) {
+    SectionCache(EntryCache entries, Replica replica) {
         this.entries = entries;
-        this.heavyLoad = heavyLoad;
+        this.replica = replica;
     }
 
-    /** Returns a section if all of it is cached. Does not block. */
+    EntryCache getEntries() {
+        return entries;
+    }
+
+    /** Counts a read, and returns the section if all of it is in memory. Does not block. */
     @Nullable
     List<byte[]> findSection(TreeId tree, BucketQuery bucket, Hash bucketHash) {
         if (bucketHash.equals(TreeHashes.EMPTY_BUCKET)) {
             return EMPTY_SECTION;
         }
-        BucketOutline outline = usesOutline(tree, bucket) ? findOutline(bucket, bucketHash) : null;
-        if (outline == null || outline.isOversized()) {
-            CacheEntry entry = entries.findEntry(computeKey(WHOLE_SECTION, bucket.query()), bucketHash::equals);
-            return entry == null ? null : List.of(entry.body());
-        }
-        return assembleSection(outline, bucket.query());
+        entries.recordRequest();
+        CacheEntry entry = usesOutline(tree, bucket) ? entries.findEntry(computeOutlineKey(bucket), bucketHash) : null;
+        BucketOutline outline = entry == null ? BucketOutline.OVERSIZED : new BucketOutline(entry.body());
+        return outline.isOversized()
+                ? findWholeSection(computeSectionKey(tree, bucket.query()), bucketHash)
+                : assembleSection(outline, bucket.query());
     }
 
-    /** Returns the cached whole section of {@code bucket}, whatever its bucket hash. It must not be served. */
-    byte @Nullable [] findOutdatedSection(BucketQuery bucket) {
-        CacheEntry entry = entries.findEntry(computeKey(WHOLE_SECTION, bucket.query()), _ -> true);
+    /** Returns how often whole sections that have an entry, current or outdated, were read since the last call. */
+    long takeRepeatedReadCount() {
+        return repeatedReadCount.sumThenReset();
+    }
+
+    /** Returns false if {@code bucket} has no whole section, current or outdated. Does not block. */
+    boolean mayContainSection(BucketQuery bucket) {
+        return entries.mayContain(computeSectionKey(TreeId.DATA, bucket.query()));
+    }
+
+    /** Returns a whole section that {@link #findSection} cannot supply. Blocks. */
+    @Nullable
+    List<byte[]> loadSection(TreeId tree, BucketQuery bucket, Hash bucketHash) {
+        CacheEntry entry = entries.loadEntry(
+                computeSectionKey(tree, bucket.query()), bucketHash, createServedCheck(tree, bucket, bucketHash));
+        return entry == null ? null : List.of(entry.body());
+    }
+
+    /** Returns the newest whole section of {@code bucket} whose hash {@code filter} accepts. Not for serving. Blocks. */
+    byte @Nullable [] loadBaseSection(BucketQuery bucket, Predicate<Hash> filter) {
+        CacheEntry entry = entries.loadBase(computeSectionKey(TreeId.DATA, bucket.query()), filter);
         return entry == null ? null : entry.body();
     }
 
-    /** Caches a whole section that is verified against {@code bucketHash}, and returns it. */
-    List<byte[]> putSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
-        entries.putEntry(computeKey(WHOLE_SECTION, bucket.query()), new CacheEntry(bucketHash, section));
-        return List.of(section);
+    /** Makes a forwarded section that is verified against {@code bucketHash} readable at once. Does not block. */
+    void bufferSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
+        entries.bufferEntry(computeSectionKey(TreeId.DATA, bucket.query()), new CacheEntry(bucketHash, section));
+    }
+
+    /** Returns whether the file took a forwarded section that is verified against {@code bucketHash}. Blocks. */
+    boolean putSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
+        return entries.putBlock(
+                computeSectionKey(TreeId.DATA, bucket.query()),
+                new CacheEntry(bucketHash, section),
+                createServedCheck(TreeId.DATA, bucket, bucketHash));
     }
 
     /** Returns the section of a non-empty bucket, and reads from {@code snapshot} what the cache lacks. Blocks. */
     List<byte[]> readSection(StoreSnapshot snapshot, TreeId tree, BucketQuery bucket, MemoryAccount memory) {
         Query query = bucket.query();
         Hash bucketHash = snapshot.getBucketHash(tree, bucket.bucketIndex());
+        BooleanSupplier isServed = createServedCheck(tree, bucket, bucketHash);
         Supplier<TrieNode> trie = Suppliers.memoize(() -> requireNonNull(snapshot.getTrie(tree, bucket.bucketIndex())));
-        BucketOutline outline = usesOutline(tree, bucket) ? readOutline(bucket, bucketHash, trie) : null;
-        if (outline == null || outline.isOversized()) {
+        BucketOutline outline =
+                usesOutline(tree, bucket) ? readOutline(bucket, bucketHash, trie, isServed) : BucketOutline.OVERSIZED;
+        if (outline.isOversized()) {
+            List<byte[]> cached = loadSection(tree, bucket, bucketHash);
+            if (cached != null) {
+                return cached;
+            }
             ProofNode proof = TrieProver.proveRanges(
                     trie.get(), query.ranges(), leaves -> readValues(snapshot, tree, leaves, memory));
-            return putSection(bucket, bucketHash, BucketSection.encode(proof, query));
+            byte[] section = BucketSection.encode(proof, query);
+            entries.putEntry(computeSectionKey(tree, query), new CacheEntry(bucketHash, section), isServed);
+            return List.of(section);
         }
         List<byte[]> section = assembleSection(outline, query);
         if (section != null) {
             return section;
         }
         int index = outline.findPartition(getPartitionHash(query));
-        return outline.encodeSection(index, readPartitionProof(snapshot, trie, outline, index, query, memory));
+        CacheKey key = computeKey(PARTITION_PROOF, query.encode());
+        CacheEntry entry = entries.loadEntry(key, outline.getSubtreeHash(index), isServed);
+        if (entry == null) {
+            entry = readPartitionProof(snapshot, trie, outline, query, entries.loadBase(key, _ -> true), memory)
+                    .toEntry(outline.getSubtreeHash(index));
+            entries.putEntry(key, entry, isServed);
+        }
+        return outline.encodeSection(index, PartitionProof.fromEntry(entry));
     }
 
-    private PartitionProof readPartitionProof(
+    private static PartitionProof readPartitionProof(
             StoreSnapshot snapshot,
             Supplier<TrieNode> trie,
             BucketOutline outline,
-            int partitionIndex,
             Query query,
+            @Nullable CacheEntry outdatedEntry,
             MemoryAccount memory) {
-        Hash key = computeKey(PARTITION_PROOF, query);
-        CacheEntry outdated = entries.findEntry(key, _ -> true);
+        PartitionProof outdated = outdatedEntry == null ? null : PartitionProof.fromEntry(outdatedEntry);
         if (outdated != null) {
-            memory.charge(VALUE_COPY_COUNT
-                    * PartitionProof.fromEntry(outdated).fragment().contentLength());
+            memory.charge(VALUE_COPY_COUNT * outdated.fragment().contentLength());
         }
-        boolean heavy = heavyLoad.getAsBoolean();
-        int minCachedBytes = !heavy || outdated != null || entries.tryAdmitKey() ? 0 : MAX_SHORT_FRAGMENT_BYTES + 1;
-        RebuiltPartition rebuilt = outdated == null ? outline.rebuildPartition(partitionIndex, snapshot) : null;
-        PartitionProof proof = PartitionProver.provePartition(
+        Hash partitionHash = getPartitionHash(query);
+        RebuiltPartition rebuilt =
+                outdated == null ? outline.rebuildPartition(outline.findPartition(partitionHash), snapshot) : null;
+        return PartitionProver.provePartition(
                 rebuilt != null ? rebuilt::getValues : leaves -> readValues(snapshot, TreeId.DATA, leaves, memory),
                 rebuilt != null
                         ? rebuilt.subtree()
-                        : requireNonNull(TrieSearch.findPartition(trie.get(), getPartitionHash(query))),
+                        : requireNonNull(TrieSearch.findPartition(trie.get(), partitionHash)),
                 query,
-                outdated == null ? null : PartitionProof.fromEntry(outdated),
-                content -> content.length >= minCachedBytes
-                        ? BlockFragment.compress(content, heavy)
-                        : new BlockFragment(content, content.length));
-        if (proof.fragment().contentLength() >= minCachedBytes) {
-            entries.putEntry(key, proof.toEntry(outline.getSubtreeHash(partitionIndex)));
-        }
-        return proof;
+                outdated);
     }
 
     private static List<Bytes> readValues(
@@ -154,24 +193,36 @@ final class SectionCache {
         if (lastRecord != null) {
             return lastRecord;
         }
-        CacheEntry entry = entries.findEntry(computeKey(PARTITION_PROOF, query), outline.getSubtreeHash(index)::equals);
+        CacheEntry entry =
+                entries.findEntry(computeKey(PARTITION_PROOF, query.encode()), outline.getSubtreeHash(index));
         return entry == null ? null : outline.encodeSection(index, PartitionProof.fromEntry(entry));
     }
 
-    private @Nullable BucketOutline findOutline(BucketQuery bucket, Hash bucketHash) {
-        CacheEntry entry = entries.findEntry(getOutlineKey(bucket), bucketHash::equals);
-        return entry == null ? null : new BucketOutline(entry.body());
+    private @Nullable List<byte[]> findWholeSection(CacheKey key, Hash bucketHash) {
+        entries.recordRead(key);
+        CacheEntry entry = entries.findEntry(key, bucketHash);
+        if (entry != null || entries.mayContain(key)) {
+            repeatedReadCount.increment();
+        }
+        return entry == null ? null : List.of(entry.body());
     }
 
-    private BucketOutline readOutline(BucketQuery bucket, Hash bucketHash, Supplier<TrieNode> trie) {
-        BucketOutline outline = findOutline(bucket, bucketHash);
-        if (outline == null) {
-            CacheEntry outdated = entries.findEntry(getOutlineKey(bucket), _ -> true);
-            outline = OutlineBuilder.buildOutline(
-                    trie.get(), outdated == null ? BucketOutline.OVERSIZED : new BucketOutline(outdated.body()));
-            entries.putEntry(getOutlineKey(bucket), new CacheEntry(bucketHash, outline.encoded()));
+    private BucketOutline readOutline(
+            BucketQuery bucket, Hash bucketHash, Supplier<TrieNode> trie, BooleanSupplier isServed) {
+        CacheKey key = computeOutlineKey(bucket);
+        CacheEntry entry = entries.loadEntry(key, bucketHash, isServed);
+        if (entry != null) {
+            return new BucketOutline(entry.body());
         }
+        CacheEntry outdated = entries.loadBase(key, _ -> true);
+        BucketOutline outline = OutlineBuilder.buildOutline(
+                trie.get(), outdated == null ? BucketOutline.OVERSIZED : new BucketOutline(outdated.body()));
+        entries.putEntry(key, new CacheEntry(bucketHash, outline.encoded()), isServed);
         return outline;
+    }
+
+    private BooleanSupplier createServedCheck(TreeId tree, BucketQuery bucket, Hash bucketHash) {
+        return () -> replica.findBucketHash(tree, bucket.bucketIndex(), bucketHash::equals) != null;
     }
 
     private static boolean usesOutline(TreeId tree, BucketQuery bucket) {
@@ -187,18 +238,24 @@ final class SectionCache {
         return query.ranges().getFirst().partitionHash();
     }
 
-    private static Hash getOutlineKey(BucketQuery bucket) {
-        return new ByteWriter(1 + Long.BYTES)
-                .writeU8(OUTLINE)
-                .writeLong(bucket.bucketIndex())
-                .digestBytes();
+    private CacheKey computeOutlineKey(BucketQuery bucket) {
+        return computeKey(OUTLINE, Ints.toByteArray(bucket.bucketIndex()));
     }
 
-    private static Hash computeKey(int entryType, Query query) {
+    /** The key of a section that the {@link Refresher} may revalidate is listed, and its name is the sub-query. */
+    private CacheKey computeSectionKey(TreeId tree, Query query) {
         byte[] encoded = query.encode();
-        return new ByteWriter(1 + encoded.length)
+        return tree == TreeId.DATA
+                        && query.ranges().size() <= MAX_LISTED_RANGE_COUNT
+                        && encoded.length <= SectionBatch.MAX_QUERY_BYTES
+                ? entries.createListedKey(getPartitionHash(query), encoded)
+                : computeKey(WHOLE_SECTION, encoded);
+    }
+
+    private CacheKey computeKey(int entryType, byte[] subject) {
+        return entries.createKey(new ByteWriter(1 + subject.length)
                 .writeU8(entryType)
-                .writeBytes(encoded)
-                .digestBytes();
+                .writeBytes(subject)
+                .digestBytes());
     }
 }

@@ -1,11 +1,13 @@
 package com.finchpost.replica.lookup;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.BucketQuery;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.Replica;
-import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Metrics;
 import com.finchpost.store.StoreException;
@@ -13,11 +15,12 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.MemoryAccount;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,14 +33,19 @@ import org.slf4j.LoggerFactory;
 public final class SectionLoader {
     private static final Logger LOG = LoggerFactory.getLogger(SectionLoader.class);
 
+    /** Forwarded sections beyond this are not written, so that a slow disk cannot fill the heap. */
+    private static final int MAX_PENDING_WRITE_BYTES = 2 << 20;
+
     private final Replica replica;
     private final SectionSource forwarder;
     private final Executor diskExecutor;
     private final SectionCache cache;
     private final LoadQuota loadQuota = new LoadQuota();
+    private final Semaphore writePermits = new Semaphore(MAX_PENDING_WRITE_BYTES);
 
     // Separate, because a peer's request that joined a forwarded load could wait for itself.
     private final Map<LoadKey, CompletableFuture<List<byte[]>>> storeLoads = new ConcurrentHashMap<>();
+    private final Map<LoadKey, CompletableFuture<List<byte[]>>> fileLoads = new ConcurrentHashMap<>();
     private final Map<LoadKey, CompletableFuture<List<byte[]>>> forwardedLoads = new ConcurrentHashMap<>();
 
     private final LongAdder hitCount;
@@ -45,29 +53,24 @@ public final class SectionLoader {
     private final LongAdder storeCount;
     private final LongAdder forwardedCount;
 
-    private volatile @Nullable Refresher refresher;
-
     private record LoadKey(Query subQuery, Hash bucketHash) {}
 
     public SectionLoader(
-            Replica replica,
-            SectionSource forwarder,
-            TieredCache entries,
-            BooleanSupplier heavyLoad,
-            Executor diskExecutor,
-            Metrics metrics) {
+            Replica replica, SectionSource forwarder, EntryCache entries, Executor diskExecutor, Metrics metrics) {
         this.replica = replica;
         this.forwarder = forwarder;
         this.diskExecutor = diskExecutor;
-        cache = new SectionCache(entries, heavyLoad);
+        cache = new SectionCache(entries, replica);
         hitCount = createCounter(metrics, "cache");
         coalescedCount = createCounter(metrics, "coalesced");
         storeCount = createCounter(metrics, "store");
         forwardedCount = createCounter(metrics, "forwarded");
-        metrics.registerGauge("finchpost_section_cache_bytes", "Estimated memory of the section cache.", () ->
-                (double) entries.getMemoryBytes());
-        metrics.registerGauge("finchpost_section_cache_file_bytes", "Size of the section cache's file.", () ->
-                (double) entries.getFileBytes());
+        metrics.registerGauge("finchpost_section_cache_bytes", "Estimated size of the cache's heap buffer.", () ->
+                (double) entries.getBufferBytes());
+        metrics.registerGauge(
+                "finchpost_section_cache_file_bytes", "Size of the page file.", () -> (double) entries.getFileBytes());
+        metrics.registerCounter("finchpost_section_cache_written_bytes_total", "Bytes appended to the page file.", () ->
+                (double) entries.getWrittenBytes());
     }
 
     /** Returns the quota under which handlers call {@link #loadSection}. */
@@ -79,20 +82,10 @@ public final class SectionLoader {
         return cache;
     }
 
-    void setRefresher(Refresher refresher) {
-        this.refresher = refresher;
-    }
-
     /** Returns a copy of a cached section, which it charges to {@code memory}. */
     @Nullable
     List<byte[]> findCachedSection(TreeId tree, BucketQuery bucket, Hash bucketHash, MemoryAccount memory) {
         List<byte[]> section = cache.findSection(tree, bucket, bucketHash);
-        Refresher current = refresher;
-        if (current != null && tree == TreeId.DATA) {
-            current.recordRead(bucket);
-            byte[] staged = section == null ? current.findStagedSection(bucket, bucketHash) : null;
-            section = staged == null ? section : List.of(staged);
-        }
         if (section == null) {
             return null;
         }
@@ -116,8 +109,7 @@ public final class SectionLoader {
             if (forwardListener == null || tree != TreeId.DATA) {
                 return CompletableFuture.failedFuture(createNotHeldException());
             }
-            forwardListener.run();
-            return forwardSection(bucket, bucketHash, memory);
+            return loadRemoteSection(bucket, bucketHash, forwardListener, memory);
         };
         try (StoreSnapshot snapshot = replica.acquireSnapshot(tree, bucket.bucketIndex(), bucketHash)) {
             if (snapshot == null) {
@@ -126,31 +118,69 @@ public final class SectionLoader {
         }
         return loadOnce(storeLoads, bucket, bucketHash, memory, () -> {
                     storeCount.increment();
-                    long queuedNanos = System.nanoTime();
-                    return CompletableFuture.supplyAsync(
-                            () -> {
-                                loadQuota.recordReadStart(queuedNanos);
-                                return readSection(tree, bucket, bucketHash, memory);
-                            },
-                            diskExecutor);
+                    return readFromDisk(() -> readSection(tree, bucket, bucketHash, memory));
                 })
                 .exceptionallyCompose(error ->
                         MemoryAccount.isRefusal(error) ? CompletableFuture.failedFuture(error) : fallback.get());
     }
 
-    private CompletableFuture<List<byte[]>> forwardSection(BucketQuery bucket, Hash bucketHash, MemoryAccount memory) {
-        return loadOnce(forwardedLoads, bucket, bucketHash, memory, () -> {
-            forwardedCount.increment();
-            return forwarder
-                    .fetchSection(bucket, bucketHash, cache.findOutdatedSection(bucket), memory)
-                    .thenApply(section -> {
-                        Refresher current = refresher;
-                        if (current != null) {
-                            current.recordForwardedSection(bucket, bucketHash);
-                        }
-                        return cache.putSection(bucket, bucketHash, section);
-                    });
+    /** Loads the section of a bucket that the store lacks: from the page file, else from another node. */
+    private CompletableFuture<List<byte[]>> loadRemoteSection(
+            BucketQuery bucket, Hash bucketHash, Runnable forwardListener, MemoryAccount memory) {
+        boolean hasEntry = cache.mayContainSection(bucket);
+        CompletableFuture<List<byte[]>> cached = hasEntry
+                ? loadOnce(
+                        fileLoads,
+                        bucket,
+                        bucketHash,
+                        memory,
+                        () -> readFromDisk(() ->
+                                requireNonNullElse(cache.loadSection(TreeId.DATA, bucket, bucketHash), List.of())))
+                : CompletableFuture.completedFuture(List.of());
+        return cached.thenCompose(section -> {
+            if (!section.isEmpty()) {
+                hitCount.increment();
+                return cached;
+            }
+            forwardListener.run();
+            return loadOnce(
+                    forwardedLoads,
+                    bucket,
+                    bucketHash,
+                    memory,
+                    () -> forwardSection(bucket, bucketHash, hasEntry, memory));
         });
+    }
+
+    private CompletableFuture<List<byte[]>> forwardSection(
+            BucketQuery bucket, Hash bucketHash, boolean hasEntry, MemoryAccount memory) {
+        forwardedCount.increment();
+        CompletableFuture<Optional<byte[]>> base = hasEntry
+                ? readFromDisk(() -> Optional.ofNullable(cache.loadBaseSection(bucket, _ -> true)))
+                : CompletableFuture.completedFuture(Optional.empty());
+        return base.thenCompose(outdated -> forwarder.fetchSection(bucket, bucketHash, outdated.orElse(null), memory))
+                .thenApply(section -> {
+                    cacheSection(bucket, bucketHash, section);
+                    return List.of(section);
+                });
+    }
+
+    private void cacheSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
+        cache.bufferSection(bucket, bucketHash, section);
+        if (writePermits.tryAcquire(section.length)) {
+            var _ = CompletableFuture.supplyAsync(() -> cache.putSection(bucket, bucketHash, section), diskExecutor)
+                    .whenComplete((_, _) -> writePermits.release(section.length));
+        }
+    }
+
+    private <T> CompletableFuture<T> readFromDisk(Supplier<T> reader) {
+        long queuedNanos = System.nanoTime();
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    loadQuota.recordReadStart(queuedNanos);
+                    return reader.get();
+                },
+                diskExecutor);
     }
 
     /** Runs {@code loader}, unless the same load is already in {@code pendingLoads}. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.codec.BlockFragment;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
@@ -16,8 +15,6 @@ import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.replica.cache.CacheEntry;
-import com.finchpost.replica.cache.TieredCache;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.store.StoreSnapshot;
@@ -26,6 +23,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +32,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SectionCacheTest extends OriginTestBase {
     private static final int SORT_KEY_COUNT = 6;
 
-    private SectionCache cache = new SectionCache(new TieredCache(32 << 20, null), random::nextBoolean);
+    private SectionCache cache;
+
+    @BeforeEach
+    void createCache() {
+        cache = new SectionCache(origin.getCache(), origin.getReplica());
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 12, 3 * OutlineBuilder.MAX_PARTITIONS})
@@ -102,33 +105,6 @@ class SectionCacheTest extends OriginTestBase {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void fullCacheSkipsShortProofsOnlyUnderHeavyLoad(boolean heavyLoad) throws VerificationException {
-        TieredCache entries = new TieredCache(1 << 20, null);
-        cache = new SectionCache(entries, () -> heavyLoad);
-        IntStream.range(0, 200)
-                .forEach(index -> entries.putEntry(
-                        Hash.digest(new byte[index]), new CacheEntry(createPartition(0), new byte[10_000])));
-        origin.sealVersion(List.of(createPut(0, 1, "short ".repeat(500)), createPut(1, 1, "long ".repeat(5000))));
-
-        int skippedCount = 0;
-        for (int limit = 1; limit <= 20; limit++) {
-            Query longQuery = Query.of(KeyRange.ofPrefix(createPartition(1), "", limit));
-            assertThat(List.of(verifySection(longQuery), verifySection(longQuery)))
-                    .containsExactly(false, true);
-            Query shortQuery = Query.of(KeyRange.ofPrefix(createPartition(0), "", limit));
-            assertThat(verifySection(shortQuery)).isFalse();
-            while (!verifySection(shortQuery)) {
-                assertThat(++skippedCount)
-                        .as("misses before all queries are admitted")
-                        .isLessThan(5000);
-            }
-        }
-
-        assertThat(skippedCount > 0).isEqualTo(heavyLoad);
-    }
-
     @Test
     void smallPartitionIsRebuiltOnlyFromTheValuesOfItsOutline() throws VerificationException {
         origin.sealVersion(List.of(
@@ -177,8 +153,7 @@ class SectionCacheTest extends OriginTestBase {
                 leaves -> valueSource.readAdjacentValues(TreeId.DATA, leaves),
                 requireNonNull(trieSource.getTrie(TreeId.DATA, 0)),
                 createFullQuery(0),
-                outdated,
-                content -> BlockFragment.compress(content, true));
+                outdated);
     }
 
     /** Checks the section of {@code query} at the latest version, and returns whether it was cached. */

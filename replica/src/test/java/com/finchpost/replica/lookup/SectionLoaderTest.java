@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.BucketQuery;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.replica.cache.TieredCache;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.server.HttpException;
@@ -35,8 +35,7 @@ class SectionLoaderTest extends OriginTestBase {
         loader = new SectionLoader(
                 origin.getReplica(),
                 forwarder,
-                new TieredCache(100_000, null),
-                () -> false,
+                new EntryCache(directory.resolve("pages"), 0, 100_000, runtime.getClock(), () -> -1),
                 Runnable::run,
                 new Metrics());
     }

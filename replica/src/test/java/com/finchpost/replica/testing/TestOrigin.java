@@ -11,8 +11,10 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
+import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.Durability;
 import com.finchpost.store.MerkleStore;
@@ -35,13 +37,16 @@ public final class TestOrigin implements AutoCloseable {
     private final Replica replica;
     private final MerkleStore store;
     private final TestServer server;
+    private final NodeCache cache;
     private long version;
 
     public TestOrigin(Path directory, NodeRuntime runtime) throws IOException {
         replica = new Replica(List.of(NETWORK.trustRoot()), runtime.getClock());
         server = new TestServer(directory, runtime);
         store = MerkleStore.open(directory.resolve("store"), StoreOptions.forMirror(BUCKET_BITS));
-        ReplicaEndpoints.registerOrigin(server.getHttpServer(), runtime, replica, 1 << 20, TestOrigin::signTime);
+        cache = NodeCache.start(directory, NodeCache.Limits.ofFile(32 << 20), replica, runtime.getClock());
+        ReplicaEndpoints.registerOrigin(
+                server.getHttpServer(), runtime, replica, cache.getEntries(), TestOrigin::signTime);
     }
 
     public static CompletableFuture<TimeProof> signTime(Hash batchRoot) {
@@ -75,6 +80,10 @@ public final class TestOrigin implements AutoCloseable {
 
     public Replica getReplica() {
         return replica;
+    }
+
+    public EntryCache getCache() {
+        return cache.getEntries();
     }
 
     public MerkleStore getStore() {
@@ -115,6 +124,7 @@ public final class TestOrigin implements AutoCloseable {
     @Override
     public void close() {
         server.close();
+        cache.close();
         replica.close();
         store.close();
     }

@@ -153,11 +153,18 @@ class OperatorCommandsTest {
         String text = Base64.getEncoder().encodeToString(randomBytes);
         awaitSpread(runCommand("review add shop.example --id 01 --value " + text + ADMIN));
         assertThat(lookupOnMirror()).contains(text);
+        // The page file holds only a short page uncompressed.
+        String excerpt = text.substring(100, 124);
+        awaitSpread(runCommand("review add short.example --id 01 --value " + excerpt + ADMIN));
+        assertThat(runCommand("lookup --config @mirror-only.json --json short.example"))
+                .contains(excerpt);
+        runCommand("review takedown short.example 01" + ADMIN);
         long takedownVersion = parseVersion(runCommand("review takedown shop.example 01" + ADMIN));
         assertThat(listFilesContaining(text))
                 .map(File::toString)
                 .anyMatch(file -> file.contains("/ratis/"))
-                .anyMatch(file -> file.contains("/mirror/"));
+                .anyMatch(file -> file.matches(".*/mirror/.*store/.*"))
+                .anyMatch(file -> file.matches(".*/mirror/.*pages/.*"));
         assertThat(executeCommand("review spread --purged " + takedownVersion + ADMIN)
                         .exitCode())
                 .isOne();

@@ -47,7 +47,10 @@ public final class ClusterCreator {
     private static final int SHARD_COUNT = TreeLayout.DEFAULT_SHARD_COUNT;
     private static final int SEED_PEER_COUNT = 24;
     private static final double DEFAULT_WEIGHT = 40;
-    private static final long SHARED_PROCESS_CACHE_BYTES = 4L << 20;
+    private static final long SHARED_PROCESS_CACHE_BYTES = 1L << 20;
+
+    /** The index and read counts of a page file take a hundredth of its size from the heap. */
+    private static final long SHARED_PROCESS_PAGE_FILE_BYTES = 64L << 20;
 
     private final Path directory;
     private final ClusterSpec spec;
@@ -182,7 +185,7 @@ public final class ClusterCreator {
                 .caCertificate(client.caCertificate())
                 .allowPrivateAddresses(true);
         if (spec.mirrorsPerProcess > 1) {
-            config.cacheBytes(SHARED_PROCESS_CACHE_BYTES);
+            config.cacheBytes(SHARED_PROCESS_CACHE_BYTES).diskCacheBytes(SHARED_PROCESS_PAGE_FILE_BYTES);
         }
         spec.mirrorCustomizer.accept(config);
         try {

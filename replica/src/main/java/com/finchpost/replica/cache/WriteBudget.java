@@ -1,0 +1,54 @@
+package com.finchpost.replica.cache;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * A token bucket that limits the wear of the disk: 14 GB a day, and 7 GB more for a small mirror's peak traffic. It
+ * starts with enough to fill the file once. Thread-safe.
+ */
+final class WriteBudget {
+    static final long BYTES_PER_SECOND = 160_000;
+    static final long BYTES_PER_REQUEST = 256;
+
+    /** The balance that each priority leaves to the higher ones. */
+    static final long RESERVE_BYTES = 4L << 20;
+
+    /** From the highest to the lowest gain per written byte. */
+    enum Priority {
+        /** Keeps a stored section of another node current. */
+        UPDATE,
+        /** Saves a request to another node. */
+        REMOTE,
+        /** Saves a store read. */
+        LOCAL
+    }
+
+    private final long maxBalance;
+    private final AtomicLong balance;
+    private final LongAdder requestCount = new LongAdder();
+
+    WriteBudget(long fileBytes) {
+        maxBalance = Math.max(fileBytes, Priority.values().length * RESERVE_BYTES);
+        balance = new AtomicLong(maxBalance);
+    }
+
+    void recordRequest() {
+        requestCount.increment();
+    }
+
+    void endSecond() {
+        long earnedBytes = BYTES_PER_SECOND + BYTES_PER_REQUEST * requestCount.sumThenReset();
+        balance.updateAndGet(bytes -> bytes + Math.min(earnedBytes, maxBalance - bytes));
+    }
+
+    boolean tryAcquire(int byteCount, Priority priority) {
+        long minBalance = byteCount
+                + switch (priority) {
+                    case UPDATE -> 0L;
+                    case REMOTE -> RESERVE_BYTES;
+                    case LOCAL -> 2 * RESERVE_BYTES;
+                };
+        return balance.getAndUpdate(bytes -> bytes >= minBalance ? bytes - byteCount : bytes) >= minBalance;
+    }
+}

@@ -1,0 +1,184 @@
+package com.finchpost.replica.cache;
+
+import static java.util.concurrent.TimeUnit.HOURS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.files.DiskUsage;
+import com.finchpost.protocol.codec.CompressedBlock;
+import com.finchpost.replica.cache.WriteBudget.Priority;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EntryCacheTest extends CacheTestBase {
+    @Test
+    void entrySurvivesARestartAndNeedsItsNameAndHash() throws IOException {
+        putEntries(0, 100);
+        reopenCache(0);
+
+        assertThat(countEntries(0, 100)).isEqualTo(100);
+        assertThat(cache.findEntry(createKey(1), createHash(1))).isNotNull();
+        assertThat(cache.findEntry(createKey(1), createHash(2))).isNull();
+        var collidingKey = new CacheKey(createKey(1).id(), createKey(2).name());
+        assertThat(cache.findEntry(collidingKey, createHash(1))).isNull();
+        assertThat(cache.loadEntry(collidingKey, createHash(1), SERVED)).isNull();
+    }
+
+    @Test
+    void editsAreWrittenAsDifferencesAndRecentStatesStayReadable() throws IOException {
+        byte[] content = createContent(0);
+        List<byte[]> blocks = new ArrayList<>();
+        for (int version = 0; version < 100; version++) {
+            content[version * 97]++;
+            blocks.add(CompressedBlock.encode(content));
+            assertThat(cache.putBlock(createKey(0), new CacheEntry(createHash(version), blocks.getLast()), SERVED))
+                    .isTrue();
+            if (version == 50) {
+                reopenCache(0);
+            }
+            for (int recent = Math.max(0, version - 3); recent <= version; recent++) {
+                assertThat(cache.loadEntry(createKey(0), createHash(recent), SERVED)
+                                .body())
+                        .isEqualTo(blocks.get(recent));
+            }
+        }
+
+        assertThat(cache.getWrittenBytes()).as("49 edits").isLessThan(4 * CONTENT_BYTES);
+    }
+
+    @Test
+    void rebuiltOrUnwrittenEntryIsServedFromTheBuffer() throws IOException {
+        reopenCache(1 << 20);
+        putEntries(0, 1);
+        cache.putBlock(
+                createKey(0), new CacheEntry(createHash(1), createEntry(0).body()), SERVED);
+        assertThat(cache.findEntry(createKey(0), createHash(1))).isNull();
+        assertThat(cache.loadEntry(createKey(0), createHash(1), SERVED)).isNotNull();
+        assertThat(cache.findEntry(createKey(0), createHash(1))).isNotNull();
+
+        cache.endSecond(0, 0);
+        putEntries(2, 3);
+
+        assertThat(listFiles()).isEmpty();
+        assertThat(cache.findEntry(createKey(2), createHash(2))).isNotNull();
+        assertThat(cache.findEntry(createKey(2), createHash(3))).isNull();
+    }
+
+    @Test
+    void fullFileAdmitsOnlyRepeatedlyReadKeysAndKeepsThoseThatAreRead() {
+        putEntries(0, 400);
+        assertThat(countEntries(0, 150)).isEqualTo(150);
+        assertThat(countEntries(250, 400)).isLessThan(10);
+
+        for (int index = 400; index < 700; index++) {
+            for (int count = 0; count < 2 * EntryCache.MIN_ADMITTED_READ_COUNT; count++) {
+                cache.recordRead(createKey(index));
+            }
+            assertThat(cache.loadEntry(createKey(20), createHash(20), SERVED)).isNotNull();
+            assertThat(cache.putBlock(createKey(index), createEntry(index), SERVED))
+                    .isTrue();
+        }
+
+        assertThat(countEntries(0, 400)).isOne();
+        assertThat(DiskUsage.measureBytes(directory))
+                .isEqualTo(cache.getFileBytes())
+                .isLessThanOrEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void lowerCapacityDeletesTheOldestEntries() {
+        putEntries(0, 150);
+        cache.endSecond(FILE_BYTES / 2, 0);
+
+        assertThat(DiskUsage.measureBytes(directory)).isLessThanOrEqualTo(FILE_BYTES / 2);
+        assertThat(countEntries(0, 30)).isZero();
+        assertThat(countEntries(100, 150)).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3, 24})
+    void listedIdsAreThoseOfOneBucket(int bucketBits) {
+        putEntries(0, 100);
+        cache.putEntry(cache.createKey(createHash(0)), createEntry(0), SERVED);
+        int bucketIndex = createHash(0).getBucketIndex(bucketBits);
+
+        assertThat(cache.listIds(bucketIndex, bucketBits).toArray())
+                .containsExactlyInAnyOrder(IntStream.range(0, 100)
+                        .filter(index -> createHash(index).getBucketIndex(bucketBits) == bucketIndex)
+                        .mapToLong(index -> createKey(index).id())
+                        .toArray());
+    }
+
+    @Test
+    void replacedValueLeavesTheDiskWithinADayWhileItsKeyIsRead() throws IOException {
+        putEntries(0, 1);
+        cache.putBlock(createKey(0), createEntry(1), SERVED);
+        assertThat(isOnDisk(0)).isTrue();
+
+        for (int hour = 1; hour <= 23; hour++) {
+            nowMillis += HOURS.toMillis(1);
+            reopenCache(0);
+            assertThat(cache.loadEntry(createKey(0), createHash(1), SERVED)).isNotNull();
+        }
+
+        assertThat(isOnDisk(0)).isFalse();
+    }
+
+    @Test
+    void clockThatIsSetBackDoesNotExtendASegmentsLifetime() throws IOException {
+        putEntries(0, 1);
+        nowMillis -= HOURS.toMillis(1);
+        reopenCache(0);
+
+        assertThat(listFiles()).isEmpty();
+    }
+
+    @Test
+    void purgedVersionRisesOnlyOnceEarlierEntriesAreErased() throws IOException {
+        putEntries(0, 1);
+        cache.endSecond(FILE_BYTES, 20);
+        reopenCache(0);
+        assertThat(cache.getPurgedVersion()).isEqualTo(10);
+        assertThat(isOnDisk(0)).isTrue();
+
+        oldestVersion = 20;
+        cache.endSecond(FILE_BYTES, 20);
+        cache.putEntry(createKey(0), createEntry(0), () -> false);
+        putEntries(1, 2);
+        cache.endSecond(FILE_BYTES, 20);
+
+        assertThat(cache.getPurgedVersion()).isEqualTo(20);
+        assertThat(isOnDisk(0)).as("entry of a load that ended after the purge").isFalse();
+        assertThat(countEntries(1, 2)).isOne();
+    }
+
+    @Test
+    void entriesOfAVoidedHistoryAreErased() throws IOException {
+        putEntries(0, 1);
+        oldestVersion = 9;
+        cache.endSecond(FILE_BYTES, 0);
+
+        assertThat(listFiles()).isEmpty();
+    }
+
+    @Test
+    void sustainedWritesAtPeakStayNear20GigabytesADayAndUpdatesComeFirst() {
+        var budget = new WriteBudget(0);
+        long writtenBytes = 0;
+        for (int second = 0; second < 8640; second++) {
+            IntStream.range(0, 300).forEach(_ -> budget.recordRequest());
+            budget.endSecond();
+            while (budget.tryAcquire(10_000, Priority.REMOTE)) {
+                writtenBytes += 10_000;
+            }
+            assertThat(budget.tryAcquire(100_000, Priority.UPDATE)).isTrue();
+            writtenBytes += 100_000;
+        }
+
+        assertThat(writtenBytes * 10 / 1e9).isBetween(19.0, 21.0);
+    }
+}
