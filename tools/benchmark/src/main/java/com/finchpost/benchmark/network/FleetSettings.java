@@ -1,6 +1,7 @@
 package com.finchpost.benchmark.network;
 
 import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.ReferenceScale;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadReport;
@@ -47,6 +48,7 @@ public record FleetSettings(
                 .emulatedNetwork()
                 .originJvmOptions(JVM_OPTIONS)
                 .mirrorJvmOptions(JVM_OPTIONS)
+                .scaleCache(dataset.recordCount())
                 .seed(dataset.seed())
                 .dataset(dataset);
     }
@@ -59,6 +61,7 @@ public record FleetSettings(
                 .putCount("mirrors", mirrorCount)
                 .putExact("mirror_coverage", mirrorCoverage)
                 .putCount("records", dataset.recordCount())
+                .putCount("page_file_bytes", ReferenceScale.computePageFileBytes(dataset.recordCount()))
                 .putCount("edits_per_second", editsPerSecond)
                 .putCount("seed", dataset.seed());
     }

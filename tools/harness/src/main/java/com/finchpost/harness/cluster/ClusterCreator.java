@@ -183,6 +183,7 @@ public final class ClusterCreator {
                         .withUplinkMbps(spec.uplinkMbps)
                         .withHttp3(spec.http3 ? true : null))
                 .caCertificate(client.caCertificate())
+                .diskCacheBytes(spec.pageFileBytes)
                 .allowPrivateAddresses(true);
         if (spec.mirrorsPerProcess > 1) {
             config.cacheBytes(SHARED_PROCESS_CACHE_BYTES).diskCacheBytes(SHARED_PROCESS_PAGE_FILE_BYTES);

@@ -47,6 +47,9 @@ public final class ClusterSpec {
     @Nullable
     Double uplinkMbps;
 
+    @Nullable
+    Long pageFileBytes;
+
     /** Opens the {@code records.jsonl} to import. */
     public interface RecordSource {
         InputStream openStream() throws IOException;
@@ -138,6 +141,12 @@ public final class ClusterSpec {
 
     public ClusterSpec uplinkMbps(@Nullable Double mirrorUplink) {
         uplinkMbps = mirrorUplink;
+        return this;
+    }
+
+    /** Sizes each mirror's page file for {@code recordCount} records, by {@link ReferenceScale}. */
+    public ClusterSpec scaleCache(long recordCount) {
+        pageFileBytes = ReferenceScale.computePageFileBytes(recordCount);
         return this;
     }
 

@@ -57,9 +57,9 @@ public enum Behavior {
     /** Does not run. Connections to it time out and are not refused. */
     OFFLINE;
 
-    /** The misbehaviours of a mirror that is online, except those that are limited to differences. */
+    /** The misbehaviours of a mirror that is online. */
     public static List<Behavior> listFaults() {
-        return List.copyOf(EnumSet.range(TAMPER, CHURN));
+        return List.copyOf(EnumSet.range(TAMPER, DELAY_DIFFERENCES));
     }
 
     @JsonCreator

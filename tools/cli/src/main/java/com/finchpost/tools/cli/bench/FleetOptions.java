@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.benchmark.network.BenchmarkResult;
 import com.finchpost.benchmark.network.FleetScale;
 import com.finchpost.benchmark.network.FleetSettings;
+import com.finchpost.harness.cluster.ReferenceScale;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.ReadTraffic;
 import java.io.IOException;
@@ -49,7 +50,10 @@ final class FleetOptions {
     @Option(names = "--clients", description = "The most simulated clients. Default: twice the rate.")
     private @Nullable Integer clientCount;
 
-    @Option(names = "--edit-rate", description = "Edits per second." + SCALED_DEFAULT)
+    @Option(
+            names = "--edit-rate",
+            description =
+                    "Edits per second. Default: by the number of processors; in bench network, by the lookups per mirror.")
     private @Nullable Integer editRate;
 
     @Option(names = "--warmup", paramLabel = "SECONDS", description = "Unmeasured time in which the load rises.")
@@ -67,7 +71,19 @@ final class FleetOptions {
     @Option(names = "--json", description = "Print one JSON object. An infinite wait is null.")
     private boolean json;
 
+    /** The default edit rate gives each mirror the reference network's reads per edit, and so its local share. */
+    FleetSettings createSettingsAtReferenceRatios() {
+        FleetSettings defaults = createSettings();
+        return createSettings(requireNonNullElse(
+                editRate,
+                ReferenceScale.computeEditsPerSecond(defaults.traffic().lookupsPerSecond(), defaults.mirrorCount())));
+    }
+
     FleetSettings createSettings() {
+        return createSettings(editRate);
+    }
+
+    private FleetSettings createSettings(@Nullable Integer editsPerSecond) {
         FleetScale scale = FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
         double lookupsPerSecond = requireNonNullElse(rate, scale.lookupsPerSecond());
         return new FleetSettings(
@@ -80,7 +96,7 @@ final class FleetOptions {
                         requireNonNullElse(recordCount, scale.recordCount())),
                 ReadTraffic.ofReference(
                         lookupsPerSecond, requireNonNullElse(clientCount, (int) Math.ceil(2 * lookupsPerSecond))),
-                requireNonNullElse(editRate, scale.editsPerSecond()),
+                requireNonNullElse(editsPerSecond, scale.editsPerSecond()),
                 warmupSeconds,
                 durationSeconds,
                 regionIsKnown);

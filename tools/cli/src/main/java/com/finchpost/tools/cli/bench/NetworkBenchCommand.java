@@ -32,6 +32,7 @@ public final class NetworkBenchCommand implements WideAreaBenchCommand {
         Set<Condition> conditions = EnumSet.allOf(Condition.class);
         conditions.removeAll(skippedConditions);
         return options.printResult(
-                new NetworkBenchmark(options.createSettings(), conditions, options::printProgress).run(!skipPeers));
+                new NetworkBenchmark(options.createSettingsAtReferenceRatios(), conditions, options::printProgress)
+                        .run(!skipPeers));
     }
 }

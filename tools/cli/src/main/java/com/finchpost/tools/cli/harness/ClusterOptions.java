@@ -70,6 +70,12 @@ final class ClusterOptions {
     @Option(names = "--uplink-mbps", description = "Uplink cap of each mirror.")
     private @Nullable Double uplinkMbps;
 
+    @Option(
+            names = "--scale-cache",
+            paramLabel = "RECORDS",
+            description = "Size each mirror's page file for this many records, at 3 GiB per 60M.")
+    private @Nullable Long cacheScaleRecordCount;
+
     @Option(names = "--bucket-bits", description = "Chosen from the record count if omitted.")
     private @Nullable Integer bucketBits;
 
@@ -105,6 +111,9 @@ final class ClusterOptions {
                 .hosts(originHosts, mirrorHosts);
         if (EmulatedNetwork.isActive()) {
             spec.emulatedNetwork();
+        }
+        if (cacheScaleRecordCount != null) {
+            spec.scaleCache(cacheScaleRecordCount);
         }
         if (referenceFaults) {
             spec.referenceFaults();
