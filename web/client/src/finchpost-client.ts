@@ -26,7 +26,7 @@ import type { RangeResult } from './protocol/proof-verifier.js';
 import { Query, type TreeName } from './protocol/query.js';
 import { parseTrustRoot } from './protocol/trust-root.js';
 import { MAX_ROOT_AGE_MS } from './protocol/verifier.js';
-import { loadZstdDecoder } from './protocol/zstd.js';
+import { warmUpVerifier } from './protocol/warm-up.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
 import { DirectoryCache } from './selection/directory-cache.js';
 import { type Attempt, Searcher } from './selection/searcher.js';
@@ -193,8 +193,6 @@ export class FinchpostClient {
     config: ClientConfig,
     options: ClientOptions,
   ): Promise<FinchpostClient> {
-    // Compiles while the first request is in flight; verification awaits it and reports an error.
-    loadZstdDecoder().catch(() => undefined);
     const trustRoot = parseTrustRoot(utf8ToBytes(config.trust_root));
     const hints = new HintStore(options.store);
     const policyStore = new PolicyStore(hints, IS_BROWSER || !!options.sessionStore);
@@ -209,6 +207,8 @@ export class FinchpostClient {
       client.#keyEpochMonitor.loadState(),
     ]);
     client.#updateDirectory();
+    // The timer lets a waiting lookup send its request first. Verification reports an error.
+    setTimeout(() => void warmUpVerifier().catch(() => undefined));
     return client;
   }
 

@@ -1,3 +1,4 @@
+import { base64 } from '@scure/base';
 import { ZSTDDecoder } from 'zstddec';
 import { ByteReader } from './bytes.js';
 import { VerificationError } from './verification-error.js';
@@ -12,11 +13,23 @@ const CONTENT_SIZE_FIELDS = new Map([
   [0xa0, { byteCount: 4, offset: 0 }],
 ]);
 
+/** Random letters. Like a page of reviews, the frame has four Huffman streams and a match. */
+const SAMPLE_FRAME =
+  'KLUv/WBAABUFAJZQIg7AJQdp11abBfP/c9c8AR4AHQAdAF5FvSG9wzkNNBuAJbJpwPm/ffpTSeliCgdkGPZFwJa/' +
+  '54YXJEfwEILmp2e6ua/oNoiAQPWuelWo30jICsYntFOaN3iPbxXpFUDRNGmcdfMGvUMuJIG5Ry8S55kvik6Rg0C4' +
+  'VZ3vxAwIIllKo23BiOuUy0MLBwAlSxgcwSrGUJ0XJqMil09FvAbzCQ==';
+
 const decoder = new ZSTDDecoder();
 
 /** Compiles the WebAssembly decoder once; later calls return the same promise. */
 export function loadZstdDecoder(): Promise<void> {
   return decoder.init();
+}
+
+/** V8 compiles each WebAssembly function only at its first call. */
+export async function warmUpZstdDecoder(): Promise<void> {
+  await loadZstdDecoder();
+  decoder.decode(base64.decode(SAMPLE_FRAME));
 }
 
 /**
