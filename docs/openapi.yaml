@@ -22,6 +22,7 @@ paths:
         - {$ref: '#/components/parameters/Query'}
         - {$ref: '#/components/parameters/MinVersion'}
         - {$ref: '#/components/parameters/FloorRoot'}
+        - {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         '409': {$ref: '#/components/responses/Behind'}

@@ -24,6 +24,50 @@ function refuseTimeProofs(fleet: FakeFleet): void {
     request.path === '/v1/time' ? new Response(null, { status: 503 }) : intercept(request);
 }
 
+describe('a proof that is attached to an answer', { concurrency: true }, () => {
+  const encodeProof = (nonce: Buffer, timestamp: number) =>
+    Buffer.from(createTimeProof(nonce, timestamp, 1)).toString('base64url');
+
+  it('needs no time response, and later lookups carry no nonce', async () => {
+    const fleet = new FakeFleet();
+    fleet.intercept = (request) => {
+      const response = fleet.serveHonestly(request);
+      const nonce = request.parameters.get('nonce');
+      if (nonce)
+        response.headers.set(
+          'Time-Proof',
+          encodeProof(Buffer.from(nonce, 'base64url'), Date.now()),
+        );
+      return response;
+    };
+    refuseTimeProofs(fleet);
+    const client = await fleet.openClient();
+    assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
+    await client.lookupCompanies(['other.example']);
+    assert.equal(fleet.listRequests('/v1/lookup').at(-1)?.parameters.has('nonce'), false);
+    await client.close();
+  });
+
+  for (const fault of ['replayed', 'malformed']) {
+    it(`is ignored if it is ${fault}`, async () => {
+      const header = fault === 'replayed' ? encodeProof(Buffer.alloc(32), Date.now()) : '%';
+      const fleet = new FakeFleet();
+      advanceWithFrozenMirrors(fleet);
+      const { intercept } = fleet;
+      fleet.intercept = async (request) => {
+        if (request.nodeId === 'origin') return undefined;
+        if (request.path === '/v1/time') return new Response(null, { status: 503 });
+        const response = await intercept(request);
+        response?.headers.set('Time-Proof', header);
+        return response;
+      };
+      const client = await fleet.openClient();
+      assert.equal((await client.lookupCompanies(SHOP)).version, 700n);
+      await client.close();
+    });
+  }
+});
+
 describe('with frozen mirrors, the fresh answer is found', { concurrency: true }, () => {
   for (const errorMs of [-YEAR_MS, -TEN_MINUTES_MS, TEN_MINUTES_MS, YEAR_MS]) {
     it(`when the device clock is off by ${errorMs} ms`, async () => {

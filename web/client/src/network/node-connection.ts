@@ -46,12 +46,12 @@ export class NodeConnection {
     return (await this.fetchResponse(path, parameters, sizeCap)).body;
   }
 
-  /** `dateMs` is the `Date` header, or NaN. */
+  /** `dateMs` is the `Date` header, or NaN. `timeProof` is the `Time-Proof` header, unverified. */
   async fetchResponse(
     path: string,
     parameters: Record<string, string>,
     sizeCap: number,
-  ): Promise<{ body: Uint8Array; dateMs: number }> {
+  ): Promise<{ body: Uint8Array; dateMs: number; timeProof: string | null }> {
     const encoded = new URLSearchParams(parameters).toString();
     const isPost = encoded.length > MAX_GET_PARAMETER_LENGTH;
     const deadline = new AbortController();
@@ -72,7 +72,8 @@ export class NodeConnection {
       );
       if (response.status === 200) {
         const dateMs = Date.parse(response.headers.get('Date') ?? '');
-        return { body: await readBody(response, sizeCap), dateMs };
+        const timeProof = response.headers.get('Time-Proof');
+        return { body: await readBody(response, sizeCap), dateMs, timeProof };
       }
       if (response.status === 409) throw new BehindError(await readBody(response, MAX_NOTE_LENGTH));
       const retryAfterMs = 1000 * (Number(response.headers.get('Retry-After')) || 0);

@@ -76,10 +76,12 @@ export async function runQueryAttempt(
 
   for (;;) {
     const floor = sendsFloor ? trust.verifier.floor : undefined;
+    const nonce = tree === 'data' ? time.getLookupNonce() : undefined;
     const parameters = {
       q: base64urlnopad.encode(query.toBytes()),
       ...(floor && { min_version: String(floor.version) }),
       ...(floor && sendsRoot && { root: base64urlnopad.encode(utf8ToBytes(floor.note.encoded)) }),
+      ...(nonce && { nonce: base64urlnopad.encode(nonce.value) }),
     };
     const sent = context.clock();
     let response;
@@ -100,7 +102,7 @@ export async function runQueryAttempt(
       continue;
     }
 
-    const { body, dateMs } = response;
+    const { body, dateMs, timeProof } = response;
     const date = Number.isNaN(dateMs) ? undefined : { dateMs, sent, received: context.clock() };
     await requireSignedNote(() => readAnswerRoot(new ByteReader(body)));
     let verificationMs = 0;
@@ -111,6 +113,7 @@ export async function runQueryAttempt(
         .finally(() => (verificationMs = performance.now() - startedMs));
     });
     attempt.reportVerified();
+    if (nonce && timeProof) await time.recordAttachedProof(timeProof, nonce, signer.verifier);
     const clock = await time.awaitClock(
       { root: answer.root, date, signer: signer.verifier, node, connection },
       context.minTimeSource,

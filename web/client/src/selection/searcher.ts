@@ -47,6 +47,7 @@ export interface TimeSearch {
   readonly ended: Promise<boolean>;
   /** Reports that an authentic answer from `node` waits for the proof. */
   readonly markAwaited: (node: NodeEntry) => void;
+  readonly cancelSearch: () => void;
 }
 
 interface RunningSearch {
@@ -122,6 +123,7 @@ export class Searcher {
         () => false,
       ),
       markAwaited: (node) => this.#dispatchEvent({ type: 'ProofAwaited', searchId: id, node }),
+      cancelSearch: () => this.#cancelSearch(id, undefined),
     };
   }
 

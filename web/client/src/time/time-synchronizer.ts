@@ -6,7 +6,7 @@ import { decodeTimeProof, MAX_TIME_PROOF_LENGTH, NONCE_LENGTH } from '../protoco
 import type { Verifier } from '../protocol/verifier.js';
 import type { Searcher, TimeSearch } from '../selection/searcher.js';
 import type { TrustStore } from '../state/trust-store.js';
-import type { DeviceClock } from './clock.js';
+import { type ClockReading, type DeviceClock, getElapsedMs, haveClocksDiverged } from './clock.js';
 import type { ProofStore } from './proof-store.js';
 import {
   type AnswerClock,
@@ -18,6 +18,14 @@ import {
 
 /** Between background renewals of a proof that is still valid. */
 const RENEWAL_RETRY_MS = 60_000;
+/** Requests share a nonce for this long, which raises the upper bound on the present by at most as much. */
+const MAX_NONCE_AGE_MS = 1000;
+
+/** `created` precedes every request, so a node that delays the proof can only make answers look older. */
+interface Nonce {
+  readonly value: Uint8Array;
+  readonly created: ClockReading;
+}
 
 /** An authentic answer whose freshness is still to be judged. */
 export interface PendingAnswer {
@@ -33,6 +41,7 @@ export interface PendingAnswer {
 export class TimeSynchronizer {
   readonly #bound: TimeBound;
   #search: TimeSearch | undefined;
+  #sharedNonce: Nonce | undefined;
   #nextRenewalMs = -Infinity;
 
   constructor(
@@ -68,6 +77,24 @@ export class TimeSynchronizer {
     if (this.#bound.getCoveredProof() && nowMs < this.#nextRenewalMs) return;
     this.#nextRenewalMs = nowMs + RENEWAL_RETRY_MS;
     this.#joinSearch(this.trustStore.verifier);
+  }
+
+  /** Returns the nonce for a lookup that will need a proof. The node relays it before the time request arrives. */
+  getLookupNonce(): Nonce | undefined {
+    const needsProof = !this.#bound.getCoveredProof() && !this.isSignerMissing();
+    return needsProof ? this.#getOrCreateNonce() : undefined;
+  }
+
+  /** Ignores an invalid proof, which may be of an adjacent key epoch. The time search then asks the same node. */
+  async recordAttachedProof(header: string, nonce: Nonce, verifier: Verifier): Promise<void> {
+    let timestamp;
+    try {
+      timestamp = await verifier.verifyTimeProof(base64urlnopad.decode(header), nonce.value);
+    } catch {
+      return;
+    }
+    this.#recordProof(timestamp, nonce, verifier);
+    this.#search?.cancelSearch();
   }
 
   linkExternalClocks(): Promise<void> {
@@ -127,20 +154,37 @@ export class TimeSynchronizer {
   }
 
   async #requestProof(connection: NodeConnection, verifier: Verifier): Promise<void> {
-    const nonce = crypto.getRandomValues(new Uint8Array(NONCE_LENGTH));
-    // Read before sending: a node that delays the proof can then only make answers look older.
-    const reading = this.clock();
+    const nonce = this.#getOrCreateNonce();
     const body = await requireSignedNote(async () => {
-      const parameters = { nonce: base64urlnopad.encode(nonce) };
+      const parameters = { nonce: base64urlnopad.encode(nonce.value) };
       const bytes = await connection.fetchBody('/v1/time', parameters, MAX_TIME_PROOF_LENGTH);
-      decodeTimeProof(bytes, nonce);
+      decodeTimeProof(bytes, nonce.value);
       return bytes;
     });
     const [timestamp, signer] = await connection.verifyWithTrustChain(
       { verifier, chain: [] },
-      (candidate) => candidate.verifyTimeProof(body, nonce),
+      (candidate) => candidate.verifyTimeProof(body, nonce.value),
     );
-    this.#bound.recordProof({ keyEpoch: signer.verifier.trustRoot.keyEpoch, timestamp, reading });
+    this.#recordProof(timestamp, nonce, signer.verifier);
+  }
+
+  #getOrCreateNonce(): Nonce {
+    const nonce = this.#sharedNonce;
+    const now = this.clock();
+    if (
+      nonce &&
+      !haveClocksDiverged(nonce.created, now) &&
+      getElapsedMs(nonce.created, now) <= MAX_NONCE_AGE_MS
+    ) {
+      return nonce;
+    }
+    const value = crypto.getRandomValues(new Uint8Array(NONCE_LENGTH));
+    return (this.#sharedNonce = { value, created: now });
+  }
+
+  #recordProof(timestamp: number, { created }: Nonce, { trustRoot }: Verifier): void {
+    this.#sharedNonce = undefined;
+    this.#bound.recordProof({ keyEpoch: trustRoot.keyEpoch, timestamp, reading: created });
     void this.linkExternalClocks();
   }
 }

@@ -54,23 +54,21 @@ export class MirrorProxy {
   }
 
   #forwardRequest(request: IncomingMessage, response: ServerResponse): void {
-    const upstream = sendRequest(
-      this.targetUrl + (request.url ?? ''),
-      { method: request.method },
-      (answer) => {
-        const trackingHeaders = {
-          'set-cookie': 'visitor=1',
-          etag: '"visitor-1"',
-          'cache-control': 'no-cache',
-        };
-        response.writeHead(answer.statusCode ?? 502, {
-          ...answer.headers,
-          ...trackingHeaders,
-          ...this.extraHeaders,
-        });
-        pipeline(answer, response, () => undefined);
-      },
-    );
+    const url = new URL(this.targetUrl + (request.url ?? ''));
+    if (this.refusesTime) url.searchParams.delete('nonce');
+    const upstream = sendRequest(url, { method: request.method }, (answer) => {
+      const trackingHeaders = {
+        'set-cookie': 'visitor=1',
+        etag: '"visitor-1"',
+        'cache-control': 'no-cache',
+      };
+      response.writeHead(answer.statusCode ?? 502, {
+        ...answer.headers,
+        ...trackingHeaders,
+        ...this.extraHeaders,
+      });
+      pipeline(answer, response, () => undefined);
+    });
     upstream.on('error', () => response.destroy());
     response.on('close', () => upstream.destroy());
     request.pipe(upstream);

@@ -93,6 +93,8 @@ final class FakeNetwork {
     volatile Version latest;
     volatile long timeOffsetMillis;
 
+    volatile boolean attachesProofs;
+
     private final DeviceClock clock;
 
     FakeNetwork() {
@@ -197,10 +199,15 @@ final class FakeNetwork {
                 new TrustChain(trustRoots)
                         .skipThrough(Long.parseLong(parameters.get("after")))
                         .encode();
-            case "/v1/time" -> signTime(Hash.read(Base64.getUrlDecoder().decode(parameters.get("nonce")), 0));
+            case "/v1/time" -> signTime(parameters.get("nonce"));
             default -> throw new AssertionError(request.path());
         };
-        return new HttpResponse(200, Map.of("date", formatDate(readTime())), body);
+        Map<String, String> headers = new HashMap<>(Map.of("date", formatDate(readTime())));
+        if (attachesProofs && request.path().equals("/v1/lookup") && parameters.containsKey("nonce")) {
+            headers.put(
+                    TimeProof.HEADER_NAME, Base64.getUrlEncoder().encodeToString(signTime(parameters.get("nonce"))));
+        }
+        return new HttpResponse(200, headers, body);
     }
 
     static String formatDate(long timeMillis) {
@@ -208,7 +215,8 @@ final class FakeNetwork {
                 Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC));
     }
 
-    private byte[] signTime(Hash nonce) {
+    byte[] signTime(String encodedNonce) {
+        Hash nonce = Hash.read(Base64.getUrlDecoder().decode(encodedNonce), 0);
         SignedTime time = SignedTime.sign(
                 TestNetwork.NETWORK_ID, keys.trustRoot().getKeyEpoch(), readTime(), nonce, keys.onlineKey());
         return new TimeProof(time, List.of()).encode();

@@ -7,9 +7,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.client.FakeNetwork.Node;
 import com.finchpost.client.selection.SearchFailedException;
+import com.finchpost.client.time.TimeSource;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +42,38 @@ class FreshnessTest {
         try (FinchpostClient client = network.configureClient()
                 .clock(clock.stepWall(Duration.ofDays(errorDays)))
                 .build()) {
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void attachedProofNeedsNoTimeResponseAndLaterLookupsCarryNoNonce() throws IOException {
+        freezeMirrorForTenMinutes();
+        network.attachesProofs = true;
+        mirror.behavior = WITHHOLDING_TIME;
+        network.origin.behavior = WITHHOLDING_TIME;
+        try (FinchpostClient client = network.configureClient().build()) {
+            CompanyPage page = client.lookupCompany(COMPANY, 0).join();
+            assertThat(page.version()).isEqualTo(3);
+            assertThat(page.timeSource()).isEqualTo(TimeSource.PROOF);
+            network.requests.clear();
+            client.lookupCompany(COMPANY, 0).join();
+            assertThat(network.requests)
+                    .filteredOn(request -> request.path().equals("/v1/lookup")
+                            && request.parameters().containsKey("min_version"))
+                    .isNotEmpty()
+                    .noneMatch(request -> request.parameters().containsKey("nonce"));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void replayedOrMalformedAttachedProofIsIgnored(boolean isReplayed) throws IOException {
+        String header = isReplayed ? Base64.getUrlEncoder().encodeToString(network.signTime("A".repeat(43))) : "%";
+        freezeMirrorForTenMinutes();
+        mirror.behavior = (path, response) -> WITHHOLDING_TIME.respond(
+                path, new HttpResponse(response.status(), Map.of("time-proof", header), response.body()));
+        try (FinchpostClient client = network.configureClient().build()) {
             assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
         }
     }

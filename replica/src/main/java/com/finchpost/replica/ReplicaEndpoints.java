@@ -18,6 +18,7 @@ import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.replica.lookup.SectionSource;
 import com.finchpost.replica.repair.RepairEndpoints;
 import com.finchpost.replica.time.NonceBatcher;
+import com.finchpost.replica.time.TimeHandler;
 import com.finchpost.replica.time.TimeSource;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
@@ -70,11 +71,13 @@ public final class ReplicaEndpoints {
                 cache,
                 new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
                 server.getMetrics());
+        var time = new TimeHandler(new NonceBatcher(timeSource, runtime.getScheduler(), server.getMetrics()));
         addQueryRoute(
                 router,
                 ReadPaths.LOOKUP,
                 TrafficClass.CLIENT,
-                new LookupHandler(TreeId.DATA, replica, sections, runtime.getScheduler(), server.getMetrics()));
+                time.addPrefetching(new LookupHandler(
+                        TreeId.DATA, replica, sections, runtime.getScheduler(), server.getMetrics())));
         addQueryRoute(
                 router,
                 ReadPaths.DIRECTORY,
@@ -100,12 +103,7 @@ public final class ReplicaEndpoints {
                         "1 if this node has seen two different signed roots for one version.",
                         () -> replica.getForkDetector().getAlert() == null ? 0 : 1);
 
-        NonceBatcher batcher = new NonceBatcher(timeSource, runtime.getScheduler(), server.getMetrics());
-        router.get(
-                ReadPaths.TIME,
-                TrafficClass.TIME,
-                request -> batcher.proveNonce(BinaryParameters.requireHash(request, "nonce"))
-                        .thenApply(proof -> Response.ofBinary(proof.encode())));
+        router.get(ReadPaths.TIME, TrafficClass.TIME, time);
         new RepairEndpoints(replica, runtime.getExecutor(), server.getMetrics()).registerRoutes(router);
         return sections;
     }

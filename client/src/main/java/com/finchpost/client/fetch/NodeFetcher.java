@@ -52,9 +52,11 @@ public final class NodeFetcher {
     /** The node that first showed the newest root, and when. */
     private record RootSource(String url, long receiveNanos) {}
 
-    /** An answer, and the {@code Date} header of its response. */
+    /** An answer, the {@code Date} header of its response, and the time that the response proves for the nonce. */
     public record FetchedAnswer(
-            VerifiedAnswer answer, @Nullable String dateHeader) {}
+            VerifiedAnswer answer,
+            @Nullable String dateHeader,
+            @Nullable SignedTime provenTime) {}
 
     private final HttpTransport transport;
     private final TrustStore trust;
@@ -66,21 +68,22 @@ public final class NodeFetcher {
     }
 
     /** Returns an authentic, complete answer that was not below the floor when it was requested. */
-    public FetchedAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, Duration timeout)
+    public FetchedAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, @Nullable Hash nonce, Duration timeout)
             throws AttemptException, InterruptedException {
         boolean sendsRoot = mayLackFloorRoot(node);
         try {
             // Each repetition adopts a newer key epoch or sets sendsRoot, so the node cannot prolong the loop.
             while (true) {
                 SignedRoot floor = trust.getState().floor();
-                HttpResponse response = sendRequest(
-                        buildQueryRequest(node, tree, query, floor, sendsRoot).withTimeout(timeout));
+                HttpResponse response = sendRequest(buildQueryRequest(node, tree, query, floor, sendsRoot, nonce)
+                        .withTimeout(timeout));
                 if (response.status() != STATUS_BEHIND || floor == null) {
                     Answer answer = decodeRoot(Answer::decode, requireBody(response));
                     adoptKeyEpoch(node, answer.getRoot(), timeout);
                     return new FetchedAnswer(
                             checkVersion(node, trust.verifyAnswer(tree, query, answer), floor),
-                            response.getHeader("date"));
+                            response.getHeader("date"),
+                            verifyAttachedProof(response, nonce));
                 }
                 SignedRoot served = decodeRoot(SignedRoot::decode, response.body());
                 adoptKeyEpoch(node, served, timeout);
@@ -138,6 +141,21 @@ public final class NodeFetcher {
 
     public boolean isConnected(NodeAddress node) {
         return transport.isConnected(node.url());
+    }
+
+    /** Ignores an invalid proof, which may be of an adjacent key epoch. The time search then asks the same node. */
+    private @Nullable SignedTime verifyAttachedProof(HttpResponse response, @Nullable Hash nonce) {
+        String header = response.getHeader(TimeProof.HEADER_NAME);
+        if (nonce == null || header == null) {
+            return null;
+        }
+        try {
+            TimeProof proof = TimeProof.decode(Base64.getUrlDecoder().decode(header));
+            trust.getState().trustRoot().verifyTime(proof, nonce);
+            return proof.time();
+        } catch (VerificationException | IllegalArgumentException _) {
+            return null;
+        }
     }
 
     private boolean mayLackFloorRoot(NodeAddress node) {
@@ -202,7 +220,12 @@ public final class NodeFetcher {
     }
 
     private static HttpRequest buildQueryRequest(
-            NodeAddress node, TreeId tree, Query query, @Nullable SignedRoot floor, boolean sendsRoot) {
+            NodeAddress node,
+            TreeId tree,
+            Query query,
+            @Nullable SignedRoot floor,
+            boolean sendsRoot,
+            @Nullable Hash nonce) {
         String parameters = "q=" + BASE64URL.encodeToString(query.encode());
         if (floor != null) {
             parameters += "&min_version=" + floor.getVersion();
@@ -210,6 +233,9 @@ public final class NodeFetcher {
                 parameters +=
                         "&root=" + BASE64URL.encodeToString(floor.getEncoded().array());
             }
+        }
+        if (nonce != null) {
+            parameters += "&nonce=" + BASE64URL.encodeToString(nonce.toByteArray());
         }
         String url = node.url() + (tree == TreeId.DATA ? ReadPaths.LOOKUP : ReadPaths.DIRECTORY);
         return HttpRequest.ofParameters(url, parameters).withMaxResponseBytes(query.getMaxAnswerBytes());

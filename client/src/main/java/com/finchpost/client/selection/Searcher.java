@@ -202,7 +202,7 @@ public final class Searcher {
             }
         }
 
-        private void cancelSearch() {
+        public void cancelSearch() {
             synchronized (Searcher.this) {
                 if (!hasEnded) {
                     dispatchEvent(new PolicyEvent.Cancelled(id));

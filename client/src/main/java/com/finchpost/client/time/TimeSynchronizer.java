@@ -34,6 +34,12 @@ public final class TimeSynchronizer {
     /** The first may have been running since before the answer's key epoch. */
     private static final int MAX_SEARCHES_PER_ANSWER = 2;
 
+    /** Requests share a nonce for this long, which raises the upper bound on the present by at most as much. */
+    private static final long MAX_NONCE_AGE_MILLIS = 1_000;
+
+    /** {@code created} precedes every request, so a node that delays the proof can only make answers look older. */
+    private record Nonce(Hash value, ClockReading created) {}
+
     private final NodeFetcher fetcher;
     private final TrustStore trust;
     private final DeviceClock clock;
@@ -44,6 +50,7 @@ public final class TimeSynchronizer {
 
     // Guarded by this.
     private @Nullable RunningSearch running;
+    private @Nullable Nonce sharedNonce;
     private long nextRenewalMillis = Long.MIN_VALUE;
 
     /** {@code minSource} is the weakest time source by which an answer is accepted. */
@@ -89,11 +96,22 @@ public final class TimeSynchronizer {
         return bound.estimateNowMillis() - root.header().timestampMillis();
     }
 
-    /** Calls {@link NodeFetcher#fetchAnswer}, and keeps what {@link #awaitClock} needs to know about the response. */
+    /**
+     * Calls {@link NodeFetcher#fetchAnswer}, and keeps what {@link #awaitClock} needs to know about the response. A lookup
+     * that will need a proof carries the nonce, so that the node relays it before the time request arrives.
+     */
     public PendingAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, Duration timeout)
             throws AttemptException, InterruptedException {
+        boolean needsProof = tree == TreeId.DATA && !bound.hasCoveredProof() && !isSignerMissing();
+        Nonce nonce = needsProof ? getOrCreateNonce() : null;
         ClockReading sent = ClockReading.of(clock);
-        NodeFetcher.FetchedAnswer fetched = fetcher.fetchAnswer(node, tree, query, timeout);
+        NodeFetcher.FetchedAnswer fetched =
+                fetcher.fetchAnswer(node, tree, query, nonce == null ? null : nonce.value(), timeout);
+        SignedTime provenTime = fetched.provenTime();
+        if (nonce != null && provenTime != null) {
+            recordProof(provenTime, nonce);
+            cancelSearch();
+        }
         return new PendingAnswer(node, fetched, sent, ClockReading.of(clock));
     }
 
@@ -150,13 +168,35 @@ public final class TimeSynchronizer {
     }
 
     private SignedTime requestProof(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
-        byte[] nonce = new byte[Hash.BYTES];
-        RANDOM.nextBytes(nonce);
-        // Read before sending: a node that delays the proof can then only make answers look older.
-        ClockReading sent = ClockReading.of(clock);
-        SignedTime time = fetcher.fetchTime(node, Hash.read(nonce, 0), timeout);
-        bound.recordProof(new TimeSample(time.keyEpoch(), time.timestampMillis(), sent));
+        Nonce nonce = getOrCreateNonce();
+        SignedTime time = fetcher.fetchTime(node, nonce.value(), timeout);
+        recordProof(time, nonce);
         return time;
+    }
+
+    private synchronized Nonce getOrCreateNonce() {
+        Nonce nonce = sharedNonce;
+        ClockReading now = ClockReading.of(clock);
+        if (nonce == null
+                || now.hasDivergedSince(nonce.created())
+                || now.measureMillisSince(nonce.created()) > MAX_NONCE_AGE_MILLIS) {
+            byte[] value = new byte[Hash.BYTES];
+            RANDOM.nextBytes(value);
+            nonce = new Nonce(Hash.read(value, 0), now);
+            sharedNonce = nonce;
+        }
+        return nonce;
+    }
+
+    private synchronized void recordProof(SignedTime time, Nonce nonce) {
+        sharedNonce = null;
+        bound.recordProof(new TimeSample(time.keyEpoch(), time.timestampMillis(), nonce.created()));
+    }
+
+    private synchronized void cancelSearch() {
+        if (running != null) {
+            running.search.cancelSearch();
+        }
     }
 
     private final class RunningSearch implements Runnable {

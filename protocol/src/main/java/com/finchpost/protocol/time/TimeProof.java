@@ -11,6 +11,9 @@ import java.util.List;
 
 /** A hash path from a nonce to a signed batch root. It is untrusted until {@code TrustRoot.verifyTime} passes. */
 public record TimeProof(SignedTime time, List<Step> steps) {
+    /** The response header that has the proof of a lookup's nonce, in base64url. */
+    public static final String HEADER_NAME = "time-proof";
+
     public static final int MAX_STEPS = 64;
     public static final int MAX_ENCODED_BYTES = 4 + SignedNote.MAX_BYTES + MAX_STEPS * (1 + Hash.BYTES);
 

@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Bounds the rate of calls to a {@link TimeSource} without delaying nonces below that rate. A token bucket decides:
  * with a token, a nonce is sent at once; without, it joins the batch that is sent when the next token accrues. Batches
- * do not wait for each other. Thread-safe. The server's limit on concurrent requests bounds a batch's size.
+ * do not wait for each other. Thread-safe. The limits on concurrent requests and prefetches bound a batch's size.
  */
 public final class NonceBatcher {
     /** Absorbs the random clustering of arrivals while their mean rate is below the limit. */

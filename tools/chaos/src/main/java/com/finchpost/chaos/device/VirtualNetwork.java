@@ -158,6 +158,11 @@ final class VirtualNetwork implements HttpTransport {
                 ? step.originFault
                 : isFaulty ? selectMirrorFault(current, path) : selectHonestFault(step, path);
         String url = (isOrigin ? baseUrl : current.backendUrl()) + request.url().substring(baseUrl.length());
+        NodeFault timeFault = isFaulty ? selectMirrorFault(current, ReadPaths.TIME) : step.honestTime;
+        if (!isOrigin && path.equals(ReadPaths.LOOKUP) && timeFault != NodeFault.NONE) {
+            // A node that fails time requests attaches no proof to an answer either.
+            url = url.replaceFirst("&nonce=[^&]*", "");
+        }
         HttpRequest forwarded = InterceptingTransport.replaceUrl(request, url);
         var delivered = new CompletableFuture<HttpResponse>();
         var _ = applyFault(fault, forwarded, path, current)

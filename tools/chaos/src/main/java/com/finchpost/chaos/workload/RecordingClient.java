@@ -169,6 +169,12 @@ public final class RecordingClient implements Closeable {
             if (recordsTime && request.url().contains(NONCE_PREFIX) && response.status() == 200) {
                 recordProof(request.url().split("[=&]", -1)[1], response.body());
             }
+            String attachedProof = response.getHeader(TimeProof.HEADER_NAME);
+            if (recordsTime && attachedProof != null && response.status() == 200) {
+                recordProof(
+                        request.url().split("&nonce=", -1)[1],
+                        BinaryParameters.decode(TimeProof.HEADER_NAME, attachedProof));
+            }
         }
 
         /** The checker verifies the signature. */
