@@ -114,7 +114,7 @@ public final class ReplicaEndpoints {
         server.getRouter()
                 .post(
                         SectionBatch.PATH,
-                        TrafficClass.FORWARDED,
+                        TrafficClass.REFRESH,
                         SectionBatch.MAX_REQUEST_BYTES,
                         new SectionBatchHandler(
                                 replica, new SectionHandler(replica, sections), runtime.getScheduler()));

@@ -16,6 +16,8 @@ public enum TrafficClass {
     FORWARDED,
     /** Lookups and other requests by clients. */
     CLIENT,
+    /** Batches of differences, for which no client waits yet. */
+    REFRESH,
     /** Bulk transfers to a node that catches up. They use a reserved share and whatever the other classes leave. */
     REPAIR;
 

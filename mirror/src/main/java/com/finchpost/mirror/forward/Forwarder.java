@@ -121,7 +121,7 @@ public final class Forwarder implements SectionSource {
                 workingMemory.charge(2L * CompressedBlock.readContentLength(section, subQuery.getMaxAnswerBytes()));
                 BucketSection.verify(section, subQuery, bucketHash);
                 (SectionDifference.isDifference(body) ? differenceBytes : sectionBytes).add(body.length);
-                return section;
+                return CompressedBlock.compressIfUncompressed(section);
             }
         }
 

@@ -54,7 +54,7 @@ public final class SectionBase {
         return fingerprints;
     }
 
-    /** Returns the section that {@code response} is or encodes, which the caller must verify. */
+    /** Returns {@code response}, or uncompressed the section that it encodes. The caller must verify either. */
     public byte[] decodeResponse(byte[] response, MemoryAccount memory) throws VerificationException {
         if (!SectionDifference.isDifference(response)) {
             return response;
@@ -86,6 +86,6 @@ public final class SectionBase {
             throw VerificationException.malformed(
                     "difference yields " + content.position() + " bytes; content_length is " + contentLength);
         }
-        return CompressedBlock.encode(content.array());
+        return CompressedBlock.encodeUncompressed(content.array());
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.proof.BucketSection;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
@@ -55,7 +56,8 @@ class SectionDifferenceTest {
             }
             byte[] response = encodeResponse(base, UNLIMITED);
 
-            assertThat(base.decodeResponse(response, UNLIMITED)).isEqualTo(encodeSection());
+            assertThat(CompressedBlock.compressIfUncompressed(base.decodeResponse(response, UNLIMITED)))
+                    .isEqualTo(encodeSection());
             differenceCount += SectionDifference.isDifference(response) ? 1 : 0;
         }
         assertThat(differenceCount).isGreaterThan(250);

@@ -133,6 +133,7 @@ public final class AdmissionController {
             case TIME -> 1.5;
             case FORWARDED -> 1;
             case CLIENT -> 0.6;
+            case REFRESH -> 0.4;
             case REPAIR -> 0.3;
         };
     }

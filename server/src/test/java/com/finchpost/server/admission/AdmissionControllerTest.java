@@ -197,6 +197,15 @@ class AdmissionControllerTest {
         assertThat(clients.uplinkShare()).isBetween(0.35, 0.45);
     }
 
+    @Test
+    void refreshBatchesAreShedBeforeLookups() throws IOException {
+        Source clients = new Source(TrafficClass.CLIENT, 0, 300, 400, 10_000);
+        Source batches = new Source(TrafficClass.REFRESH, 300, 45, 200, 10_000);
+        simulateTraffic(clients, batches);
+        assertThat(clients.admittedRatio()).isEqualTo(1.0);
+        assertThat(batches.admittedRatio()).isBetween(0.3, 0.6);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"FORWARDED", "CLIENT"})
     void repairKeepsAMinorityShareUnderLookupOverload(TrafficClass lookupClass) throws IOException {

@@ -7,25 +7,18 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.cluster.PageLookups;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.config.OriginSettings;
-import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.company.CompanyHost;
-import com.finchpost.protocol.company.CompanyKeys;
-import com.finchpost.protocol.proof.Answer;
-import com.finchpost.protocol.proof.Query;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
-import com.finchpost.replica.BinaryParameters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -128,15 +121,8 @@ class DifferenceFaultTest {
                 .version();
         ClusterNode requester = cluster.getMirrors().getFirst();
         for (String company : COMPANIES) {
-            Query query = CompanyKeys.createPageQuery(CompanyHost.hashCompany(company), CompanyKeys.DEFAULT_PAGE_SIZE);
-            String path =
-                    ReadPaths.LOOKUP + "?q=" + BinaryParameters.encode(query.encode()) + "&min_version=" + version;
-            byte[] answer = await().atMost(TIMEOUT)
-                    .pollDelay(Duration.ZERO)
-                    .until(() -> cluster.getProbe().fetchPath(requester, path).join(), Optional::isPresent)
-                    .orElseThrow();
-            assertThat(Answer.decode(answer).verifyProof(TreeId.DATA, query))
-                    .anyMatch(result -> result.findFirstValue().equals(Optional.of(Bytes.ofUtf8(score))));
+            assertThat(PageLookups.lookUpFirstValues(cluster, requester, company, version))
+                    .contains(Bytes.ofUtf8(score));
         }
     }
 
