@@ -78,6 +78,8 @@ public final class EntryCache implements Closeable {
     /** Makes the entries of earlier processes readable. Reads the whole file, while the other methods work. */
     public void loadIndex() {
         file.scanSegments();
+        // Read counts are not stored, and a key without one is not refreshed.
+        file.listIds(0, -1).forEach(id -> sketch.raiseReadCount(id, 1));
     }
 
     /** Applies the file's limits and a forced purge. One thread at a time calls it, once a second. Blocks. */

@@ -33,12 +33,15 @@ final class FrequencySketch {
         return count;
     }
 
-    void recordRead(long id) {
-        int count = getReadCount(id);
-        for (int row = 0; row < COUNTERS_PER_KEY && count < Byte.MAX_VALUE; row++) {
+    void raiseReadCount(long id, int minCount) {
+        for (int row = 0; row < COUNTERS_PER_KEY && minCount <= Byte.MAX_VALUE; row++) {
             int index = getCounterIndex(id, row);
-            counters[index] = (byte) Math.max(counters[index], count + 1);
+            counters[index] = (byte) Math.max(counters[index], minCount);
         }
+    }
+
+    void recordRead(long id) {
+        raiseReadCount(id, getReadCount(id) + 1);
         long total = ++readCount;
         if (total % READS_PER_AGING_STEP == 0) {
             int start = (int) (total / READS_PER_AGING_STEP % blockCount) * BLOCK_BYTES;

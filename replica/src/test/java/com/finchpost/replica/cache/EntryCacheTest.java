@@ -20,6 +20,7 @@ class EntryCacheTest extends CacheTestBase {
         putEntries(0, 100);
         reopenCache(0);
 
+        assertThat(cache.getReadCount(createKey(1).id())).isOne();
         assertThat(countEntries(0, 100)).isEqualTo(100);
         assertThat(cache.findEntry(createKey(1), createHash(1))).isNotNull();
         assertThat(cache.findEntry(createKey(1), createHash(2))).isNull();
