@@ -49,7 +49,9 @@ public final class NodeCache implements Closeable {
         this.limits = limits;
         this.replica = replica;
         Path directory = dataDirectory.resolve(DIRECTORY_NAME);
-        entries = new EntryCache(directory, limits.fileBytes(), limits.bufferBytes(), clock, () -> {
+        // Older configurations ask for 80 MiB, which the default heap cannot hold beside the index.
+        long bufferBytes = Math.min(limits.bufferBytes(), Runtime.getRuntime().maxMemory() / 16);
+        entries = new EntryCache(directory, limits.fileBytes(), bufferBytes, clock, () -> {
             List<PublishedVersion> window = replica.getVersions();
             return window.isEmpty() ? -1 : window.getLast().getVersion();
         });

@@ -20,8 +20,11 @@ final class FileMapping {
     private final Arena arena = Arena.ofShared();
     private final MemorySegment memory;
 
-    /** The pages that {@code mincore} has found in the page cache since {@link #resetResidency}. */
-    private final boolean[] residentPages;
+    /**
+     * One bit for each page that {@code mincore} has found in the page cache since {@link #resetResidency}. A race can
+     * lose a bit, which only repeats that call.
+     */
+    private final long[] residentPages;
 
     /**
      * {@link #copyBytes}, in a form that the compiler cannot inline. The JVM turns a SIGBUS, as from a truncated file,
@@ -32,7 +35,7 @@ final class FileMapping {
     /** Extends a writable file to {@code byteCount}. */
     FileMapping(FileChannel channel, int byteCount) throws IOException {
         memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, byteCount, arena);
-        residentPages = new boolean[Math.ceilDiv(byteCount, PAGE_BYTES)];
+        residentPages = new long[Math.ceilDiv(byteCount, PAGE_BYTES * Long.SIZE)];
         try {
             copier = MethodHandles.lookup()
                     .findVirtual(
@@ -57,7 +60,7 @@ final class FileMapping {
     }
 
     void resetResidency() {
-        Arrays.fill(residentPages, false);
+        Arrays.fill(residentPages, 0);
     }
 
     synchronized void unmapFile() {
@@ -73,12 +76,15 @@ final class FileMapping {
     }
 
     private boolean isResident(int offset, int length) {
-        int endPage = Math.ceilDiv(offset + length, PAGE_BYTES);
-        for (int page = offset / PAGE_BYTES; page < endPage; page++) {
-            if (!residentPages[page]) {
-                boolean resident = memory.asSlice(offset, length).isLoaded();
-                Arrays.fill(residentPages, page, endPage, resident);
-                return resident;
+        boolean checked = false;
+        for (int page = offset / PAGE_BYTES; page * PAGE_BYTES < offset + length; page++) {
+            long pageBit = 1L << (page % Long.SIZE);
+            if ((residentPages[page / Long.SIZE] & pageBit) == 0) {
+                if (!checked && !memory.asSlice(offset, length).isLoaded()) {
+                    return false;
+                }
+                checked = true;
+                residentPages[page / Long.SIZE] |= pageBit;
             }
         }
         return true;

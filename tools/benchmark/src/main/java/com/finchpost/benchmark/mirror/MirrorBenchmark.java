@@ -174,7 +174,6 @@ public final class MirrorBenchmark {
             }
             double editCount = fetchEditCount() - editCountBefore;
             figures.putRounded("edits_per_s", editCount * 1e9 / (System.nanoTime() - startNanos));
-            // Last, because a saturated mirror compresses less.
             measureAnswerSizes();
             reportDiskUsage();
             return figures.putRounded("max_root_age_s", maxRootAgeSeconds)
@@ -264,6 +263,10 @@ public final class MirrorBenchmark {
                         .mapToLong(run -> run.totals().shedCount())
                         .sum());
         Map<String, Double> metricsAfter = fetchMetrics(mirrorNode);
+        figures.putRounded(
+                prefix + "page_file_bytes_per_section",
+                computeIncrease(metricsBefore, metricsAfter, "finchpost_section_cache_written_bytes_total")
+                        / computeIncrease(metricsBefore, metricsAfter, "finchpost_sections_total"));
         for (String source : List.of("cache", "forwarded")) {
             figures.putRounded(
                     prefix + source + "_ratio",
