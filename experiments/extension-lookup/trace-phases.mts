@@ -31,7 +31,8 @@ const PRELUDE = `{
   };
   addMark('script');
   for (const [owner, ...names] of [[globalThis, 'fetch'], [SubtleCrypto.prototype, 'verify'], [LockManager.prototype, 'request'],
-    [IDBObjectStore.prototype, 'get', 'put'], [IDBFactory.prototype, 'open'], [chrome.runtime, 'sendMessage']]) {
+    [IDBObjectStore.prototype, 'get', 'put'], [IDBFactory.prototype, 'open'], [chrome.runtime, 'sendMessage'],
+    [Clients.prototype, 'matchAll'], [Client.prototype, 'postMessage'], [ReadableStream.prototype, 'getReader']]) {
     for (const name of names) traceCalls(owner, name);
   }
   const addListener = chrome.runtime.onMessage.addListener.bind(chrome.runtime.onMessage);

@@ -34,14 +34,18 @@ const PRELUDES: Record<string, string> = {
       return root;
     };
   }`,
+  // Reports each request, whether the worker sends it or passes it to the network frame.
   'background.js': `{
-    const send = fetch;
     let channel;
-    globalThis.fetch = (url, init) => {
-      const response = send(url, init);
-      if (String(url).startsWith('http')) (channel ??= new BroadcastChannel('requests')).postMessage(url);
-      return response;
-    };
+    for (const [owner, name] of [[globalThis, 'fetch'], [Client.prototype, 'postMessage']]) {
+      const send = owner[name];
+      owner[name] = function (request, options) {
+        const result = send.call(this, request, options);
+        const url = request.url ?? request;
+        if (String(url).startsWith('http')) (channel ??= new BroadcastChannel('requests')).postMessage(url);
+        return result;
+      };
+    }
   }`,
 };
 

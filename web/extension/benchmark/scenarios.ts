@@ -11,7 +11,7 @@ import { BROWSER_REGION, getHost, runWithLinks, type Testbed } from './testbed.j
 export type Figures = Record<string, number>;
 type Scenario = (testbed: Testbed, sampleCount: number) => Promise<Figures>;
 
-/** Long enough for TCP to return to its initial congestion window, as between a user's pages. */
+/** Long enough for TCP to treat the connection as idle, as between a user's pages. */
 const IDLE_MS = 1200;
 const WORKER_IDLE_TIMEOUT_MS = 30_000;
 const WARMUP_LOOKUP_COUNT = 5;
@@ -21,7 +21,7 @@ const LOSSY_SAMPLE_FACTOR = 20;
 const SLOW_SAMPLE_DIVISOR = 10;
 /** So long that processing time cannot be mistaken for a round trip. */
 const COUNTED_ROUND_TRIP_MS = 400;
-/** Makes an answer of about 15 KB, just above the initial congestion window of TCP. */
+/** Makes an answer of about 15 KB, just above the default initial congestion window of TCP. */
 const COUNTED_PAGE_VALUE_BYTES = 31_000;
 /** Longer than the kernel keeps trying to connect to a silent host. */
 const FAILING_SEARCH_MS = 150_000;
