@@ -248,6 +248,54 @@ paths:
               schema: {type: object, required: [version], properties: {version: {type: integer, format: int64}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/shards:
+    get:
+      operationId: getShardStatus
+      tags: [origin]
+      summary: The shards' number and size, and what a split waits for (operator.md)
+      security: [token: [viewer]]
+      responses:
+        '200':
+          description: The shards after the request
+          content: {application/json: {schema: {$ref: '#/components/schemas/ShardStatus'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/shards/split:
+    post:
+      operationId: requestSplit
+      tags: [origin]
+      summary: Request a split; idempotent
+      security: [token: [operator]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [shard_count, force]
+              properties:
+                shard_count: {type: integer, description: A power of two up to 128}
+                force: {type: boolean, description: Whether to split without waiting for mirrors}
+      responses:
+        '200':
+          description: The shards after the request
+          content: {application/json: {schema: {$ref: '#/components/schemas/ShardStatus'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/shards/cancel-split:
+    post:
+      operationId: cancelSplit
+      tags: [origin]
+      summary: Withdraw the pending split
+      security: [token: [operator]]
+      requestBody:
+        content: {application/json: {schema: {type: object}}}
+      responses:
+        '200':
+          description: The shards after the request
+          content: {application/json: {schema: {$ref: '#/components/schemas/ShardStatus'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/commands:
     post:
       operationId: executeCommand
@@ -704,6 +752,22 @@ components:
         mirrors: {type: array, items: {$ref: '#/components/schemas/MirrorRecord'}}
         credentials: {type: array, items: {$ref: '#/components/schemas/Credential'}}
         invitations: {type: array, items: {$ref: '#/components/schemas/Invitation'}}
+    ShardStatus:
+      type: object
+      required: [shard_count, max_shard_count, largest_shard_bytes, max_shard_bytes]
+      properties:
+        shard_count: {type: integer}
+        max_shard_count: {type: integer}
+        largest_shard_bytes: {type: integer, format: int64}
+        max_shard_bytes: {type: integer, format: int64}
+        pending_split:
+          type: object
+          required: [shard_count, requested_at_millis, outdated_mirror_ids]
+          properties:
+            shard_count: {type: integer}
+            requested_at_millis: {type: integer, format: int64}
+            outdated_mirror_ids: {type: array, items: {type: string}}
+        wait_reason: {type: string}
     MirrorRecord:
       type: object
       required: [entry, status_since_millis, status_reason]

@@ -2,9 +2,11 @@ package com.finchpost.origin;
 
 import com.finchpost.consensus.LogStatus;
 import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.ForkDetector;
 import com.finchpost.server.Handler;
@@ -94,6 +96,25 @@ final class OriginMonitor {
                     "status",
                     status.name().toLowerCase(Locale.ROOT));
         }
+    }
+
+    void registerShardGauges(Metrics metrics, long maxShardBytes) {
+        OriginStateMachine machine = state.machine();
+        metrics.registerGauge(
+                "finchpost_origin_shards",
+                "The number of shards.",
+                () -> machine.getLayout().map(TreeLayout::shardCount).orElse(0));
+        metrics.registerGauge(
+                "finchpost_origin_split_pending",
+                "1 while a shard split waits for mirrors.",
+                () -> machine.getControl().sharding().pendingSplit() == null ? 0 : 1);
+        metrics.registerGauge(
+                "finchpost_origin_shard_size_ratio",
+                "The largest shard's size divided by max_shard_bytes.",
+                () -> machine.getStore()
+                                .flatMap(store -> machine.getLayout().map(store::estimateLargestShardBytes))
+                                .orElse(0L)
+                        / (double) maxShardBytes);
     }
 
     /** Regions appear at run time, so call this periodically. */

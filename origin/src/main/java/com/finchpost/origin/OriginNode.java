@@ -6,15 +6,19 @@ import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.origin.admin.AdminEndpoints;
 import com.finchpost.origin.admin.BackupEndpoints;
 import com.finchpost.origin.admin.ExportEndpoints;
+import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.origin.admin.OriginPurge;
 import com.finchpost.origin.admin.RecordEndpoints;
+import com.finchpost.origin.admin.ShardEndpoints;
 import com.finchpost.origin.config.KnownMembers;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.directory.EnrolmentEndpoint;
 import com.finchpost.origin.directory.MirrorAuditor;
 import com.finchpost.origin.directory.ShardRebalancer;
+import com.finchpost.origin.directory.ShardSplitter;
 import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.OriginStateMachine;
@@ -26,6 +30,7 @@ import com.finchpost.origin.write.LogCompression;
 import com.finchpost.origin.write.LogFormatUpgrader;
 import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.NodeCache;
@@ -50,7 +55,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
@@ -78,6 +82,7 @@ public final class OriginNode implements AutoCloseable {
     private final ReplicatedState state;
     private final ClusterTime time;
     private final OriginMonitor monitor;
+    private final ShardSplitter splitter;
 
     /** {@code resources} closes in reverse order: the apply thread must stop before the publisher that it feeds. */
     private OriginNode(OriginConfig config, NodeRuntime runtime, Closer resources) throws IOException {
@@ -104,6 +109,7 @@ public final class OriginNode implements AutoCloseable {
         resources.register(server::close);
         state = new ReplicatedState(machine, log);
         time = new ClusterTime(clock, log);
+        splitter = new ShardSplitter(state, time, config.settings().maxShardBytes(), this::findSplitFollowers);
         monitor = new OriginMonitor(state, publisher, replica.getForkDetector(), time, runtime.getClock());
     }
 
@@ -177,13 +183,34 @@ public final class OriginNode implements AutoCloseable {
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
         tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);
         Duration auditInterval = Duration.ofMillis(config.settings().auditIntervalMillis());
+        tasks.startTask(
+                "splitter",
+                auditInterval.isPositive()
+                        ? auditInterval
+                        : Duration.ofMillis(OriginSettings.DEFAULT.auditIntervalMillis()),
+                splitter::advanceSplit);
         if (auditInterval.isPositive()) {
-            Supplier<HttpTransport> transports = () -> server.createTransport(
-                    config.caCertificate(), AddressPolicy.of(config.allowPrivateAddresses(), List.of()));
             MirrorAuditor auditor = new MirrorAuditor(
-                    state, replica, time, transports, runtime.getExecutor(), auditInterval, server.getMetrics());
+                    state,
+                    replica,
+                    time,
+                    this::createMirrorTransport,
+                    runtime.getExecutor(),
+                    auditInterval,
+                    server.getMetrics());
             tasks.startTask("auditor", auditInterval.dividedBy(AUDIT_ROUNDS_PER_INTERVAL), auditor::runRound);
             tasks.startTask("rebalancer", auditInterval, new ShardRebalancer(state, time)::rebalanceShards);
+        }
+    }
+
+    private HttpTransport createMirrorTransport() {
+        return server.createTransport(
+                config.caCertificate(), AddressPolicy.of(config.allowPrivateAddresses(), List.of()));
+    }
+
+    private List<String> findSplitFollowers(List<String> urls, int shardCount) throws InterruptedException {
+        try (HttpTransport transport = createMirrorTransport()) {
+            return new FanOutClient(transport, urls).findSplitFollowers(shardCount);
         }
     }
 
@@ -191,14 +218,13 @@ public final class OriginNode implements AutoCloseable {
         Router router = server.getRouter();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        LogCompression compression = new LogCompression(() -> state.machine()
-                .getStore()
-                .map(store -> store.layout().shardCount())
-                .orElse(1));
+        LogCompression compression = new LogCompression(
+                () -> state.machine().getLayout().map(TreeLayout::shardCount).orElse(1));
         new WriteEndpoint(state, time, compression, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
                 .registerRoutes(router);
         new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
         new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
+        new ShardEndpoints(state, splitter).registerRoutes(router, runtime.getExecutor());
         new RecordEndpoints(state, publisher.getSignedVersions()).registerRoutes(router, runtime.getExecutor());
         NodeCache cache = resources.register(NodeCache.start(
                 config.getFiles().getDataDirectory(),
@@ -222,6 +248,7 @@ public final class OriginNode implements AutoCloseable {
                 batchRoot -> CompletableFuture.completedFuture(
                         publisher.requireTimeSigner().signTime(time.requireUpperBoundMillis(), batchRoot)));
         monitor.register(server, runtime.getExecutor());
+        monitor.registerShardGauges(server.getMetrics(), config.settings().maxShardBytes());
         tasks.startTask(
                 "region-gauges", REGION_DISCOVERY_INTERVAL, () -> monitor.registerRegionGauges(server.getMetrics()));
         LongAdder failedReadCount = server.getMetrics()

@@ -42,6 +42,7 @@ public final class TestSpecs {
                 NETWORK_ID,
                 origins,
                 mirrors,
+                0L,
                 null,
                 shardCount,
                 null,

@@ -15,6 +15,9 @@ import java.util.Set;
 public record ReadyShards(int format, long latestVersion, int shardCount, Set<Integer> shards) {
     public static final String PATH = "/v1/shards";
     public static final int MAX_ENCODED_BYTES = 4096;
+    /** A response header with the most shards to which the node follows splits. Release 0.4.0 sends none. */
+    public static final String MAX_SHARDS_HEADER = "finchpost-max-shards";
+
     private static final int FORMAT = 1;
 
     public ReadyShards {

@@ -5,6 +5,7 @@ import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.cache.EntryCache;
 import com.finchpost.replica.lookup.BatchingExecutor;
@@ -95,7 +96,8 @@ public final class ReplicaEndpoints {
         router.get(
                 ReadyShards.PATH,
                 TrafficClass.SYNC,
-                Handler.ofImmediate(_ -> Response.ofJson(200, Json.encode(readyShards.get()))));
+                Handler.ofImmediate(_ -> Response.ofJson(200, Json.encode(readyShards.get()))
+                        .withHeader(ReadyShards.MAX_SHARDS_HEADER, String.valueOf(TreeLayout.MAX_SHARD_COUNT))));
 
         server.getMetrics()
                 .registerGauge(

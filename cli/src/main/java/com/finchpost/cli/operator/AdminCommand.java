@@ -23,7 +23,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "admin", description = "Manage mirrors, invitations and credentials, and force erasure.")
+@Command(
+        name = "admin",
+        subcommands = ShardsCommand.class,
+        description = "Manage mirrors, shards, invitations and credentials, and force erasure.")
 public final class AdminCommand extends PrintingCommand {
     @Command(name = "invite", description = "Print a token with which a volunteer enrols a mirror.")
     void createInvitation(

@@ -2,6 +2,7 @@ package com.finchpost.mirror.repair;
 
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.repair.BucketJob;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
 /** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
 final class ShardRepairer {
@@ -43,19 +45,25 @@ final class ShardRepairer {
             RepairSources sources,
             BooleanSupplier hasOwnershipChanged) {}
 
-    ShardRepairer(TreeId tree, int shard, int shardCount, Context context) {
+    /** Creates a repairer. {@code wasReady} says that the shard is a part of one that was ready before a split. */
+    ShardRepairer(TreeId tree, int shard, int shardCount, boolean wasReady, Context context) {
         this.tree = tree;
         this.shard = shard;
         this.shardCount = shardCount;
         this.context = context;
         int[] differing = compareShard().buckets();
-        this.sources = new ShardSources(context.holders(), context.sources(), hasOlderCopy(differing));
-        remainingBucketCount = differing.length;
+        this.sources = new ShardSources(context.holders(), context.sources(), wasReady || hasOlderCopy(differing));
+        remainingBucketCount = wasReady ? 0 : differing.length;
         ready = remainingBucketCount == 0;
     }
 
     int getShard() {
         return shard;
+    }
+
+    /** Returns the shards out of {@code targetCount} that share buckets with this one. */
+    IntStream streamShards(int targetCount) {
+        return ShardSet.streamOverlapping(shard, shardCount, targetCount);
     }
 
     boolean isReady() {

@@ -34,18 +34,22 @@ public final class StoreRepairer {
     public StoreRepairer(
             RepairedStore store, HolderTable holders, RepairRunner runner, BooleanSupplier isPassObsolete) {
         context = new ShardRepairer.Context(store, holders, runner, new RepairSources(holders), isPassObsolete);
-        directoryRepairer = new ShardRepairer(TreeId.DIRECTORY, 0, 1, context);
+        directoryRepairer = new ShardRepairer(TreeId.DIRECTORY, 0, 1, false, context);
     }
 
     /** Gives each of {@code shards} a repairer. All mirrors repair in the same order, so that they can supply each other. */
     public synchronized void setShards(int newShardCount, Set<Integer> shards) {
         List<ShardRepairer> reusable = newShardCount == shardCount ? shardRepairers : List.of();
+        Set<Integer> readyParts =
+                newShardCount > shardCount ? findReadyShards(shardRepairers, newShardCount) : Set.of();
         List<Integer> added = new ArrayList<>(shards);
         added.removeAll(Lists.transform(reusable, ShardRepairer::getShard));
         Collections.sort(added);
         shardRepairers = Stream.concat(
                         reusable.stream().filter(repairer -> shards.contains(repairer.getShard())),
-                        added.stream().map(shard -> new ShardRepairer(TreeId.DATA, shard, newShardCount, context)))
+                        added.stream()
+                                .map(shard -> new ShardRepairer(
+                                        TreeId.DATA, shard, newShardCount, readyParts.contains(shard), context)))
                 .toList();
         shardCount = newShardCount;
     }
@@ -56,15 +60,19 @@ public final class StoreRepairer {
         return new RepairProgress(
                 ownedShardCount,
                 ownedShards,
-                repairers.stream()
-                        .filter(ShardRepairer::isReady)
-                        .map(ShardRepairer::getShard)
-                        .collect(Collectors.toUnmodifiableSet()),
+                findReadyShards(repairers, ownedShardCount),
                 repairers.stream().mapToInt(ShardRepairer::getBucketCount).sum(),
                 repairers.stream()
                         .mapToInt(ShardRepairer::getRemainingBucketCount)
                         .sum(),
                 context.runner().getTransferredBytes());
+    }
+
+    private static Set<Integer> findReadyShards(List<ShardRepairer> repairers, int targetCount) {
+        return repairers.stream()
+                .filter(ShardRepairer::isReady)
+                .flatMap(repairer -> repairer.streamShards(targetCount).boxed())
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Repairs for at most one time slice, and returns whether it used all of it and should continue at once. */

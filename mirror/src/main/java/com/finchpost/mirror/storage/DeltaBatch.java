@@ -1,8 +1,8 @@
 package com.finchpost.mirror.storage;
 
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.ShardSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * The shard deltas of one store commit.
@@ -10,4 +10,4 @@ import java.util.Set;
  * @param mutations in version order within each shard
  * @param lateShards the shards that afterwards still await a delta of an applied version
  */
-public record DeltaBatch(List<Mutation> mutations, Set<Integer> lateShards) {}
+public record DeltaBatch(List<Mutation> mutations, ShardSet lateShards) {}

@@ -3,6 +3,8 @@ package com.finchpost.mirror.storage;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
+
 /**
  * Decides how many shards fit in a disk quota, so that the store rarely has to refuse a write. The origin normally
  * assigns few enough; this covers a lowered quota, a wrong estimate and other files. Not thread-safe.
@@ -29,6 +31,13 @@ final class QuotaPolicy {
     QuotaPolicy(long quotaBytes, long nowNanos) {
         this.quotaBytes = quotaBytes;
         this.nextDropNanos = nowNanos + MIN_FULL_NANOS;
+    }
+
+    /** Returns the limit that admits the same bytes after a split from {@code oldCount} to {@code newCount} shards. */
+    int scaleShardLimit(int oldCount, int newCount) {
+        shardLimit = Ints.saturatedCast((long) shardLimit * newCount / oldCount);
+        shardBytes = shardBytes * oldCount / newCount;
+        return shardLimit;
     }
 
     /**

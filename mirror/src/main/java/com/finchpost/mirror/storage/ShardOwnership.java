@@ -76,6 +76,12 @@ public final class ShardOwnership {
             shardLimit = quotaPolicy.updateShardLimit(
                     ownedShards.size(), largestShardBytes, measureOtherBytes(), reservedBytes, now);
         }
+        if (isAssigned() && newShardCount != shardCount) {
+            bytesByShard = Maps.toMap(assignedShards, shard -> store.estimateShardBytes(newShardCount, shard));
+            if (quotaPolicy != null) {
+                shardLimit = quotaPolicy.scaleShardLimit(shardCount, newShardCount);
+            }
+        }
         Set<Integer> selected = assignedShards.stream()
                 .filter(shard -> shard < newShardCount)
                 .sorted(Comparator.comparingLong(shard -> -bytesByShard.getOrDefault(shard, -1L)))

@@ -4,6 +4,7 @@ import com.finchpost.mirror.repair.RepairedStore;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
@@ -64,7 +65,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private boolean recovering;
 
     @GuardedBy("this")
-    private Set<Integer> lateShards = Set.of();
+    private ShardSet lateShards = ShardSet.EMPTY;
 
     private record AppliedVersion(
             FixedVersionTarget target, long appliedNanos, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
@@ -106,7 +107,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
         synchronized (this) {
             stored = getStoredTree(tree);
             newest = history.getLast().target();
-            awaitsDelta = lateShards.contains(shard);
+            awaitsDelta = lateShards.withShardCount(shardCount).indexes().contains(shard);
         }
         if (tree == TreeId.DIRECTORY) {
             return new Difference(
@@ -135,7 +136,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
 
     /** Publishes a version that follows a gap. Patches that were pinned before the gap are refused. */
     synchronized void restartAtVersion(VersionHeader header, TopTree topTree) {
-        lateShards = Set.of();
+        lateShards = ShardSet.EMPTY;
         publishVersion(header, topTree, List.of());
     }
 

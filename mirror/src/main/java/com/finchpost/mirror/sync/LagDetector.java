@@ -17,16 +17,25 @@ final class LagDetector {
     private static final long CHECK_INTERVAL_MILLIS = 2_000;
 
     private Map<Integer, Long> previousNextVersions = Map.of();
+    private int previousShardCount;
     private @Nullable SignedRoot previousRoot;
     private Set<Upstream> previouslyLagging = Set.of();
     private long nextCheckMillis;
 
     void dropLaggingUpstreams(
-            Collection<Upstream> upstreams, Map<Integer, Long> nextVersions, @Nullable SignedRoot root, long now) {
+            Collection<Upstream> upstreams,
+            int shardCount,
+            Map<Integer, Long> nextVersions,
+            @Nullable SignedRoot root,
+            long now) {
         if (now < nextCheckMillis) {
             return;
         }
         nextCheckMillis = now + CHECK_INTERVAL_MILLIS;
+        if (shardCount != previousShardCount) {
+            previousShardCount = shardCount;
+            previousNextVersions = Map.of();
+        }
         Set<Upstream> lagging = new HashSet<>();
         for (Upstream upstream : upstreams) {
             if (isLagging(upstream)) {
@@ -58,7 +67,7 @@ final class LagDetector {
         }
         return previousNextVersions.entrySet().stream().anyMatch(next -> {
             VersionRange range = upstream.getRange(next.getKey());
-            return Topics.isAssigned(next.getKey(), upstream.getEntry())
+            return Topics.isAssigned(next.getKey(), previousShardCount, upstream.getEntry())
                     && (range == null || range.last() + 1 < next.getValue());
         });
     }

@@ -6,6 +6,7 @@ import com.finchpost.mirror.peer.Peer;
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Service;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.replica.feed.SubscriberTable;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.Metrics;
@@ -77,6 +78,7 @@ final class Mesh {
     private final Map<Upstream, Role> roles = new LinkedHashMap<>();
     private final Set<String> upstreamIds = new HashSet<>();
 
+    private int shardCount;
     private double spentSubscriptions;
     private int subscriptionBudget;
     private long lastUpdateMillis;
@@ -96,20 +98,23 @@ final class Mesh {
     }
 
     /** Replaces closed upstreams, widens the search for overdue topics, and drops links that no topic needs. */
-    void updateUpstreams(Set<Integer> shards, Set<Integer> overdueTopics, long now) {
+    void updateUpstreams(ShardSet shards, Set<Integer> overdueTopics, long now) {
+        shardCount = shards.shardCount();
         double rate =
                 !overdueTopics.contains(Topics.GLOBAL) && overdueTopics.stream().anyMatch(this::isDisconnected)
                         ? DISCONNECTED_SUBSCRIPTIONS_PER_SECOND
                         : SUBSCRIPTIONS_PER_SECOND;
         spentSubscriptions = Math.max(0, spentSubscriptions - rate * (now - lastUpdateMillis) / 1000);
-        subscriptionBudget = SUBSCRIPTION_BURST + MIN_SHARD_DEGREE * shards.size();
+        subscriptionBudget =
+                SUBSCRIPTION_BURST + MIN_SHARD_DEGREE * shards.indexes().size();
         lastUpdateMillis = now;
         boolean changed = refreshEntries();
         changed |= removeClosedUpstreams();
         if (changed || now >= nextSelectionMillis) {
             nextSelectionMillis = now + SELECTION_INTERVAL_MILLIS;
 
-            List<Integer> shardTopics = shards.stream().map(Topics::ofShard).toList();
+            List<Integer> shardTopics =
+                    shards.indexes().stream().map(Topics::ofShard).toList();
             fillMeshes(shardTopics);
             if (overdueTopics.isEmpty()) {
                 roles.replaceAll((_, role) -> role == Role.SEARCH ? Role.REGULAR : role);
@@ -266,7 +271,7 @@ final class Mesh {
 
     private Stream<DirectoryEntry> streamCandidates(int topic) {
         return peers.getMirrors().stream()
-                .filter(entry -> Topics.isAssigned(topic, entry)
+                .filter(entry -> Topics.isAssigned(topic, shardCount, entry)
                         && !upstreamIds.contains(entry.id())
                         && acceptsSubscription(entry));
     }
@@ -283,7 +288,7 @@ final class Mesh {
 
     private List<Upstream> listMembers(int topic) {
         return roles.keySet().stream()
-                .filter(upstream -> Topics.isAssigned(topic, upstream.getEntry()))
+                .filter(upstream -> Topics.isAssigned(topic, shardCount, upstream.getEntry()))
                 .toList();
     }
 

@@ -41,6 +41,7 @@ final class OriginLinks {
     private final Map<DirectoryEntry, Upstream> links = new HashMap<>();
     private SlotSchedule schedule = new SlotSchedule(List.of(), List.of());
     private long peersRevision;
+    private int shardCount;
     private long nextReconnectMillis;
     private @Nullable Fallback fallback;
     private final OriginFallback fallbackRule;
@@ -104,13 +105,16 @@ final class OriginLinks {
     }
 
     private void refreshSchedule() {
-        if (peersRevision != peers.getRevision()) {
+        if (peersRevision != peers.getRevision() || shardCount != chain.getShardCount()) {
+            shardCount = chain.getShardCount();
             peersRevision = peers.getRevision();
             List<DirectoryEntry> mirrors = new ArrayList<>(peers.getMirrors());
             DirectoryEntry ownEntry = peers.getOwnEntry();
             if (ownEntry != null) {
                 mirrors.add(ownEntry);
             }
+            // The directory of a split is applied only after the deltas that these slots deliver.
+            mirrors.replaceAll(mirror -> mirror.withShardCount(shardCount));
             schedule = new SlotSchedule(mirrors, peers.getOrigins());
         }
     }

@@ -1,5 +1,6 @@
 package com.finchpost.mirror.sync;
 
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
@@ -65,6 +66,7 @@ final class OverdueDetector {
         return head == null ? 0 : head.timestampMillis() + now - headArrivalMillis;
     }
 
+    /** Returns topics as the newest manifest numbers them. */
     Set<Integer> findOverdueTopics(@Nullable SignedRoot root, long now) {
         Set<Integer> overdue = new TreeSet<>();
         if (head == null
@@ -78,7 +80,9 @@ final class OverdueDetector {
             VersionManifest pending = chain.getPendingManifest(topic);
             if (pending != null
                     && estimateClusterTimeMillis(now) - pending.header().timestampMillis() > DELTA_TIMEOUT_MILLIS) {
-                overdue.add(topic);
+                ShardSet.streamOverlapping(
+                                Topics.toShard(topic), pending.shardDeltas().size(), chain.getShardCount())
+                        .forEach(shard -> overdue.add(Topics.ofShard(shard)));
             }
         }
         return overdue;

@@ -103,6 +103,7 @@ public final class Synchronizer implements AutoCloseable {
         applier = new VersionApplier(
                 peers.getScheduler(),
                 log,
+                chain::getShardHistory,
                 sink,
                 feed::getRoot,
                 header -> delays.observe((runtime.getClock().millis() - header.timestampMillis()) / 1e3));
@@ -175,7 +176,7 @@ public final class Synchronizer implements AutoCloseable {
         if (head == null) {
             return;
         }
-        chain.followShards(applier.getNextDeltaVersions());
+        chain.followShards(applier.getCursors());
         listUpstreams().forEach(upstream -> acceptRoot(upstream, head.header()));
         if (chain.getRevision() == publishedRevision) {
             return;
@@ -225,8 +226,9 @@ public final class Synchronizer implements AutoCloseable {
             feed.offerRoot(activeRoot);
         }
         Set<Integer> overdueTopics = overdueDetector.findOverdueTopics(feed.getRoot(), now);
-        lagDetector.dropLaggingUpstreams(mesh.getUpstreams(), chain.getNextVersions(), feed.getRoot(), now);
-        mesh.updateUpstreams(sink.getOwnedShards(), overdueTopics, now);
+        int shardCount = chain.getShardCount();
+        lagDetector.dropLaggingUpstreams(mesh.getUpstreams(), shardCount, chain.getNextVersions(), feed.getRoot(), now);
+        mesh.updateUpstreams(applier.getCursors().getShards().withShardCount(shardCount), overdueTopics, now);
         originLinks.updateLinks(overdueTopics, now);
         List<Upstream> upstreams = listUpstreams();
         upstreams.forEach(Upstream::renewPollBudget);

@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -47,6 +48,7 @@ final class VersionApplier implements Runnable {
 
     private final Scheduler scheduler;
     private final FeedLog log;
+    private final Supplier<ShardHistory> shardHistory;
     private final VersionSink sink;
     private final Supplier<@Nullable SignedRoot> releasedRoot;
     private final Consumer<VersionHeader> appliedListener;
@@ -56,19 +58,21 @@ final class VersionApplier implements Runnable {
     /** When the version after {@link #applied} was first seen, or null before that. */
     private @Nullable Long waitStartNanos;
 
-    private volatile Map<Integer, Long> nextDeltaVersions = Map.of();
+    private volatile DeltaCursors cursors = DeltaCursors.EMPTY;
     private volatile @Nullable String lastFailure;
     private volatile boolean stopped;
 
     VersionApplier(
             Scheduler scheduler,
             FeedLog log,
+            Supplier<ShardHistory> shardHistory,
             VersionSink sink,
             Supplier<@Nullable SignedRoot> releasedRoot,
             Consumer<VersionHeader> appliedListener) {
         this.appliedListener = appliedListener;
         this.scheduler = scheduler;
         this.log = log;
+        this.shardHistory = shardHistory;
         this.sink = sink;
         this.releasedRoot = releasedRoot;
     }
@@ -80,9 +84,9 @@ final class VersionApplier implements Runnable {
         }
     }
 
-    /** Returns, for each owned shard, the version of the first delta that is not stored. Thread-safe. */
-    Map<Integer, Long> getNextDeltaVersions() {
-        return nextDeltaVersions;
+    /** Thread-safe. */
+    DeltaCursors getCursors() {
+        return cursors;
     }
 
     /** Returns why the last step failed, if it did. Thread-safe. */
@@ -131,16 +135,17 @@ final class VersionApplier implements Runnable {
         if (applied == null || range.first() > applied.getVersion() + 1 || range.last() < applied.getVersion()) {
             return resynchronize(range);
         }
-        Map<Integer, Long> lateVersions = selectDeltaVersions(applied.getVersion());
-        if (!lateVersions.equals(nextDeltaVersions)) {
-            sink.applyLateDeltas(takeDeltas(lateVersions, applied.getVersion()));
+        DeltaCursors lateCursors = advanceCursors(applied.getVersion(), range);
+        if (!lateCursors.equals(cursors)) {
+            sink.applyLateDeltas(takeDeltas(lateCursors, applied.getVersion()));
             return true;
         }
         Payload payload = log.getPayload(Topics.GLOBAL, applied.getVersion() + 1);
         if (payload == null) {
             return false;
         }
-        long waitNanos = computeDeltaWaitNanos(payload.version());
+        cursors = cursors.withShardCount(shardHistory.get().getShardCount(payload.version()));
+        long waitNanos = isDeltaImminent(payload.version(), range) ? computeDeltaWaitNanos(payload.version()) : 0;
         if (waitNanos > 0) {
             var _ = changes.tryAcquire(waitNanos, NANOSECONDS);
             return true;
@@ -153,7 +158,7 @@ final class VersionApplier implements Runnable {
         sink.applyVersion(
                 manifest,
                 VersionSummary.decode(payload.verifyContent(manifest.summary())),
-                takeDeltas(selectDeltaVersions(manifest.getVersion()), manifest.getVersion()));
+                takeDeltas(advanceCursors(manifest.getVersion(), range), manifest.getVersion()));
         finishVersion(manifest);
         appliedListener.accept(manifest.header());
 
@@ -169,7 +174,8 @@ final class VersionApplier implements Runnable {
             return false;
         }
         VersionManifest manifest = payload.decodeManifest();
-        nextDeltaVersions = Maps.toMap(sink.getOwnedShards(), _ -> manifest.getVersion() + 1);
+        cursors = new DeltaCursors(
+                cursors.shardCount(), Maps.transformValues(cursors.nextVersions(), _ -> manifest.getVersion() + 1));
         sink.resynchronize(manifest);
         finishVersion(manifest);
         return true;
@@ -179,15 +185,14 @@ final class VersionApplier implements Runnable {
     private void finishVersion(VersionManifest manifest) {
         applied = manifest;
         waitStartNanos = null;
-        Map<Integer, Long> previous = nextDeltaVersions;
-        nextDeltaVersions =
-                Maps.toMap(sink.getOwnedShards(), shard -> previous.getOrDefault(shard, manifest.getVersion() + 1));
+        int shardCount = manifest.shardDeltas().size();
+        Map<Integer, Long> previous = cursors.withShardCount(shardCount).nextVersions();
+        cursors = new DeltaCursors(
+                shardCount,
+                Maps.toMap(sink.getOwnedShards(), shard -> previous.getOrDefault(shard, manifest.getVersion() + 1)));
     }
 
     private long computeDeltaWaitNanos(long version) {
-        if (!isDeltaImminent(version)) {
-            return 0;
-        }
         if (waitStartNanos == null) {
             waitStartNanos = scheduler.getNowNanos();
         }
@@ -198,44 +203,65 @@ final class VersionApplier implements Runnable {
     }
 
     /** A shard that already missed an earlier version is not waited for. */
-    private boolean isDeltaImminent(long version) {
-        return log.getRanges().values().stream().anyMatch(range -> range.last() == version - 1);
+    private boolean isDeltaImminent(long version, VersionRange manifests) {
+        return cursors.nextVersions().entrySet().stream()
+                .anyMatch(next -> findMissingVersion(next.getKey(), next.getValue(), manifests) == version);
+    }
+
+    /** Returns the first version from {@code nextVersion} on whose delta for {@code shard} is neither logged nor skipped. */
+    private long findMissingVersion(int shard, long nextVersion, VersionRange manifests) {
+        long version = Math.max(nextVersion, manifests.first());
+        for (ShardHistory.Period period : shardHistory.get().listPeriodsFrom(version)) {
+            VersionRange range = log.getRange(getTopic(shard, period.shardCount()));
+            version = Math.clamp(range == null ? 0 : range.last() + 1, version, period.endVersion());
+            if (version < period.endVersion()) {
+                break;
+            }
+        }
+        return version;
+    }
+
+    /** Returns the topic that carries the cursors' {@code shard} in a version of {@code shardCount} shards. */
+    private int getTopic(int shard, int shardCount) {
+        return Topics.ofShard(shard * shardCount / cursors.shardCount());
     }
 
     /**
-     * Returns {@link #nextDeltaVersions} as it will be after the next commit. A store that holds a whole version advances
+     * Returns {@link #cursors} as they will be after the next commit. A store that holds a whole version advances
      * all shards together, one version at a time, so that it can answer every query however late a delta is.
      */
-    private Map<Integer, Long> selectDeltaVersions(long lastVersion) {
-        Map<Integer, Long> current = nextDeltaVersions;
+    private DeltaCursors advanceCursors(long lastVersion, VersionRange manifests) {
+        Map<Integer, Long> current = cursors.nextVersions();
         Map<Integer, Long> available = new HashMap<>();
-        current.forEach((shard, nextVersion) -> {
-            VersionRange range = log.getRange(Topics.ofShard(shard));
-            available.put(shard, Math.clamp(range == null ? 0 : range.last() + 1, nextVersion, lastVersion + 1));
-        });
+        current.forEach((shard, nextVersion) ->
+                available.put(shard, Math.min(findMissingVersion(shard, nextVersion, manifests), lastVersion + 1)));
         if (available.equals(current) || !sink.holdsCompleteVersion(Collections.min(current.values()) - 1)) {
-            return available;
+            return new DeltaCursors(cursors.shardCount(), available);
         }
         long commonVersion = Math.min(Collections.min(available.values()), Collections.min(current.values()) + 1);
-        return Map.copyOf(Maps.transformValues(current, nextVersion -> Math.max(nextVersion, commonVersion)));
+        return new DeltaCursors(
+                cursors.shardCount(),
+                Maps.transformValues(current, nextVersion -> Math.max(nextVersion, commonVersion)));
     }
 
-    /** Returns the deltas before {@code endVersions}, except those that the log skipped, and marks them as stored. */
-    private DeltaBatch takeDeltas(Map<Integer, Long> endVersions, long appliedVersion) throws VerificationException {
-        List<Mutation> mutations = new ArrayList<>();
-        for (Map.Entry<Integer, Long> next : nextDeltaVersions.entrySet()) {
-            long endVersion = endVersions.getOrDefault(next.getKey(), 0L);
-            for (long version = next.getValue(); version < endVersion; version++) {
-                Payload payload = log.getPayload(Topics.ofShard(next.getKey()), version);
+    /** Returns the deltas before {@code end}, except those that the log skipped, and marks them as stored. */
+    private DeltaBatch takeDeltas(DeltaCursors end, long appliedVersion) throws VerificationException {
+        // A set, because the parts of a split shard share its earlier deltas.
+        Set<Payload> payloads = new TreeSet<>(Payload.BATCH_ORDER);
+        ShardHistory history = shardHistory.get();
+        cursors.nextVersions().forEach((shard, nextVersion) -> {
+            for (long version = nextVersion; version < end.nextVersions().getOrDefault(shard, 0L); version++) {
+                Payload payload = log.getPayload(getTopic(shard, history.getShardCount(version)), version);
                 if (payload != null) {
-                    mutations.addAll(payload.decodeVerifiedDelta().mutations());
+                    payloads.add(payload);
                 }
             }
+        });
+        List<Mutation> mutations = new ArrayList<>();
+        for (Payload payload : payloads) {
+            mutations.addAll(payload.decodeVerifiedDelta().mutations());
         }
-        nextDeltaVersions = endVersions;
-        return new DeltaBatch(
-                mutations,
-                Set.copyOf(Maps.filterValues(endVersions, version -> version <= appliedVersion)
-                        .keySet()));
+        cursors = end;
+        return new DeltaBatch(mutations, end.findLateShards(appliedVersion));
     }
 }

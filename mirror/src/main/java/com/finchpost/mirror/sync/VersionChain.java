@@ -12,6 +12,10 @@ import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.feed.FeedServer;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
+import com.finchpost.replica.feed.VersionRange;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Maps;
+import com.google.common.collect.RangeSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,6 +36,9 @@ final class VersionChain {
     /** The next version that each followed topic needs. */
     private final Map<Integer, Long> nextVersions = new TreeMap<>();
 
+    private DeltaCursors cursors = DeltaCursors.EMPTY;
+    private Map<Integer, RangeSet<Long>> neededVersions = Map.of();
+    private volatile ShardHistory shardHistory = ShardHistory.of(1);
     private @Nullable VersionManifest head;
     private @Nullable VersionManifest lastDecoded;
     private long revision;
@@ -49,6 +56,16 @@ final class VersionChain {
     @Nullable
     VersionManifest getHead() {
         return head;
+    }
+
+    /** Returns the number of shards in the newest manifest. */
+    int getShardCount() {
+        return shardHistory.periods().getLast().shardCount();
+    }
+
+    /** Covers every manifest in the log. Thread-safe. */
+    ShardHistory getShardHistory() {
+        return shardHistory;
     }
 
     /** Returns a number that increases with each change to the log. */
@@ -88,17 +105,11 @@ final class VersionChain {
         return manifest == null ? null : manifest.shardDeltas().get(Topics.toShard(topic));
     }
 
-    /** Follows exactly the given shards. A new one starts at its version, as far as the log reaches. */
-    void followShards(Map<Integer, Long> firstVersionsByShard) {
-        for (int shard = 0; head != null && shard < head.shardDeltas().size(); shard++) {
-            int topic = Topics.ofShard(shard);
-            Long firstVersion = firstVersionsByShard.get(shard);
-            if (firstVersion != null && !nextVersions.containsKey(topic)) {
-                skipToVersion(topic, firstVersion);
-            } else if (firstVersion == null && nextVersions.remove(topic) != null) {
-                log.removeTopic(topic);
-                revision++;
-            }
+    /** Follows exactly the topics that carry the deltas from {@code newCursors} on, as far as the log reaches. */
+    void followShards(DeltaCursors newCursors) {
+        if (head != null && !newCursors.equals(cursors)) {
+            cursors = newCursors;
+            updateTopics();
         }
     }
 
@@ -107,7 +118,7 @@ final class VersionChain {
         long nextVersion =
                 Math.clamp(version, getOldestVersion(), requireNonNull(head).getVersion() + 1);
         log.resetTopic(topic, nextVersion);
-        nextVersions.put(topic, nextVersion);
+        setNextVersion(topic, nextVersion);
         revision++;
         appendEmptyDeltas(topic);
     }
@@ -124,8 +135,7 @@ final class VersionChain {
         }
         if (payload.topic() == Topics.GLOBAL) {
             VersionManifest manifest = verifyGlobalPayload(payload, candidateTrustRoots);
-            if (manifest.previousHash().equals(head.computeHash())
-                    && manifest.shardDeltas().size() == head.shardDeltas().size()) {
+            if (manifest.previousHash().equals(head.computeHash())) {
                 appendManifest(manifest, payload);
             } else {
                 discontinuityListener.accept(head, manifest);
@@ -166,14 +176,51 @@ final class VersionChain {
         log.removeAllTopics();
         nextVersions.clear();
         lastDecoded = null;
+        shardHistory = ShardHistory.of(manifest.shardDeltas().size());
         log.resetTopic(Topics.GLOBAL, payload.version());
         appendManifest(manifest, payload);
     }
 
     private void appendManifest(VersionManifest manifest, Payload payload) {
         head = manifest;
+        shardHistory = shardHistory.withVersion(
+                manifest.getVersion(), manifest.shardDeltas().size());
         appendPayload(payload);
-        List.copyOf(nextVersions.keySet()).forEach(this::appendEmptyDeltas);
+        updateTopics();
+    }
+
+    private void updateTopics() {
+        neededVersions = cursors.findNeededVersions(shardHistory);
+        log.getRanges().forEach((topic, range) -> {
+            if (topic != Topics.GLOBAL && !neededVersions.containsKey(topic)) {
+                nextVersions.remove(topic);
+                // Until their eviction, the payloads serve subscribers that are behind.
+                if (range.first() > range.last()) {
+                    log.removeTopic(topic);
+                    revision++;
+                }
+            }
+        });
+        neededVersions.forEach((topic, versions) -> {
+            VersionRange range = log.getRange(topic);
+            long firstVersion = Math.max(versions.span().lowerEndpoint(), getOldestVersion());
+            if (range == null || range.last() + 1 < firstVersion) {
+                skipToVersion(topic, firstVersion);
+            } else {
+                setNextVersion(topic, range.last() + 1);
+                appendEmptyDeltas(topic);
+            }
+        });
+    }
+
+    /** Stops following {@code topic} at a split after which it carries a shard that is not owned. */
+    private void setNextVersion(int topic, long version) {
+        if (topic == Topics.GLOBAL
+                || neededVersions.getOrDefault(topic, ImmutableRangeSet.of()).contains(version)) {
+            nextVersions.put(topic, version);
+        } else {
+            nextVersions.remove(topic);
+        }
     }
 
     private void appendEmptyDeltas(int topic) {
@@ -184,15 +231,13 @@ final class VersionChain {
 
     private void appendPayload(Payload payload) {
         log.appendPayload(payload);
-        nextVersions.put(payload.topic(), payload.version() + 1);
+        setNextVersion(payload.topic(), payload.version() + 1);
         revision++;
         // A delta cannot be verified after the eviction of its manifest.
         long oldestVersion = getOldestVersion();
-        for (Map.Entry<Integer, Long> entry : nextVersions.entrySet()) {
-            if (entry.getValue() < oldestVersion) {
-                skipToVersion(entry.getKey(), Long.MAX_VALUE);
-            }
-        }
+        List.copyOf(Maps.filterValues(nextVersions, version -> version < oldestVersion)
+                        .keySet())
+                .forEach(topic -> skipToVersion(topic, Long.MAX_VALUE));
     }
 
     private long getOldestVersion() {

@@ -13,6 +13,7 @@ import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.lookup.SectionHandler;
@@ -24,7 +25,6 @@ import com.finchpost.transport.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,8 +75,8 @@ class ForwarderTest extends FleetTestBase {
         List<Mutation> delta = List.of(TestOrigin.createPut(SCORE_KEY, "5"));
         SignedRoot root = origin.publishVersion(TreeId.DATA, delta);
         var topTree = origin.getReplica().getLatest().topTree();
-        holder.store().applyVersion(root.header(), topTree, new DeltaBatch(delta, Set.of()), List.of());
-        mirror.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), Set.of()), List.of());
+        holder.store().applyVersion(root.header(), topTree, new DeltaBatch(delta, ShardSet.EMPTY), List.of());
+        mirror.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), ShardSet.EMPTY), List.of());
         origin.getServer().close();
 
         mirror.replica().activate(root);

@@ -9,6 +9,7 @@ import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.lookup.SectionBatch;
 import com.finchpost.replica.lookup.SectionHandler;
@@ -16,7 +17,6 @@ import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -96,8 +96,9 @@ class RefreshTest extends FleetTestBase {
     private SignedRoot publishMutation(Mutation mutation) throws Exception {
         SignedRoot root = origin.sealVersion(List.of(mutation));
         var topTree = origin.getReplica().getLatest().topTree();
-        holder.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(mutation), Set.of()), List.of());
-        mirror.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), Set.of()), List.of());
+        holder.store()
+                .applyVersion(root.header(), topTree, new DeltaBatch(List.of(mutation), ShardSet.EMPTY), List.of());
+        mirror.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), ShardSet.EMPTY), List.of());
         return root;
     }
 

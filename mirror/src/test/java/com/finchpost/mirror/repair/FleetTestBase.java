@@ -6,6 +6,7 @@ import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
@@ -88,7 +89,7 @@ public abstract class FleetTestBase extends OriginTestBase {
                     .applyVersion(
                             root.header(),
                             origin.getReplica().getLatest().topTree(),
-                            new DeltaBatch(delta, Set.of()),
+                            new DeltaBatch(delta, ShardSet.EMPTY),
                             List.of());
             mirror.replica().activate(root);
         }

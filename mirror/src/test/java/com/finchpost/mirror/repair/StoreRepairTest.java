@@ -8,6 +8,7 @@ import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.TestOrigin;
@@ -22,7 +23,6 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -188,14 +188,14 @@ class StoreRepairTest extends FleetTestBase {
                 .applyVersion(
                         root.header(),
                         origin.getReplica().getLatest().topTree(),
-                        new DeltaBatch(List.of(), Set.copyOf(ALL_SHARDS)),
+                        new DeltaBatch(List.of(), ShardSet.of(ALL_SHARDS.size(), ALL_SHARDS)),
                         List.of());
         mirror.replica().activate(root);
 
         assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");
         assertThat(mirror.replica().selectVersion(4).getVersion()).isEqualTo(4);
 
-        mirror.store().applyLateDeltas(new DeltaBatch(delta, Set.of()));
+        mirror.store().applyLateDeltas(new DeltaBatch(delta, ShardSet.EMPTY));
 
         assertThat(mirror.server().lookUpValue(TestOrigin.createKey(7, 0))).isEqualTo("edited@4");
     }

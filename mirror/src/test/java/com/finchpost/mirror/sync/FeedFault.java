@@ -16,6 +16,7 @@ import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Response;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ enum FeedFault {
     FORGED_DELTA(DropReason.INVALID),
     FORGED_SUMMARY(DropReason.INVALID),
     FORGED_MANIFEST(DropReason.INVALID),
+    FORGED_SPLIT(DropReason.INVALID),
     FORGED_ROOT(DropReason.INVALID),
     EMPTY_BATCH(DropReason.WITHHELD),
     INVENTED_EPOCH(DropReason.WITHHELD),
@@ -62,6 +64,14 @@ enum FeedFault {
                     return Payload.ofSummary(
                             VersionManifest.sign(
                                     real.header(), real.previousHash(), real.summary(), real.shardDeltas(), wrongKey),
+                            new VersionSummary(Map.of(), List.of()));
+                });
+            case FORGED_SPLIT ->
+                rewritePayloads(true, payload -> {
+                    VersionManifest real = payload.decodeManifest();
+                    var deltas = Collections.nCopies(2 * real.shardDeltas().size(), ShardDelta.EMPTY_DIGEST);
+                    return Payload.ofSummary(
+                            VersionManifest.sign(real.header(), real.previousHash(), real.summary(), deltas, wrongKey),
                             new VersionSummary(Map.of(), List.of()));
                 });
             case FORGED_ROOT ->

@@ -10,6 +10,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -53,9 +54,15 @@ final class FeedNetwork implements AutoCloseable {
     private Hash previousHash = VersionManifest.NO_PREVIOUS;
     private SignedRoot unreleasedRoot;
     private long version;
+    private int shardCount;
     private boolean sealing = true;
 
     FeedNetwork(Path directory) throws IOException {
+        this(directory, SHARD_COUNT);
+    }
+
+    FeedNetwork(Path directory, int initialShardCount) throws IOException {
+        shardCount = initialShardCount;
         this.directory = directory;
         originServer = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime);
         feed = new OriginFeed(TestNetwork.NETWORK_ID, "origin", runtime, originServer.getMetrics());
@@ -68,8 +75,12 @@ final class FeedNetwork implements AutoCloseable {
     }
 
     static DirectoryEntry createEntry(String id, String region, String url, List<Integer> shards) {
+        return createEntry(id, region, url, SHARD_COUNT, shards);
+    }
+
+    static DirectoryEntry createEntry(String id, String region, String url, int shardCount, List<Integer> shards) {
         String key = TestNetwork.deriveKey(id).getVerifierKey().toString();
-        return new DirectoryEntry(id, region, url, 40, DirectoryEntry.Status.ONLINE, key, id, SHARD_COUNT, shards);
+        return new DirectoryEntry(id, region, url, 40, DirectoryEntry.Status.ONLINE, key, id, shardCount, shards);
     }
 
     static void serveTrustChain(HttpServer server, List<TrustRoot> roots) {
@@ -95,7 +106,8 @@ final class FeedNetwork implements AutoCloseable {
         var mirror =
                 new RecordingMirror(id, "region-" + mirrors.size() % 3, shards, config, directory.resolve(id), runtime);
         mirrors.add(mirror);
-        feed.setDirectory(listEntries(), origins);
+        setShardCount(shardCount);
+
         return mirror;
     }
 
@@ -120,6 +132,16 @@ final class FeedNetwork implements AutoCloseable {
 
     synchronized void setVersion(long version) {
         this.version = version;
+    }
+
+    /** Groups the edits of the next versions into {@code shardCount} deltas. Mirrors' shards stay out of SHARD_COUNT. */
+    synchronized void setShardCount(int shardCount) {
+        this.shardCount = shardCount;
+        feed.setDirectory(
+                listEntries().stream()
+                        .map(entry -> entry.withShardCount(shardCount))
+                        .toList(),
+                origins);
     }
 
     synchronized void startNextEpoch(boolean recovery) {
@@ -153,8 +175,10 @@ final class FeedNetwork implements AutoCloseable {
                 TreeHashes.EMPTY_BUCKET,
                 TreeHashes.EMPTY_BUCKET);
         var summary = new VersionSummary(Map.of(), List.of());
-        List<ShardDelta> deltas = IntStream.range(0, SHARD_COUNT)
-                .mapToObj(shard -> new ShardDelta(List.of(createEdit(shard, version))))
+        List<ShardDelta> deltas = IntStream.range(0, shardCount)
+                .mapToObj(shard -> new ShardDelta(ShardSet.streamOverlapping(shard, shardCount, SHARD_COUNT)
+                        .mapToObj(part -> createEdit(part, version))
+                        .toList()))
                 .toList();
         VersionManifest manifest = VersionManifest.sign(
                 header,

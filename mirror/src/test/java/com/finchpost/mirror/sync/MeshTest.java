@@ -7,6 +7,7 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Service;
 import com.finchpost.mirror.peer.VirtualScheduler;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.feed.FeedCredential;
 import com.finchpost.replica.feed.Topics;
@@ -138,6 +139,7 @@ class MeshTest {
                                 "mirror-" + index,
                                 "region-" + index % 8,
                                 "https://mirror-" + index + ".example",
+                                16,
                                 shardsByIndex.apply(index)))
                         .toList(),
                 List.of());
@@ -145,7 +147,7 @@ class MeshTest {
 
     private void runSeconds(int seconds, Set<Integer> shards, Set<Integer> overdueTopics) {
         for (long endMillis = nowMillis + seconds * 1_000L; nowMillis < endMillis; nowMillis += 200) {
-            mesh.updateUpstreams(shards, overdueTopics, nowMillis);
+            mesh.updateUpstreams(new ShardSet(16, shards), overdueTopics, nowMillis);
             scheduler.advanceTime(Duration.ofMillis(200));
         }
     }

@@ -69,7 +69,7 @@ class PayloadDownloaderTest {
         network.stopSealing();
         long version = network.getVersion() + 1;
         runSyncUntil(manifestSource, () -> chain.getHead().getVersion() == version - 1);
-        chain.followShards(Map.of(0, version));
+        chain.followShards(new DeltaCursors(chain.getShardCount(), Map.of(0, version)));
         runSyncUntil(origin, origin::hasAnswered);
         double initialBytes = metrics.getTotal(Synchronizer.RECEIVED_BYTES_METRIC);
 

@@ -44,6 +44,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     final List<Long> resynchronizedVersions = new CopyOnWriteArrayList<>();
     volatile HandlerDecorator fault = HandlerDecorator.NONE;
     volatile long appliedVersion;
+    volatile int shardCount;
     volatile boolean complete;
     volatile Runnable commitHook = () -> {};
     volatile Set<Integer> lateShards = Set.of();
@@ -119,6 +120,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
 
     @Override
     public void resynchronize(VersionManifest manifest) {
+        shardCount = manifest.shardDeltas().size();
         resynchronizedVersions.add(manifest.getVersion());
         appliedVersion = manifest.getVersion();
     }
@@ -126,6 +128,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     @Override
     public void applyVersion(VersionManifest manifest, VersionSummary summary, DeltaBatch deltas) {
         applyLateDeltas(deltas);
+        shardCount = manifest.shardDeltas().size();
         appliedVersion = manifest.getVersion();
     }
 
@@ -133,7 +136,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     public void applyLateDeltas(DeltaBatch deltas) {
         commitHook.run();
         edits.addAll(deltas.mutations());
-        lateShards = deltas.lateShards();
+        lateShards = deltas.lateShards().indexes();
     }
 
     @Override
@@ -166,7 +169,9 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     @Override
     public Set<Integer> getOwnedShards() {
         // As in a real mirror, the first version's directory assigns the shards.
-        return resynchronizedVersions.isEmpty() ? Set.of() : Set.copyOf(entry.shards());
+        return resynchronizedVersions.isEmpty()
+                ? Set.of()
+                : Set.copyOf(entry.withShardCount(shardCount).shards());
     }
 
     @Override

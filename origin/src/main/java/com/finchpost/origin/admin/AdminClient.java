@@ -10,6 +10,7 @@ import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.NextEpoch;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.control.Tokens;
+import com.finchpost.origin.directory.ShardStatus;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
@@ -102,6 +103,23 @@ public final class AdminClient implements AutoCloseable {
     public long requestPurge() throws IOException, InterruptedException {
         return Json.decode(postJson(OriginPurge.PATH, Map.of()).body().array(), OriginPurge.Requested.class)
                 .version();
+    }
+
+    public ShardStatus fetchShardStatus() throws IOException, InterruptedException {
+        return fetchJson(ShardEndpoints.STATUS_PATH, ShardStatus.class);
+    }
+
+    /** Requests a split into {@code shardCount} shards. With {@code force}, it has happened when this returns. */
+    public ShardStatus requestSplit(int shardCount, boolean force) throws IOException, InterruptedException {
+        return Json.decode(
+                postJson(ShardEndpoints.SPLIT_PATH, new ShardEndpoints.SplitRequest(shardCount, force))
+                        .body()
+                        .array(),
+                ShardStatus.class);
+    }
+
+    public ShardStatus cancelSplit() throws IOException, InterruptedException {
+        return Json.decode(postJson(ShardEndpoints.CANCEL_PATH, Map.of()).body().array(), ShardStatus.class);
     }
 
     public void overrideGate(String baseUrl) throws IOException, InterruptedException {

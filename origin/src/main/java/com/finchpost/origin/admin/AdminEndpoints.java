@@ -11,6 +11,7 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
@@ -72,7 +73,7 @@ public final class AdminEndpoints {
         OperatorCommand command = JsonBodies.decodeRequest(request, OperatorCommand.class);
         if (command instanceof OperatorCommand.AddCredential(Credential added)
                 && added.role() == Credential.Role.VIEWER) {
-            state.requireLatestLogFormat();
+            state.requireLogFormat(LogFormat.MODERATION);
         }
         state.commitCommand(command, operator);
         return Response.ofNoContent();

@@ -1,5 +1,7 @@
 package com.finchpost.origin.admin;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
@@ -10,6 +12,7 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.PurgeStatus;
+import com.finchpost.replica.ReadyShards;
 import com.finchpost.replica.TrustHistory;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
@@ -91,6 +94,14 @@ public final class FanOutClient {
                 OriginStatus.PATH,
                 response ->
                         Json.decode(response.body(), OriginStatus.class).role().equals("origin"));
+    }
+
+    /** Returns the URLs whose nodes claim to follow a split into {@code shardCount} shards. */
+    public List<String> findSplitFollowers(int shardCount) throws InterruptedException {
+        return selectUrls(
+                ReadyShards.PATH,
+                response -> Integer.parseInt(requireNonNullElse(response.getHeader(ReadyShards.MAX_SHARDS_HEADER), "0"))
+                        >= shardCount);
     }
 
     private List<String> selectUrls(String target, ResponseDecoder<Boolean> filter) throws InterruptedException {

@@ -4,6 +4,7 @@ import com.finchpost.files.DiskUsage;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.LogIndexTable;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
@@ -68,7 +69,7 @@ public final class OriginPurge {
 
     private Response requestPurge(Request request) throws InterruptedException {
         state.authenticate(request, Credential.Role.OPERATOR);
-        state.requireLatestLogFormat();
+        state.requireLogFormat(LogFormat.MODERATION);
         return JsonBodies.createResponse(new Requested(Longs.fromByteArray(state.commitEntry(new LogEntry.Purge()))));
     }
 }

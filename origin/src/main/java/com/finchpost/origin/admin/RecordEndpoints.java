@@ -4,6 +4,7 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.AuditTrail;
 import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.RemovedKeys;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
@@ -93,7 +94,7 @@ public final class RecordEndpoints {
         LogEntry entry = JsonBodies.validateInput(() -> new LogEntry.Names(names.stream()
                 .map(name -> Bytes.ofUtf8(CompanyHost.normalize(name)))
                 .toList()));
-        state.requireLatestLogFormat();
+        state.requireLogFormat(LogFormat.MODERATION);
         long version = Longs.fromByteArray(state.commitEntry(entry));
         // An export that follows this response must have the names.
         signedVersions.waitForVersion(version, SEAL_TIMEOUT).join();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origins the first one imports the records
  * @param mirrors initial directory entries, whose shards stay fixed until the mirror itself sends an update
- * @param bucketBits by default chosen from the number of imported records
+ * @param expectedRecordCount the size to which the data will grow
+ * @param bucketBits by default chosen from the larger of the expected and the imported number of records
  * @param peerTls whether Raft traffic uses mutual TLS; false is accepted only on loopback
  */
 public record NetworkSpec(
@@ -28,6 +29,7 @@ public record NetworkSpec(
         String networkId,
         List<NodeSpec> origins,
         List<DirectoryEntry> mirrors,
+        Long expectedRecordCount,
         @Nullable Integer bucketBits,
         Integer shardCount,
         Integer offlineKeyCount,
@@ -37,12 +39,14 @@ public record NetworkSpec(
         Boolean peerTls,
         OriginSettings settings) {
     public static final int FORMAT = 1;
+    public static final long DEFAULT_EXPECTED_RECORD_COUNT = 60_000_000;
 
     public NetworkSpec(
             int format,
             String networkId,
             List<NodeSpec> origins,
             @Nullable List<DirectoryEntry> mirrors,
+            @Nullable Long expectedRecordCount,
             @Nullable Integer bucketBits,
             @Nullable Integer shardCount,
             @Nullable Integer offlineKeyCount,
@@ -56,6 +60,7 @@ public record NetworkSpec(
         this.networkId = networkId;
         this.origins = List.copyOf(origins);
         this.mirrors = List.copyOf(requireNonNullElse(mirrors, List.of()));
+        this.expectedRecordCount = requireNonNullElse(expectedRecordCount, DEFAULT_EXPECTED_RECORD_COUNT);
         this.bucketBits = bucketBits;
         this.shardCount = requireNonNullElse(shardCount, TreeLayout.DEFAULT_SHARD_COUNT);
         this.offlineKeyCount = requireNonNullElse(offlineKeyCount, 3);
@@ -69,6 +74,8 @@ public record NetworkSpec(
                 NoteFields.isName(networkId),
                 "network_id '%s' must be up to 64 of a-z, 0-9, '.', '/' and '-'",
                 networkId);
+        checkArgument(
+                this.expectedRecordCount >= 0, "expected_record_count is %s; expected at least 0", expectedRecordCount);
         checkArgument(!origins.isEmpty(), "origins is empty");
         checkArgument(
                 caCertificate == null || caCertificate.contains("-----BEGIN CERTIFICATE-----"),

@@ -12,12 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param rootDelayMillis how long a version's data spreads before its root is released
  * @param auditIntervalMillis between audits of one mirror; 0 disables audits, which freezes each mirror's status
  * @param retainedEntryCount log entries kept for a lagging node, which otherwise needs a checkpoint
+ * @param maxShardBytes the size of the largest shard above which the shards split
  */
 public record OriginSettings(
         Integer versionIntervalMillis,
         Integer rootDelayMillis,
         Integer auditIntervalMillis,
-        Integer retainedEntryCount) {
+        Integer retainedEntryCount,
+        Long maxShardBytes) {
+    /** Half of a small mirror's disk quota. */
+    private static final long DEFAULT_MAX_SHARD_BYTES = 4L << 30;
+
     public static final OriginSettings DEFAULT = new OriginSettings(null, null, null, null);
 
     public OriginSettings(
@@ -25,6 +30,15 @@ public record OriginSettings(
             @Nullable Integer rootDelayMillis,
             @Nullable Integer auditIntervalMillis,
             @Nullable Integer retainedEntryCount) {
+        this(versionIntervalMillis, rootDelayMillis, auditIntervalMillis, retainedEntryCount, null);
+    }
+
+    public OriginSettings(
+            @Nullable Integer versionIntervalMillis,
+            @Nullable Integer rootDelayMillis,
+            @Nullable Integer auditIntervalMillis,
+            @Nullable Integer retainedEntryCount,
+            @Nullable Long maxShardBytes) {
         this.versionIntervalMillis =
                 checkRange("version_interval_millis", requireNonNullElse(versionIntervalMillis, 1_000), 20, 10_000);
         this.rootDelayMillis = checkRange("root_delay_millis", requireNonNullElse(rootDelayMillis, 2_000), 0, 10_000);
@@ -35,6 +49,8 @@ public record OriginSettings(
                 requireNonNullElse(retainedEntryCount, LogConfig.DEFAULT_RETAINED_ENTRY_COUNT),
                 1,
                 Integer.MAX_VALUE);
+        this.maxShardBytes = requireNonNullElse(maxShardBytes, DEFAULT_MAX_SHARD_BYTES);
+        checkArgument(this.maxShardBytes > 0, "max_shard_bytes is %s; expected at least 1", maxShardBytes);
     }
 
     private static int checkRange(String key, int value, int minimum, int maximum) {

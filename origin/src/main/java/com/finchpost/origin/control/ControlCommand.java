@@ -7,7 +7,9 @@ import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A log entry that changes the {@link ControlState}. Decisions that need a clock, the network or a heuristic are made
@@ -17,6 +19,7 @@ import java.util.TreeMap;
 public sealed interface ControlCommand
         permits OperatorCommand,
                 RegisterMirror,
+                SplitCommand,
                 ControlCommand.RotateKey,
                 ControlCommand.SetOrigins,
                 ControlCommand.RecordAudits,
@@ -65,10 +68,16 @@ public sealed interface ControlCommand
         }
     }
 
+    /** Replaces assignments. {@code shardCount} is that of the {@link Sharding} for which they were planned. */
     @JsonTypeName("assign_shards")
-    record AssignShards(Map<String, List<Integer>> shardsByMirror) implements ControlCommand {
+    record AssignShards(
+            Map<String, List<Integer>> shardsByMirror,
+            @Nullable Integer shardCount) implements ControlCommand {
         @Override
         public ControlState applyTo(ControlState state) {
+            if (!Objects.equals(shardCount, state.sharding().shardCount())) {
+                return state;
+            }
             Map<String, MirrorRecord> mirrors = new TreeMap<>(state.mirrors());
             shardsByMirror.forEach(
                     (id, shards) -> mirrors.computeIfPresent(id, (_, mirror) -> mirror.withShards(shards)));

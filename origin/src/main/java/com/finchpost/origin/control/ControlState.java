@@ -21,7 +21,8 @@ public record ControlState(
         Map<String, Credential> credentials,
         Map<String, InvitationRecord> invitations,
         Map<String, MirrorRecord> mirrors,
-        Map<String, DirectoryEntry> origins) {
+        Map<String, DirectoryEntry> origins,
+        Sharding sharding) {
     public static final ControlState EMPTY = new ControlState(List.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     public ControlState {
@@ -29,8 +30,23 @@ public record ControlState(
         // Sorted, because iteration order reaches signed bytes.
         credentials = ImmutableSortedMap.copyOf(credentials);
         invitations = ImmutableSortedMap.copyOf(invitations);
-        mirrors = ImmutableSortedMap.copyOf(mirrors);
+        Integer shardCount = sharding.shardCount();
+        // Also converts an enrolment that was planned before a split and is applied after it.
+        mirrors = ImmutableSortedMap.copyOf(
+                shardCount == null
+                        ? mirrors
+                        : Maps.transformValues(mirrors, mirror -> mirror.withShardCount(shardCount)));
         origins = ImmutableSortedMap.copyOf(origins);
+    }
+
+    /** Creates the state of a network that has not split. */
+    public ControlState(
+            List<KeyEpoch> keyEpochs,
+            Map<String, Credential> credentials,
+            Map<String, InvitationRecord> invitations,
+            Map<String, MirrorRecord> mirrors,
+            Map<String, DirectoryEntry> origins) {
+        this(keyEpochs, credentials, invitations, mirrors, origins, Sharding.INITIAL);
     }
 
     public List<TrustRoot> listTrustRoots() {
@@ -72,15 +88,17 @@ public record ControlState(
         List<KeyEpoch> extended = Stream.concat(
                         keyEpochs.stream().map(epoch -> new KeyEpoch(epoch.trustRoot(), null)), Stream.of(next))
                 .toList();
-        return new ControlState(extended, credentials, invitations, mirrors, origins);
+        return new ControlState(extended, credentials, invitations, mirrors, origins, sharding);
     }
 
     ControlState withCredential(String name, @Nullable Credential credential) {
-        return new ControlState(keyEpochs, putOrRemove(credentials, name, credential), invitations, mirrors, origins);
+        return new ControlState(
+                keyEpochs, putOrRemove(credentials, name, credential), invitations, mirrors, origins, sharding);
     }
 
     ControlState withInvitation(String id, @Nullable InvitationRecord invitation) {
-        return new ControlState(keyEpochs, credentials, putOrRemove(invitations, id, invitation), mirrors, origins);
+        return new ControlState(
+                keyEpochs, credentials, putOrRemove(invitations, id, invitation), mirrors, origins, sharding);
     }
 
     ControlState withMirror(String id, @Nullable MirrorRecord mirror) {
@@ -88,7 +106,15 @@ public record ControlState(
     }
 
     public ControlState withMirrors(Map<String, MirrorRecord> newMirrors) {
-        return new ControlState(keyEpochs, credentials, invitations, newMirrors, origins);
+        return new ControlState(keyEpochs, credentials, invitations, newMirrors, origins, sharding);
+    }
+
+    public ControlState withSharding(Sharding newSharding) {
+        return new ControlState(keyEpochs, credentials, invitations, mirrors, origins, newSharding);
+    }
+
+    ControlState withPendingSplit(Sharding.@Nullable PendingSplit pendingSplit) {
+        return withSharding(new Sharding(sharding.shardCount(), pendingSplit));
     }
 
     public ControlState withOrigins(List<NodeAddress> addresses) {
@@ -104,7 +130,7 @@ public record ControlState(
                         "origin",
                         1,
                         List.of(0)));
-        return new ControlState(keyEpochs, credentials, invitations, mirrors, entries);
+        return new ControlState(keyEpochs, credentials, invitations, mirrors, entries, sharding);
     }
 
     private static <V> Map<String, V> putOrRemove(Map<String, V> table, String key, @Nullable V value) {

@@ -33,6 +33,10 @@ public record MirrorRecord(
                 entry.withStatus(status), enrolment, status == entry.status() ? statusSinceMillis : nowMillis, reason);
     }
 
+    MirrorRecord withShardCount(int shardCount) {
+        return new MirrorRecord(entry.withShardCount(shardCount), enrolment, statusSinceMillis, statusReason);
+    }
+
     MirrorRecord withShards(List<Integer> shards) {
         return new MirrorRecord(entry.withShards(shards), enrolment, statusSinceMillis, statusReason);
     }

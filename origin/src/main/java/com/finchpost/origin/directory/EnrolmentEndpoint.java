@@ -72,7 +72,7 @@ public final class EnrolmentEndpoint {
             throw new HttpException(409, "contact needs release 0.5.0 on every origin node; omit it until then");
         }
 
-        ShardBudget budget = ShardBudget.of(state.requireStore());
+        ShardBudget budget = ShardBudget.of(state, control);
         RegisterMirror command = new RegisterMirror(
                 statement,
                 invitationHash,

@@ -4,8 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.MirrorRecord;
-import com.finchpost.origin.state.StateStore;
+import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,21 +26,34 @@ public record ShardBudget(int shardCount, long shardBytes) {
     /** How long an offline mirror's copies still count, so that a reboot moves nothing. */
     private static final Duration OFFLINE_GRACE_PERIOD = Duration.ofMinutes(30);
 
-    static ShardBudget of(StateStore store) {
-        return new ShardBudget(store.layout().shardCount(), store.estimateLargestShardBytes());
+    static ShardBudget of(ReplicatedState state, ControlState control) {
+        TreeLayout layout = state.requireLayout(control);
+        return new ShardBudget(layout.shardCount(), state.requireStore().estimateLargestShardBytes(layout));
     }
 
-    /** Returns the new shards of each mirror whose assignment should change. */
+    /**
+     * Returns the new shards of each mirror whose assignment should change. At most one mirror loses its last shard, because
+     * a shard outgrows all mirrors of one quota at the same moment.
+     */
     Map<String, List<Integer>> planChanges(ControlState state, long nowMillis) {
         List<ShardPlanner.Holder> holders = new ArrayList<>();
+        boolean hasEmptiedMirror = false;
         for (MirrorRecord mirror : listCountedMirrors(state, nowMillis)) {
             int heldCount = mirror.entry().shards().size();
             MirrorRecord.Enrolment enrolment = mirror.enrolment();
-            holders.add(
-                    enrolment == null || mirror.entry().status() != DirectoryEntry.Status.ONLINE
-                            ? createHolder(mirror.entry(), heldCount, false)
-                            : createHolder(
-                                    mirror.entry(), computeCapacity(enrolment.diskQuotaBytes(), heldCount), true));
+            if (enrolment == null || mirror.entry().status() != DirectoryEntry.Status.ONLINE) {
+                holders.add(createHolder(mirror.entry(), heldCount, false));
+                continue;
+            }
+            int capacity = computeCapacity(enrolment.diskQuotaBytes(), heldCount);
+            if (capacity == 0 && heldCount > 0) {
+                capacity = hasEmptiedMirror ? 1 : 0;
+                hasEmptiedMirror = true;
+            } else if (capacity < Math.min(2 * heldCount, shardCount)) {
+                // Smaller shards fill a quota better, so a split would otherwise start a download on most mirrors.
+                capacity = Math.min(capacity, heldCount);
+            }
+            holders.add(createHolder(mirror.entry(), capacity, true));
         }
         Map<String, List<Integer>> changes = ShardPlanner.planShards(shardCount, holders);
         holders.forEach(holder -> changes.remove(holder.id(), holder.shards()));

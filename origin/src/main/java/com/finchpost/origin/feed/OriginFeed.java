@@ -74,12 +74,13 @@ public final class OriginFeed {
                                 : new Payload(Topics.ofShard(shard), version, Bytes.wrap(deltaCompressor.apply(shard))))
                         .toList())
                 .join());
-        if (newestManifest == null
-                || newestManifest.getVersion() + 1 != version
-                || newestManifest.shardDeltas().size() != deltas.size()) {
+        if (newestManifest == null || newestManifest.getVersion() + 1 != version) {
             log.removeAllTopics();
-            payloads.forEach(payload -> log.resetTopic(payload.topic(), version));
         }
+        // A split adds topics and keeps the earlier payloads, which mirrors that are behind still need.
+        payloads.stream()
+                .filter(payload -> log.getRange(payload.topic()) == null)
+                .forEach(payload -> log.resetTopic(payload.topic(), version));
         editBytes.add(
                 manifest.shardDeltas().stream().mapToLong(PayloadDigest::length).sum());
         announcePayloads(manifest, payloads);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.control.ControlState;
@@ -26,9 +27,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of {@code genesis.json}: the initial state apart from the records. It lets an operator create the keys
  * on one machine and import on another.
+ *
+ * @param expectedRecordCount null in a file of release 0.4.0
  */
 public record Genesis(
-        int format, ControlState control, @Nullable Integer bucketBits, int shardCount) {
+        int format,
+        ControlState control,
+        @Nullable Long expectedRecordCount,
+        @Nullable Integer bucketBits,
+        int shardCount) {
     static final int FORMAT = 1;
 
     /** 60M records in 2^20 buckets. */
@@ -65,7 +72,13 @@ public record Genesis(
         return result;
     }
 
-    static int chooseBucketBits(long recordCount) {
+    /** The number of buckets is fixed for the life of the network, so it must suit the data's final size. */
+    int chooseBucketBits(long importedCount) {
+        if (bucketBits != null) {
+            return bucketBits;
+        }
+        long recordCount = Math.max(
+                importedCount, requireNonNullElse(expectedRecordCount, NetworkSpec.DEFAULT_EXPECTED_RECORD_COUNT));
         return Math.clamp(
                 Math.round(Math.log(recordCount / RECORDS_PER_BUCKET) / Math.log(2)),
                 MIN_BUCKET_BITS,
@@ -78,11 +91,7 @@ public record Genesis(
             throws IOException {
         DurableFiles.createDirectories(files.getDataDirectory());
         ImportResult result = new BulkImport(rules)
-                .createStore(
-                        records,
-                        files.getStoreDirectory(),
-                        recordCount -> requireNonNullElse(bucketBits, chooseBucketBits(recordCount)),
-                        progressListener);
+                .createStore(records, files.getStoreDirectory(), this::chooseBucketBits, progressListener);
         try (StateStore store =
                 StateStore.adoptImport(files.getStoreDirectory(), new TreeLayout(result.bucketBits(), shardCount))) {
             store.writeInitialState(control, 0, 0);

@@ -171,7 +171,7 @@ public final class NetworkCreator {
     }
 
     private Genesis createGenesis() {
-        return new Genesis(Genesis.FORMAT, control, spec.bucketBits(), spec.shardCount());
+        return new Genesis(Genesis.FORMAT, control, spec.expectedRecordCount(), spec.bucketBits(), spec.shardCount());
     }
 
     private static NetworkCreator generateKeys(NetworkSpec spec, Path directory) {

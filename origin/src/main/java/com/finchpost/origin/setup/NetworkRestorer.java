@@ -9,6 +9,7 @@ import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.NextEpoch;
+import com.finchpost.origin.control.Sharding;
 import com.finchpost.origin.state.OutcomeJournal;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
@@ -110,7 +111,8 @@ public record NetworkRestorer(
                 Stream.concat(trustRoots.stream(), Stream.of(next.trustRoot())).toList(),
                 next.onlineKey(),
                 List.of());
-        ControlState control = creator.getControl().withMirrors(readMirrors(store, nowMillis));
+        ControlState control =
+                creator.getControl().withMirrors(readMirrors(store, nowMillis)).withSharding(readSharding(store));
         try {
             OutcomeJournal.importOutcomes(store, recoveredMillis);
         } catch (VerificationException e) {
@@ -123,6 +125,19 @@ public record NetworkRestorer(
         creator.writeFiles(control);
         creator.formatLog();
         return new Result(copy.getBackupVersion(), copy.getVersion(), copy.getSigningTime(), version + 1);
+    }
+
+    /** The recovered directory shows the splits since the backup. */
+    private static Sharding readSharding(StateStore store) {
+        int shardCount = RestoreSources.readDirectory(store, DirectoryEntry.MIRROR_PARTITION).stream()
+                .mapToInt(DirectoryEntry::shardCount)
+                .reduce(
+                        store.readControlState()
+                                .sharding()
+                                .getLayout(store.initialLayout())
+                                .shardCount(),
+                        Math::max);
+        return new Sharding(shardCount, null);
     }
 
     /** The directory tree is current. The backup's control state adds the quotas, which mirrors do not replicate. */

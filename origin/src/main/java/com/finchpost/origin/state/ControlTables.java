@@ -5,6 +5,7 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.Sharding;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -34,6 +35,12 @@ final class ControlTables {
             new Table<>("mirror/", MirrorRecord.class, ControlState::mirrors);
     private static final Table<DirectoryEntry> ORIGINS =
             new Table<>("origin/", DirectoryEntry.class, ControlState::origins);
+
+    /** Has no row before the first split is requested. */
+    private static final Table<Sharding> SHARDING = new Table<>(
+            "sharding",
+            Sharding.class,
+            state -> state.sharding().equals(Sharding.INITIAL) ? Map.of() : Map.of("", state.sharding()));
 
     private record Table<V>(String prefix, Class<V> rowType, Function<ControlState, Map<String, V>> selector) {
         SortedMap<String, V> readRows(StoreReader store) {
@@ -66,11 +73,12 @@ final class ControlTables {
                 CREDENTIALS.readRows(store),
                 INVITATIONS.readRows(store),
                 MIRRORS.readRows(store),
-                ORIGINS.readRows(store));
+                ORIGINS.readRows(store),
+                SHARDING.readRows(store).getOrDefault("", Sharding.INITIAL));
     }
 
     static void writeChanges(WriteTransaction store, ControlState previous, ControlState next) {
-        List.of(KEY_EPOCHS, CREDENTIALS, INVITATIONS, MIRRORS, ORIGINS)
+        List.of(KEY_EPOCHS, CREDENTIALS, INVITATIONS, MIRRORS, ORIGINS, SHARDING)
                 .forEach(table -> table.writeChanges(store, previous, next));
     }
 }

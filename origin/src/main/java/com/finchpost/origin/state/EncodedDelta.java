@@ -41,6 +41,15 @@ public final class EncodedDelta {
         }
     }
 
+    List<Mutation> decodeMutations() {
+        try {
+            return ShardDelta.decode(concat(listContents().toArray(byte[][]::new)))
+                    .mutations();
+        } catch (VerificationException e) {
+            throw new IllegalStateException("the mutations of an applied log entry do not decode", e);
+        }
+    }
+
     private List<byte[]> listContents() {
         return Lists.transform(parts, part -> part.content().array());
     }

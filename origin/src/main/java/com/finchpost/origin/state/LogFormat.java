@@ -13,8 +13,14 @@ import com.finchpost.store.WriteTransaction;
 public final class LogFormat {
     public static final int INITIAL = 1;
 
+    /** Adds annotations, names, purges, viewers and the outcome journal. */
+    public static final int MODERATION = 2;
+
+    /** Adds shard splits. */
+    public static final int SPLITS = 3;
+
     /** The format of a new or restored network. */
-    public static final int LATEST = 2;
+    public static final int LATEST = SPLITS;
 
     private static final Bytes KEY = Bytes.ofUtf8("log-format");
 

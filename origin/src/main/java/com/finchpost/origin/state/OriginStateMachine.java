@@ -13,6 +13,7 @@ import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreSnapshot;
@@ -94,6 +95,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     public Optional<StateStore> getStore() {
         return Optional.ofNullable(store);
+    }
+
+    /** Returns the layout of the next version. */
+    public Optional<TreeLayout> getLayout() {
+        return getStore().map(current -> control.sharding().getLayout(current.initialLayout()));
     }
 
     public LogEntry.Seal createSeal(long timestampMillis) {

@@ -8,6 +8,7 @@ import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Credential;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.finchpost.store.MerkleStore;
@@ -45,10 +46,15 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
     }
 
     /** Throws status 409 while the log must stay readable for a member of an older release. */
-    public void requireLatestLogFormat() {
-        if (machine.getLogFormat() < LogFormat.LATEST) {
+    public void requireLogFormat(int format) {
+        if (machine.getLogFormat() < format) {
             throw new HttpException(409, "this needs every origin node to be running, and upgraded to this release");
         }
+    }
+
+    /** Returns the layout that the next version has under {@code control}. */
+    public TreeLayout requireLayout(ControlState control) {
+        return control.sharding().getLayout(requireStore().initialLayout());
     }
 
     public StateStore requireStore() {

@@ -20,8 +20,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 
-/** A store directory that also records its layout. A checkpoint and a backup have the same form. Thread-safe. */
-public record StateStore(MerkleStore records, TreeLayout layout) implements AutoCloseable {
+/** A store directory that also records its layout before any split. A checkpoint and a backup have the same form. Thread-safe. */
+public record StateStore(MerkleStore records, TreeLayout initialLayout) implements AutoCloseable {
     /** Written last, so a directory that has it is complete. */
     public static final String LAYOUT_FILE = "layout.json";
 
@@ -104,10 +104,10 @@ public record StateStore(MerkleStore records, TreeLayout layout) implements Auto
     /** Creates {@code directory} with hard links to the state at the latest commit. */
     public void createCheckpoint(Path directory) throws IOException {
         records.createCheckpoint(directory);
-        writeLayout(directory, layout);
+        writeLayout(directory, initialLayout);
     }
 
-    public long estimateLargestShardBytes() {
+    public long estimateLargestShardBytes(TreeLayout layout) {
         return IntStream.range(0, layout.shardCount())
                 .mapToLong(shard ->
                         records.estimateDiskBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)))

@@ -8,6 +8,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
@@ -38,7 +39,6 @@ final class VersionBuilder {
     private final RecentIdFilter recentIds;
     private final VersionCommitter committer;
     private final ClusterSecret secret;
-    private final List<EncodedDelta.Builder> deltaBuilders;
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
     private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
@@ -47,6 +47,8 @@ final class VersionBuilder {
 
     private final ModerationTables moderationTables = new ModerationTables();
 
+    private TreeLayout layout;
+    private List<EncodedDelta.Builder> deltaBuilders;
     private TopTree sealedTopTree;
     private StateHead head;
     private ControlState sealedControl;
@@ -60,11 +62,10 @@ final class VersionBuilder {
         this.committer = committer;
         this.store = store;
         this.secret = secret;
-        deltaBuilders = Stream.generate(EncodedDelta.Builder::new)
-                .limit(store.layout().shardCount())
-                .toList();
         sealedControl = store.readControlState();
         control = sealedControl;
+        layout = control.sharding().getLayout(store.initialLayout());
+        deltaBuilders = createDeltaBuilders(layout);
         signer = OnlineSigner.of(control, secret);
         head = StateHead.read(committer.getTransaction());
         logFormat = LogFormat.read(committer.getTransaction());
@@ -138,7 +139,23 @@ final class VersionBuilder {
 
     /** Throws {@link IllegalArgumentException}, and changes nothing, if the command is refused. */
     void applyCommand(ControlCommand command) {
-        control = command.applyTo(control);
+        ControlState next = command.applyTo(control);
+        TreeLayout nextLayout = next.sharding().getLayout(store.initialLayout());
+        control = next;
+        if (!nextLayout.equals(layout)) {
+            // A version's deltas and its directory have the same shards.
+            List<EncodedDelta.Builder> unsplitBuilders = deltaBuilders;
+            layout = nextLayout;
+            deltaBuilders = createDeltaBuilders(layout);
+            unsplitBuilders.forEach(
+                    builder -> builder.buildDelta().decodeMutations().forEach(this::addToDelta));
+        }
+    }
+
+    private static List<EncodedDelta.Builder> createDeltaBuilders(TreeLayout layout) {
+        return Stream.generate(EncodedDelta.Builder::new)
+                .limit(layout.shardCount())
+                .toList();
     }
 
     /** Makes the next version carry a {@link PurgeRequest} for the latest one, which it returns. */
@@ -181,7 +198,7 @@ final class VersionBuilder {
                 signer.keyEpoch(),
                 head.version() + 1,
                 timestampMillis,
-                store.layout().bucketBits(),
+                layout.bucketBits(),
                 topTree.getRootHash(),
                 transaction.computeTopTree(TreeId.DIRECTORY).getRootHash());
         byte[] encodedSummary = summary.encode();
@@ -231,9 +248,11 @@ final class VersionBuilder {
 
     private void addMutation(Mutation mutation) {
         deferredMutations.add(mutation);
-        deltaBuilders
-                .get(store.layout().getShardOfPartition(mutation.partitionHash()))
-                .addMutation(mutation);
+        addToDelta(mutation);
+    }
+
+    private void addToDelta(Mutation mutation) {
+        deltaBuilders.get(layout.getShardOfPartition(mutation.partitionHash())).addMutation(mutation);
     }
 
     /** Returns the mutations of the directory tree. */

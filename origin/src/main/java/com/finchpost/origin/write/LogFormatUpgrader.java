@@ -10,12 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Raises the {@link LogFormat} once every member runs a release that applies the latest one. */
+/** Raises the {@link LogFormat} by one step once every member runs a release that applies the next one. */
 public final class LogFormatUpgrader {
     public static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** A peer request that a member echoes if it applies the latest format. Others reply with their clock. */
-    private static final byte[] PROBE = {3, LogFormat.LATEST};
+    /** Precedes a format in a peer request, which a member echoes if it applies that format. Others reply with their clock. */
+    private static final byte PROBE_TAG = 3;
 
     private final ReplicatedState state;
 
@@ -24,21 +24,24 @@ public final class LogFormatUpgrader {
     }
 
     public static boolean isProbe(byte[] message) {
-        return Arrays.equals(message, PROBE);
+        return message.length == 2 && message[0] == PROBE_TAG && message[1] <= LogFormat.LATEST;
     }
 
     /** All members must reply in one round: an earlier reply may be from a node that has been downgraded since. */
     public void upgradeIfSupported() throws InterruptedException {
         ReplicatedLog log = state.log();
-        if (!log.isLeader() || state.machine().getLogFormat() == LogFormat.LATEST) {
+        int nextFormat = state.machine().getLogFormat() + 1;
+        if (!log.isLeader() || nextFormat > LogFormat.LATEST) {
             return;
         }
         List<Member> members = log.getStatus().members();
+        byte[] probe = {PROBE_TAG, (byte) nextFormat};
         boolean supported = members.stream()
-                .map(member -> log.sendRequest(member.id(), PROBE, INTERVAL).handle((reply, _) -> isProbe(reply)))
+                .map(member ->
+                        log.sendRequest(member.id(), probe, INTERVAL).handle((reply, _) -> Arrays.equals(reply, probe)))
                 .allMatch(CompletableFuture::join);
         if (supported && members.equals(log.getStatus().members())) {
-            state.commitEntry(new LogEntry.FormatUpgrade(LogFormat.LATEST));
+            state.commitEntry(new LogEntry.FormatUpgrade(nextFormat));
         }
     }
 }

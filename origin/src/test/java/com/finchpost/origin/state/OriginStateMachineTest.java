@@ -380,7 +380,7 @@ class OriginStateMachineTest {
                 createEntry("b", Operation.ofDelete("shop.example", "review/1")),
                 createSeal(1_000),
                 new LogEntry.Control(null, new ControlCommand.RotateKey(createEpoch(2))),
-                new LogEntry.Control(null, new ControlCommand.AssignShards(Map.of("mirror", List.of(4)))),
+                new LogEntry.Control(null, new ControlCommand.AssignShards(Map.of("mirror", List.of(4)), null)),
                 createEntry("c", Operation.ofDeleteCompany("other.example")),
                 createSeal(2_000),
                 createEntry("b", Operation.ofPut("shop.example", "score", "reused id")),

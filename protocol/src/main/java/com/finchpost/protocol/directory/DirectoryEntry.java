@@ -6,6 +6,7 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.ShardSet;
 import java.util.List;
 
 /** One node in the signed directory. Unknown members are ignored, so that a newer origin can add some. */
@@ -45,6 +46,16 @@ public record DirectoryEntry(
 
     public DirectoryEntry withShards(List<Integer> newShards) {
         return new DirectoryEntry(id, region, url, weight, status, key, operator, shardCount, newShards);
+    }
+
+    /** Returns the entry that assigns the same buckets after a split into {@code newShardCount} shards. */
+    public DirectoryEntry withShardCount(int newShardCount) {
+        if (newShardCount == shardCount) {
+            return this;
+        }
+        List<Integer> newShards = List.copyOf(
+                ShardSet.of(shardCount, shards).withShardCount(newShardCount).indexes());
+        return new DirectoryEntry(id, region, url, weight, status, key, operator, newShardCount, newShards);
     }
 
     public RecordKey toKey(Hash partitionHash) {

@@ -18,12 +18,20 @@ public record TreeLayout(int bucketBits, int shardCount) {
                 "bucket_bits is %s; expected 0 to %s",
                 bucketBits,
                 Limits.MAX_BUCKET_BITS);
-        int maxShardCount = Math.min(MAX_SHARD_COUNT, 1 << bucketBits);
+        int maxShardCount = computeMaxShardCount(bucketBits);
         checkArgument(
                 shardCount > 0 && Integer.bitCount(shardCount) == 1 && shardCount <= maxShardCount,
                 "shard_count is %s; expected a power of two up to %s",
                 shardCount,
                 maxShardCount);
+    }
+
+    private static int computeMaxShardCount(int bucketBits) {
+        return Math.min(MAX_SHARD_COUNT, 1 << bucketBits);
+    }
+
+    public int getMaxShardCount() {
+        return computeMaxShardCount(bucketBits);
     }
 
     public int getBucketCount() {

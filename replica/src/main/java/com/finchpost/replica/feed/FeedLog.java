@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -18,10 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedLog {
     /** Retained whatever their size, so that one huge version does not force every subscriber into repair. */
     private static final int MIN_RETAINED_VERSIONS = 4;
-
-    /** A manifest precedes the deltas that it names. */
-    private static final Comparator<Payload> BATCH_ORDER =
-            Comparator.comparingLong(Payload::version).thenComparingInt(Payload::topic);
 
     private static final class TopicLog {
         final List<Payload> payloads = new ArrayList<>();
@@ -109,7 +104,7 @@ public final class FeedLog {
 
     /** Returns the oldest requested non-empty payloads that fit in {@code maxBatchBytes}, or else the first alone. */
     public synchronized List<Payload> readBatch(Map<Integer, Long> firstVersions, int maxBatchBytes) {
-        PriorityQueue<Payload> heads = new PriorityQueue<>(BATCH_ORDER);
+        PriorityQueue<Payload> heads = new PriorityQueue<>(Payload.BATCH_ORDER);
         firstVersions.forEach((topic, version) -> addIfRetained(heads, topic, version));
         List<Payload> batch = new ArrayList<>();
         long batchBytes = 0;

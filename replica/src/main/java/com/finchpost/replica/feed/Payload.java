@@ -10,12 +10,17 @@ import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** One version of one topic. The origin compresses it once, and mirrors relay the same bytes. */
 public record Payload(int topic, long version, Bytes content) {
     /** A batch exceeds this size only if it consists of one payload. */
     public static final int MAX_BATCH_BYTES = 1024 * 1024;
+
+    /** A manifest precedes the deltas that it names. */
+    public static final Comparator<Payload> BATCH_ORDER =
+            Comparator.comparingLong(Payload::version).thenComparingInt(Payload::topic);
 
     /** The most bytes that a batch adds to a payload's content. */
     static final int HEADER_BYTES = 14;

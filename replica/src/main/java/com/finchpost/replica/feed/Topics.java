@@ -2,6 +2,7 @@ package com.finchpost.replica.feed;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.replica.ReadyShards;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.google.common.base.Joiner;
@@ -9,7 +10,10 @@ import com.google.common.base.Splitter;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Numbers the feed's topics. A topic has one payload per version and a mesh of its own. */
+/**
+ * Numbers the feed's topics. A topic has one payload per version and a mesh of its own. A payload's shard is an index into
+ * the manifest of its own version, so a topic and a version name the same bytes on both sides of a split.
+ */
 public final class Topics {
     /** Manifests and summaries, which every mirror follows. Each other topic carries the deltas of one shard. */
     public static final int GLOBAL = 0;
@@ -27,8 +31,10 @@ public final class Topics {
         return topic - 1;
     }
 
-    public static boolean isAssigned(int topic, DirectoryEntry mirror) {
-        return topic == GLOBAL || mirror.shards().contains(toShard(topic));
+    /** Returns whether {@code mirror} is assigned {@code topic} of a version that has {@code shardCount} shards. */
+    public static boolean isAssigned(int topic, int shardCount, DirectoryEntry mirror) {
+        return topic == GLOBAL
+                || ReadyShards.coversShard(mirror.shards(), mirror.shardCount(), toShard(topic), shardCount);
     }
 
     /** Returns the query parameter that holds a version for each topic. */

@@ -29,15 +29,18 @@ final class FaultComposer {
     private static void injectNodeFaults(ScenarioRun run, Fault.Action inner) throws IOException, InterruptedException {
         List<Fault> faults = new ArrayList<>();
         faults.add(run.selectOne(List.of(Fault.NONE, Fault.NONE, Fault.NONE, KeyScenarios::changeEpoch)));
+        // A network can split only three times, so most scenarios leave that to later ones.
+        Fault split = run.selectOne(List.of(Fault.NONE, Fault.NONE, SplitFault::splitShards));
         switch (run.random.nextInt(10)) {
-            case 0, 1 -> faults.add(RestoreFault.generateFault(run));
-            case 2, 3, 4 -> faults.addAll(List.<Fault>of(MirrorFaults::misbehave, DiskLoss.generateFault(run)));
+            case 0, 1 -> faults.addAll(List.of(split, RestoreFault.generateFault(run)));
+            case 2, 3, 4 -> faults.addAll(List.<Fault>of(MirrorFaults::misbehave, split, DiskLoss.generateFault(run)));
             default -> {
                 faults.add(run.selectOne(
                         List.of(Fault.NONE, Fault.NONE, Fault.NONE, Fault.NONE, RestoreFault::rehearseRestore)));
                 faults.add(MirrorFaults::misbehave);
                 faults.add(run.selectOne(
                         List.of(Fault.NONE, Fault.NONE, MirrorFaults::killProcess, MirrorFaults::pauseProcess)));
+                faults.add(split);
                 faults.addAll(generateOriginFaults(run));
             }
         }

@@ -10,6 +10,8 @@ import com.finchpost.checker.HistoryWriter;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.replica.ReadyShards;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -140,10 +142,11 @@ final class NetworkWaiter {
                 "every mirror has its shards again",
                 cluster.getMirrors(),
                 node -> cluster.getProbe()
-                        .fetchPath(node, "/v1/shards")
+                        .fetchPath(node, ReadyShards.PATH)
                         .join()
-                        .filter(body ->
-                                Json.MAPPER.readTree(body).path("shards").size() >= injector.getShardsPerMirror())
+                        .map(body -> Json.decode(body, ReadyShards.class))
+                        .filter(ready -> ready.shards().size() * TreeLayout.DEFAULT_SHARD_COUNT
+                                >= injector.getShardsPerMirror() * ready.shardCount())
                         .isPresent());
     }
 

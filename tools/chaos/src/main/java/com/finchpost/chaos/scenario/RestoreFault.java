@@ -264,6 +264,7 @@ record RestoreFault(
                 null,
                 null,
                 null,
+                null,
                 true,
                 false,
                 settings);

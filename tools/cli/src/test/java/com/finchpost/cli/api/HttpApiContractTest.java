@@ -224,6 +224,9 @@ class HttpApiContractTest {
                 {"company": "c.example", "key": "review/1", "value": "text"}
                 """));
         runSuccessfully("audit", config, "a.example");
+        runSuccessfully("admin", "shards", "split", config, "16");
+        runSuccessfully("admin", "shards", "cancel-split", config);
+        assertThat(runSuccessfully("admin", "shards", "status", config)).startsWith("Shards: 16 (at most 128)");
         runSuccessfully("admin", "purge", config);
         fetchText("origin-0", "/v1/purge");
         runSuccessfully(

@@ -12,6 +12,7 @@ import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.control.RegisterMirror;
+import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.enrolment.MirrorStatement;
@@ -31,7 +32,11 @@ class LogEntryFuzzTest {
                 new ControlCommand.SetOrigins(List.of(mirror.toAddress())),
                 new ControlCommand.RecordAudits(
                         List.of(new AuditResult(mirror.id(), mirror.url(), mirror.status(), "audit passed")), 1),
-                new ControlCommand.AssignShards(Map.of(mirror.id(), mirror.shards())),
+                new ControlCommand.AssignShards(Map.of(mirror.id(), mirror.shards()), 32),
+                new SplitCommand.RequestSplit(32, 1),
+                new SplitCommand.RecordOutdatedMirrors(List.of(mirror.id())),
+                new SplitCommand.ExecuteSplit(32),
+                new SplitCommand.CancelSplit(),
                 new RegisterMirror(
                         new MirrorStatement(mirror.id(), mirror.key(), mirror.url(), mirror.region(), 1, 40, 1, null),
                         tokenHash,

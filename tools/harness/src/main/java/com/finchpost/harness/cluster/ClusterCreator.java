@@ -121,6 +121,7 @@ public final class ClusterCreator {
                 networkId,
                 nodeSpecs,
                 listDirectoryEntries(),
+                spec.expectedRecordCount,
                 spec.bucketBits,
                 SHARD_COUNT,
                 null,

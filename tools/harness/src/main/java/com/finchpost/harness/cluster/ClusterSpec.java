@@ -30,6 +30,7 @@ public final class ClusterSpec {
     boolean referenceFaults;
     boolean emulatedNetwork;
     long seed = 1;
+    long expectedRecordCount;
     Map<Behavior, Integer> faultyCounts = Map.of();
     RoundTrips roundTrips = RoundTrips.NONE;
     OriginSettings originSettings = OriginSettings.DEFAULT;
@@ -147,6 +148,12 @@ public final class ClusterSpec {
     /** Sizes each mirror's page file for {@code recordCount} records, by {@link ReferenceScale}. */
     public ClusterSpec scaleCache(long recordCount) {
         pageFileBytes = ReferenceScale.computePageFileBytes(recordCount);
+        return this;
+    }
+
+    /** Sizes the tree for more records than the cluster imports. */
+    public ClusterSpec expectedRecordCount(long count) {
+        expectedRecordCount = count;
         return this;
     }
 

@@ -1,0 +1,120 @@
+package com.finchpost.origin.directory;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.control.Sharding;
+import com.finchpost.origin.control.SplitCommand;
+import com.finchpost.origin.state.LogFormat;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.TreeLayout;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Carries out the {@link SplitPolicy} and operators' requests. The state is replicated, so a new leader continues it. */
+public final class ShardSplitter {
+    private final ReplicatedState state;
+    private final ClusterTime time;
+    private final long maxShardBytes;
+    private final SupportProbe probe;
+    /** The mirrors that have confirmed the pending split. Used only by the thread that calls {@link #advanceSplit}. */
+    private final Set<String> confirmedUrls = new HashSet<>();
+
+    /** Asks mirrors whether they follow a split. */
+    public interface SupportProbe {
+        List<String> selectSupportingUrls(List<String> urls, int shardCount) throws InterruptedException;
+    }
+
+    public ShardSplitter(ReplicatedState state, ClusterTime time, long maxShardBytes, SupportProbe probe) {
+        this.state = state;
+        this.time = time;
+        this.maxShardBytes = maxShardBytes;
+        this.probe = probe;
+    }
+
+    /** While this node leads, requests a split that is due, and executes a pending one that need not wait. */
+    public void advanceSplit() throws InterruptedException {
+        boolean enabled = state.log().isLeader() && state.machine().getLogFormat() >= LogFormat.SPLITS;
+        if (enabled) {
+            requestSplitIfDue(state.requireControl());
+        }
+        ControlState control = state.machine().getControl();
+        Sharding.PendingSplit pending = control.sharding().pendingSplit();
+        if (!enabled || pending == null) {
+            confirmedUrls.clear();
+            return;
+        }
+        var probed = new Sharding.PendingSplit(
+                pending.shardCount(), pending.requestedAtMillis(), findOutdatedMirrors(control, pending.shardCount()));
+        if (createPolicy(control).findWaitReason(control, probed, time.requireMillis()) == null) {
+            state.commitCommand(new SplitCommand.ExecuteSplit(pending.shardCount()));
+            confirmedUrls.clear();
+        } else if (!probed.equals(pending)) {
+            state.commitCommand(new SplitCommand.RecordOutdatedMirrors(probed.outdatedMirrorIds()));
+        }
+    }
+
+    /** Returns the command that requests {@code shardCount} shards, or throws status 400 if no split leads there. */
+    public SplitCommand createRequest(int shardCount) {
+        TreeLayout layout = state.requireLayout(state.requireControl());
+        var _ = JsonBodies.validateInput(() -> {
+            checkArgument(
+                    shardCount > layout.shardCount(),
+                    "shard_count is %s, but the network has %s shards and cannot merge them",
+                    shardCount,
+                    layout.shardCount());
+            return new TreeLayout(layout.bucketBits(), shardCount);
+        });
+        return new SplitCommand.RequestSplit(shardCount, time.requireMillis());
+    }
+
+    public ShardStatus getStatus() {
+        ControlState control = state.requireControl();
+        SplitPolicy policy = createPolicy(control);
+        Sharding.PendingSplit pending = control.sharding().pendingSplit();
+        String waitReason = null;
+        if (pending != null) {
+            waitReason = policy.findWaitReason(control, pending, time.requireMillis());
+        } else if (policy.isSplitDue() && state.machine().getLogFormat() < LogFormat.SPLITS) {
+            waitReason = "every origin node must be running, and upgraded to this release";
+        }
+        return new ShardStatus(
+                policy.layout().shardCount(),
+                policy.layout().getMaxShardCount(),
+                policy.largestShardBytes(),
+                maxShardBytes,
+                pending,
+                waitReason);
+    }
+
+    private void requestSplitIfDue(ControlState control) throws InterruptedException {
+        SplitPolicy policy = createPolicy(control);
+        if (control.sharding().pendingSplit() == null && policy.isSplitDue()) {
+            state.commitCommand(
+                    new SplitCommand.RequestSplit(2 * policy.layout().shardCount(), time.requireMillis()));
+        }
+    }
+
+    private List<String> findOutdatedMirrors(ControlState control, int shardCount) throws InterruptedException {
+        List<DirectoryEntry> online = SplitPolicy.listOnlineMirrors(control);
+        confirmedUrls.addAll(probe.selectSupportingUrls(
+                online.stream()
+                        .map(DirectoryEntry::url)
+                        .filter(url -> !confirmedUrls.contains(url))
+                        .toList(),
+                shardCount));
+        return online.stream()
+                .filter(mirror -> !confirmedUrls.contains(mirror.url()))
+                .map(DirectoryEntry::id)
+                .toList();
+    }
+
+    private SplitPolicy createPolicy(ControlState control) {
+        TreeLayout layout = state.requireLayout(control);
+        return new SplitPolicy(layout, state.requireStore().estimateLargestShardBytes(layout), maxShardBytes);
+    }
+}
