@@ -5,9 +5,11 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.store.engine.Column;
 import com.finchpost.store.engine.EngineBatch;
 import com.finchpost.store.engine.KeySpace;
+import com.finchpost.store.trie.LeafLog;
 import com.finchpost.store.trie.PageChanges;
 import com.finchpost.store.trie.TrieEditor;
 import com.finchpost.store.trie.TrieLeaf;
@@ -32,6 +34,9 @@ final class BucketUpdate {
     /** A page with its decoded nodes, relative to its stored size. */
     private static final int PAGE_HEAP_FACTOR = 2;
 
+    /** Every read of the bucket replays its log. See journal/disk-writes.md for other limits. */
+    private static final int MAX_LOGGED_LEAVES = 16;
+
     private final StoredTree base;
     private final int bucketIndex;
     private final Hash uneditedHash;
@@ -41,7 +46,10 @@ final class BucketUpdate {
     private final Map<RecordKey, Optional<Bytes>> values = new HashMap<>();
 
     /** Loaded on first use, so that the disk read happens on the thread that edits the bucket. */
-    private @Nullable TrieEditor editor;
+    private LeafLog.@Nullable Replay stored;
+
+    /** The leaves that were put, or null if the leaf log cannot hold this update. */
+    private @Nullable List<TrieLeaf> newLeaves = new ArrayList<>();
 
     private long heapBytes;
 
@@ -52,11 +60,20 @@ final class BucketUpdate {
     }
 
     TrieEditor getEditor() {
-        if (editor == null) {
-            editor = new TrieEditor(base.loadTrie(
-                    bucketIndex, uneditedHash, pageBytes -> heapBytes += (long) PAGE_HEAP_FACTOR * pageBytes));
+        return loadBucket().editor();
+    }
+
+    /** Makes the commit write the pages and delete any leaf log. */
+    void disableLeafLog() {
+        newLeaves = null;
+    }
+
+    private LeafLog.Replay loadBucket() {
+        if (stored == null) {
+            stored = base.loadBucket(
+                    bucketIndex, uneditedHash, pageBytes -> heapBytes += (long) PAGE_HEAP_FACTOR * pageBytes);
         }
-        return editor;
+        return stored;
     }
 
     void applyMutation(Mutation mutation) {
@@ -65,12 +82,21 @@ final class BucketUpdate {
                 heapBytes += HEAP_BYTES_PER_PUT + put.value().length();
                 TrieLeaf leaf = TrieLeaf.of(put.key(), put.value());
                 deleteValue(getEditor().putLeaf(leaf));
+                if (newLeaves != null) {
+                    newLeaves.add(leaf);
+                }
                 if (leaf.inlineValue() == null) {
                     values.put(put.key(), Optional.of(put.value()));
                 }
             }
-            case Mutation.Delete delete -> deleteValue(getEditor().removeLeaf(delete.key()));
-            case Mutation.DeletePartition delete -> deletePartition(delete.partitionHash());
+            case Mutation.Delete delete -> {
+                disableLeafLog();
+                deleteValue(getEditor().removeLeaf(delete.key()));
+            }
+            case Mutation.DeletePartition delete -> {
+                disableLeafLog();
+                deletePartition(delete.partitionHash());
+            }
         }
     }
 
@@ -87,12 +113,39 @@ final class BucketUpdate {
     }
 
     /** Ends the update. The trie is released at once, because encoding decodes every node of its loaded pages. */
-    void writeChanges(EngineBatch batch) {
+    void writeChanges(EngineBatch batch, boolean mayLogLeaves) {
         writeValues(batch);
-        if (!computeHash().equals(uneditedHash)) {
-            writePages(batch, getEditor().encodePages());
+        LeafLog.Replay bucket = loadBucket();
+        Hash hash = computeHash();
+        byte[] logKey = base.encodeBucketKey(KeySpace.LEAF_LOGS, bucketIndex);
+        boolean arePagesCurrent = hash.equals(bucket.pageHash());
+        if (mayLogLeaves
+                && newLeaves != null
+                && bucket.loggedLeafCount() + newLeaves.size() <= MAX_LOGGED_LEAVES
+                && !uneditedHash.equals(TreeHashes.EMPTY_BUCKET)
+                && !arePagesCurrent) {
+            Bytes entries = LeafLog.encodeLeaves(newLeaves);
+            if (bucket.loggedLeafCount() == 0) {
+                // A read stops at a put, but searches every level for the start of a series of appends.
+                batch.putOrDelete(Column.PAGES, logKey, entries);
+            } else if (!hash.equals(uneditedHash)) {
+                batch.appendToPageEntry(logKey, entries);
+            }
+        } else {
+            if (!arePagesCurrent) {
+                writePages(batch, bucket.editor().encodePages());
+            }
+            if (bucket.loggedLeafCount() > 0) {
+                batch.putOrDelete(Column.PAGES, logKey, null);
+            }
         }
-        editor = null;
+        if (!hash.equals(uneditedHash)) {
+            batch.putOrDelete(
+                    KeySpace.BUCKET_HASHES.getColumn(),
+                    base.encodeBucketKey(KeySpace.BUCKET_HASHES, bucketIndex),
+                    hash.equals(TreeHashes.EMPTY_BUCKET) ? null : Bytes.wrap(hash.toByteArray()));
+        }
+        stored = null;
     }
 
     /** Range deletions go first: the changes that preceded them have already been dropped from this update. */
@@ -117,10 +170,6 @@ final class BucketUpdate {
                 .forEach((hash, page) ->
                         batch.put(Column.PAGES, KeySpace.encodeChildPageKey(rootPageKey, hash), page.array()));
         batch.putOrDelete(Column.PAGES, rootPageKey, pages.rootPage());
-        batch.putOrDelete(
-                KeySpace.BUCKET_HASHES.getColumn(),
-                base.encodeBucketKey(KeySpace.BUCKET_HASHES, bucketIndex),
-                pages.rootPage() == null ? null : Bytes.wrap(computeHash().toByteArray()));
     }
 
     private void deletePartition(Hash partitionHash) {

@@ -48,7 +48,8 @@ public final class MerkleStore implements AutoCloseable {
     private MerkleStore(Path directory, StoreOptions options) {
         this.directory = directory;
         this.options = options;
-        state = loadState(directory, options);
+        state = loadState();
+        state.purgeScheduler().startSchedule();
     }
 
     /** Opens the store in {@code directory}, or creates an empty one. */
@@ -203,6 +204,10 @@ public final class MerkleStore implements AutoCloseable {
         state.purgeScheduler().startPurgeIfDue(clearedBytes);
     }
 
+    boolean minimizesWrites() {
+        return options.minimizesWrites();
+    }
+
     void releaseWriter() {
         writerPermit.release();
     }
@@ -248,7 +253,8 @@ public final class MerkleStore implements AutoCloseable {
 
     private void reopenEngine() {
         state.engine().close();
-        replaceState(loadState(directory, options));
+        replaceState(loadState());
+        state.purgeScheduler().startSchedule();
         commitFailed = false;
     }
 
@@ -258,16 +264,19 @@ public final class MerkleStore implements AutoCloseable {
         previous.close();
     }
 
-    private static State loadState(Path directory, StoreOptions options) {
-        Engine engine = Engine.open(directory, options.writeBufferBytes(), options.quota());
+    private State loadState() {
+        Engine engine = Engine.open(directory, options);
         try {
             SystemEntries.checkFormat(engine, options.bucketBits());
+            if (options.minimizesWrites()) {
+                SystemEntries.writeLeafLogFormat(engine, options.bucketBits());
+            }
             EngineSnapshot snapshot = engine.openSnapshot();
             TopTree dataHashes = StoredTree.loadTopTree(snapshot, TreeId.DATA, options.bucketBits());
             TopTree directoryHashes = StoredTree.loadTopTree(snapshot, TreeId.DIRECTORY, 0);
             return new State(
                     engine,
-                    PurgeScheduler.start(engine, options.purgeInterval()),
+                    new PurgeScheduler(engine, options.purgeInterval(), new StorePurge(this, engine)),
                     new StoreSnapshot(engine, snapshot, dataHashes, directoryHashes));
         } catch (RuntimeException e) {
             engine.close();

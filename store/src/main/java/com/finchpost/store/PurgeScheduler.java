@@ -28,6 +28,7 @@ final class PurgeScheduler {
     private static final Duration RETRY_DELAY = Duration.ofMinutes(10);
 
     private final Engine engine;
+    private final Runnable purge;
     private final long intervalMillis;
 
     /** The owner's versions, by a sequence number of the engine that includes their deletions. */
@@ -40,14 +41,8 @@ final class PurgeScheduler {
     private long clearedBytes;
     private boolean running;
 
-    /** The schedule ends when {@code engine} closes. */
-    static PurgeScheduler start(Engine engine, Duration interval) {
-        PurgeScheduler scheduler = new PurgeScheduler(engine, interval);
-        Thread.ofVirtual().name("store-purge-timer").start(scheduler::pollUntilClosed);
-        return scheduler;
-    }
-
-    private PurgeScheduler(Engine engine, Duration interval) {
+    PurgeScheduler(Engine engine, Duration interval, Runnable purge) {
+        this.purge = purge;
         this.engine = engine;
         intervalMillis = interval.toMillis();
         purgedVersion = SystemEntries.readPurgedVersion(engine);
@@ -60,6 +55,11 @@ final class PurgeScheduler {
         } else {
             lastStartMillis = storedTime;
         }
+    }
+
+    /** The schedule ends when the engine closes. */
+    void startSchedule() {
+        Thread.ofVirtual().name("store-purge-timer").start(this::pollUntilClosed);
     }
 
     synchronized long getPurgedVersion() {
@@ -123,13 +123,13 @@ final class PurgeScheduler {
         try {
             // A restart repeats an interrupted purge, even an early one.
             SystemEntries.writePurgeTime(engine, startMillis - intervalMillis);
-            engine.purgeDeletedEntries();
+            purge.run();
             SystemEntries.writePurgeTime(engine, startMillis);
             SystemEntries.writePurgedVersion(engine, erasableVersion);
             finishPurge(startMillis, erasableVersion);
         } catch (StoreException e) {
             if (!engine.isClosed()) {
-                LOGGER.warn("Purge of deleted records failed; retrying in {}", RETRY_DELAY, e);
+                LOGGER.warn("Purge of deleted records failed; retrying in {}: {}", RETRY_DELAY, e.getMessage());
             }
             finishPurge(System.currentTimeMillis() + RETRY_DELAY.toMillis() - intervalMillis, null);
         }

@@ -11,14 +11,21 @@ import org.jspecify.annotations.Nullable;
  * @param writeBufferBytes memory that unflushed commits may fill before a flush starts; allocated on demand
  * @param purgeInterval time between the full compactions that erase deleted records from disk
  * @param quota checked before each commit, except background commits; null for none
+ * @param minimizesWrites whether to use leaf logs, a compressed write-ahead log and fewer compactions. They cut disk
+ *     writes several times and slow uncached reads, so only mirrors use them; see journal/disk-writes.md
  */
 public record StoreOptions(
         int bucketBits,
         long writeBufferBytes,
         Duration purgeInterval,
-        @Nullable DiskQuota quota) {
+        @Nullable DiskQuota quota,
+        boolean minimizesWrites) {
     private static final Duration PURGE_INTERVAL = Duration.ofHours(12);
-    private static final long MIRROR_WRITE_BUFFER_BYTES = 16L << 20;
+
+    /** Leaves 3 of the 25 hours within which deleted bytes must leave the disk for the purge itself. */
+    private static final Duration MIRROR_PURGE_INTERVAL = Duration.ofHours(22);
+
+    private static final long MIRROR_WRITE_BUFFER_BYTES = 64L << 20;
     private static final long MIN_WRITE_BUFFER_BYTES = 64L << 10;
     private static final int WRITE_BUFFERS_PER_QUOTA = 512;
 
@@ -34,17 +41,18 @@ public record StoreOptions(
         return forMirror(bucketBits, null);
     }
 
-    /** A small quota gets small buffers and files, so that compaction needs a fixed share of it. */
+    /** A small quota gets small buffers, so that compaction needs a fixed share of it. */
     public static StoreOptions forMirror(int bucketBits, @Nullable DiskQuota quota) {
         long writeBufferBytes = quota == null
                 ? MIRROR_WRITE_BUFFER_BYTES
                 : Math.clamp(
                         quota.maxBytes() / WRITE_BUFFERS_PER_QUOTA, MIN_WRITE_BUFFER_BYTES, MIRROR_WRITE_BUFFER_BYTES);
-        return new StoreOptions(bucketBits, writeBufferBytes, PURGE_INTERVAL, quota);
+        return new StoreOptions(
+                bucketBits, writeBufferBytes, MIRROR_PURGE_INTERVAL, quota, /* minimizesWrites= */ true);
     }
 
     /** Favours write throughput. */
     public static StoreOptions forOrigin(int bucketBits) {
-        return new StoreOptions(bucketBits, 128L << 20, PURGE_INTERVAL, null);
+        return new StoreOptions(bucketBits, 128L << 20, PURGE_INTERVAL, null, /* minimizesWrites= */ false);
     }
 }

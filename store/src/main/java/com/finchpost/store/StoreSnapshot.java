@@ -79,11 +79,6 @@ public final class StoreSnapshot implements StoreReader, AutoCloseable {
         return getTree(tree).rebuildPartition(valueCount, lastLeaf, subtreeHash);
     }
 
-    /** Estimates the uncompressed size of the store's values, except those that are inlined or not yet flushed. */
-    public long estimateValueBytes() {
-        return engineSnapshot.estimateValueBytes();
-    }
-
     /** Returns the minimal proof of {@code ranges}, which must all lie in the given bucket. */
     public ProofNode prove(TreeId tree, int bucketIndex, List<KeyRange> ranges) {
         return TrieProver.proveRanges(getTrie(tree, bucketIndex), ranges, getTree(tree)::readAdjacentValues);

@@ -11,7 +11,7 @@ import com.finchpost.store.engine.Column;
 import com.finchpost.store.engine.Engine;
 import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.engine.KeySpace;
-import com.finchpost.store.trie.PageDecoder;
+import com.finchpost.store.trie.LeafLog;
 import com.finchpost.store.trie.PageSource;
 import com.finchpost.store.trie.TrieEditor;
 import com.finchpost.store.trie.TrieLeaf;
@@ -48,14 +48,27 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
 
     @Nullable
     TrieNode loadTrie(int bucketIndex, Hash bucketHash) {
-        return loadTrie(bucketIndex, bucketHash, _ -> {});
+        return loadBucket(bucketIndex, bucketHash, _ -> {}).editor().getRoot();
+    }
+
+    /** Returns up to {@code limit} buckets that have a leaf log, in order. */
+    List<Integer> listLoggedBuckets(int fromBucket, int limit) {
+        List<Integer> buckets = new ArrayList<>();
+        snapshot.scanRange(
+                KeySpace.LEAF_LOGS.getColumn(),
+                encodeBucketKey(KeySpace.LEAF_LOGS, fromBucket),
+                encodeBucketKey(KeySpace.LEAF_LOGS, topTree.getBucketCount()),
+                (key, _) -> {
+                    buckets.add(KeySpace.LEAF_LOGS.decodeBucketIndex(id, topTree.getBucketBits(), key));
+                    return buckets.size() < limit;
+                });
+        return buckets;
     }
 
     /** Passes the size of each page to {@code pageListener} when the trie reads it. */
-    @Nullable
-    TrieNode loadTrie(int bucketIndex, Hash bucketHash, IntConsumer pageListener) {
+    LeafLog.Replay loadBucket(int bucketIndex, Hash bucketHash, IntConsumer pageListener) {
         if (bucketHash.equals(TreeHashes.EMPTY_BUCKET)) {
-            return null;
+            return new LeafLog.Replay(new TrieEditor(null), bucketHash, 0);
         }
         byte[] rootPageKey = encodeBucketKey(KeySpace.PAGES, bucketIndex);
         PageSource source = new PageSource() {
@@ -69,6 +82,11 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
                 return readPage(KeySpace.encodeChildPageKey(rootPageKey, subtreeHash));
             }
 
+            @Override
+            public byte @Nullable [] readLeafLog() {
+                return readPage(encodeBucketKey(KeySpace.LEAF_LOGS, bucketIndex));
+            }
+
             private byte @Nullable [] readPage(byte[] key) {
                 byte[] page = snapshot.get(Column.PAGES, key);
                 pageListener.accept(page == null ? 0 : page.length);
@@ -80,7 +98,7 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
                 return engine.reportCorruptEntry(rootPageKey, id + " bucket " + bucketIndex + ": " + cause);
             }
         };
-        return PageDecoder.loadTrie(source, bucketHash);
+        return LeafLog.replayLog(source, bucketHash);
     }
 
     Bytes readValue(TrieLeaf leaf) {

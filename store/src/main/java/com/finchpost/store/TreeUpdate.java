@@ -79,6 +79,10 @@ final class TreeUpdate {
         topTree = topTree.withBucketHashes(hashes);
     }
 
+    void mergeLeafLog(int bucketIndex) {
+        openBucket(bucketIndex).disableLeafLog();
+    }
+
     void clearBuckets(int fromBucket, int toBucket) {
         Objects.checkFromToIndex(fromBucket, toBucket, uneditedHashes.getBucketCount());
         int bucketBits = uneditedHashes.getBucketBits();
@@ -137,14 +141,15 @@ final class TreeUpdate {
     }
 
     /** Range deletions go first: the changes that preceded them have already been dropped from this update. */
-    void writeChanges(EngineBatch batch) {
+    void writeChanges(EngineBatch batch, boolean mayLogLeaves) {
         for (BucketRange range : clearedRanges) {
             KeySpace.deleteBuckets(
                     batch, base.id(), uneditedHashes.getBucketBits(), range.fromBucket(), range.toBucket());
         }
         List<BucketUpdate> sortedBuckets =
                 ImmutableSortedMap.copyOf(buckets).values().asList();
-        ParallelTasks.writeItems(sortedBuckets, MIN_PARALLEL_BUCKETS, batch, BucketUpdate::writeChanges);
+        ParallelTasks.writeItems(
+                sortedBuckets, MIN_PARALLEL_BUCKETS, batch, (bucket, part) -> bucket.writeChanges(part, mayLogLeaves));
     }
 
     private int getBucketIndex(Mutation mutation) {

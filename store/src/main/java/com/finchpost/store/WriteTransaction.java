@@ -114,7 +114,8 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
             TopTree dataHashes = computeTopTree(TreeId.DATA);
             TopTree directoryHashes = computeTopTree(TreeId.DIRECTORY);
             long clearedBytes = dataUpdate.estimateClearedBytes();
-            store.commitBatch(durability, dataHashes, directoryHashes, this::writeChanges);
+            store.commitBatch(
+                    durability, dataHashes, directoryHashes, batch -> writeChanges(batch, store.minimizesWrites()));
             store.startPurgeIfDue(clearedBytes);
         } finally {
             close();
@@ -133,7 +134,8 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
             TopTree dataHashes = computeTopTree(TreeId.DATA);
             TopTree directoryHashes = computeTopTree(TreeId.DIRECTORY);
             EngineBatch batch = new EngineBatch();
-            writeChanges(batch);
+            // The next transaction reads from the batch, so it must hold whole entries.
+            writeChanges(batch, /* mayLogLeaves= */ false);
             store.commitInBackground(dataHashes, directoryHashes, batch, listener);
         } finally {
             close();
@@ -149,9 +151,14 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
         }
     }
 
-    private void writeChanges(EngineBatch batch) {
-        dataUpdate.writeChanges(batch);
-        directoryUpdate.writeChanges(batch);
+    /** Rewrites the pages of a data bucket, without changing its records. */
+    void mergeLeafLog(int bucketIndex) {
+        getTreeUpdate(TreeId.DATA).mergeLeafLog(bucketIndex);
+    }
+
+    private void writeChanges(EngineBatch batch, boolean mayLogLeaves) {
+        dataUpdate.writeChanges(batch, mayLogLeaves);
+        directoryUpdate.writeChanges(batch, /* mayLogLeaves= */ false);
         metadataUpdate.writeChanges(batch);
     }
 

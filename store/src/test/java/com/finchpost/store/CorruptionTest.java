@@ -91,7 +91,7 @@ class CorruptionTest {
         List<Mutation> edit = List.of(new Mutation.Put(records.firstKey(), Bytes.EMPTY));
 
         try (MerkleStore store = MerkleStore.open(
-                getStoreDirectory(), new StoreOptions(BUCKET_BITS, 1 << 20, Duration.ofMillis(1), null))) {
+                getStoreDirectory(), new StoreOptions(BUCKET_BITS, 1 << 20, Duration.ofMillis(1), null, true))) {
             await().atMost(Duration.ofMinutes(1))
                     .untilAsserted(() -> assertThatThrownBy(() -> StoreFixtures.commitMutations(
                                     store,
@@ -166,7 +166,7 @@ class CorruptionTest {
 
     private List<Path> compactAndListFiles(Column column) {
         try (Engine engine = Engine.open(getStoreDirectory(), OPTIONS.writeBufferBytes())) {
-            engine.getWriter().compactAllColumns();
+            StoreFixtures.purgeAllColumns(engine);
             return listFiles(engine, column);
         }
     }

@@ -37,7 +37,8 @@ class CrashRecoveryTest {
     private static final int BUCKET_BITS = 3;
 
     /** The small write buffer keeps flushes and compactions running. */
-    private static final StoreOptions OPTIONS = new StoreOptions(BUCKET_BITS, 256 << 10, Duration.ofSeconds(1), null);
+    private static final StoreOptions OPTIONS =
+            new StoreOptions(BUCKET_BITS, 256 << 10, Duration.ofSeconds(1), null, true);
 
     private static final Bytes COMMIT_COUNT_KEY = Bytes.ofUtf8("commit_count");
 

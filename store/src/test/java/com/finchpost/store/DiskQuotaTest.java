@@ -70,10 +70,10 @@ class DiskQuotaTest {
         }
         StoreOptions options = createOptions();
         List<CompletableFuture<Void>> purges = new ArrayList<>();
-        try (Engine engine = Engine.open(directory.resolve("store"), options.writeBufferBytes(), options.quota());
+        try (Engine engine = Engine.open(directory.resolve("store"), options);
                 EngineSnapshot snapshot = engine.openSnapshot()) {
             snapshot.scanRange(Column.VALUES, new byte[0], new byte[] {-1}, (_, _) -> {
-                purges.add(CompletableFuture.runAsync(engine::purgeDeletedEntries));
+                purges.add(CompletableFuture.runAsync(() -> StoreFixtures.purgeAllColumns(engine)));
                 assertUsageStaysWithinQuota();
                 return false;
             });
@@ -142,7 +142,8 @@ class DiskQuotaTest {
         StoreOptions options = createOptions();
         return MerkleStore.open(
                 directory.resolve("store"),
-                new StoreOptions(BUCKET_BITS, options.writeBufferBytes(), Duration.ofMillis(100), options.quota()));
+                new StoreOptions(
+                        BUCKET_BITS, options.writeBufferBytes(), Duration.ofMillis(100), options.quota(), true));
     }
 
     private StoreOptions createOptions() {

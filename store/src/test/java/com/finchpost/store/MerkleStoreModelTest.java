@@ -92,6 +92,39 @@ class MerkleStoreModelTest {
         }
     }
 
+    /** Single puts fill the leaf logs of buckets with several pages. Some repeat or undo the previous put. */
+    @Test
+    void loggedLeavesMatchModel() throws VerificationException {
+        random = new Random(1);
+        partitionCount = 5;
+        maxKeyLength = 7;
+        Path storeDirectory = directory.resolve("store");
+        NavigableMap<RecordKey, Bytes> model = new TreeMap<>();
+        int loggedBucketCount = 0;
+        for (int reopenCount = 0; reopenCount < 10; reopenCount++) {
+            try (MerkleStore store = MerkleStore.open(storeDirectory, StoreOptions.forMirror(1))) {
+                for (int index = 0; index < 100; index++) {
+                    RecordKey key = createKey();
+                    Bytes value = createValue();
+                    StoreFixtures.commitRecords(store, Map.of(key, value));
+                    if (random.nextInt(3) == 0) {
+                        value = model.getOrDefault(key, value);
+                        StoreFixtures.commitRecords(store, Map.of(key, value));
+                    }
+                    model.put(key, value);
+                }
+                try (StoreSnapshot snapshot = store.openSnapshot()) {
+                    loggedBucketCount += snapshot.getTree(TreeId.DATA)
+                            .listLoggedBuckets(0, 2)
+                            .size();
+                    assertProofsMatch(new Version(snapshot, new ReferenceTree(1, model)));
+                }
+            }
+        }
+        assertThat(loggedBucketCount).isGreaterThan(5);
+        StoreFixtures.assertCanonicalEntries(storeDirectory, 1, model);
+    }
+
     @Test
     void batchesThatAreAppliedInParallelMatchModel() throws VerificationException {
         random = new Random(1);

@@ -194,9 +194,9 @@ class MerkleStoreTest {
         try (Engine engine = Engine.open(directory.resolve("store"), 1 << 20)) {
             engine.getWriter()
                     .writeBatch(
-                            Durability.SYNC, batch -> batch.put(Column.METADATA, new byte[] {0, 0}, new byte[] {2, 4}));
+                            Durability.SYNC, batch -> batch.put(Column.METADATA, new byte[] {0, 0}, new byte[] {3, 4}));
         }
-        assertThatThrownBy(() -> openStore("store")).hasMessageEndingWith("has format 2, expected 1");
+        assertThatThrownBy(() -> openStore("store")).hasMessageEndingWith("has format 3, expected 1 or 2");
     }
 
     @Test

@@ -59,7 +59,8 @@ class PurgeTest {
         }
 
         DiskQuota quota = hasQuota ? new DiskQuota(directory, 1 << 30) : null;
-        try (MerkleStore _ = MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), quota))) {
+        try (MerkleStore _ =
+                MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), quota, true))) {
             for (Mutation.Put put : removed) {
                 waitUntilPurged(put.value());
             }
@@ -71,8 +72,8 @@ class PurgeTest {
     @ValueSource(booleans = {false, true})
     void requestedPurgeWaitsForOlderSnapshotsAndItsVersionSurvivesARestart(boolean hasQuota) throws IOException {
         Mutation.Put removed = createPut("a", 2000);
-        var options =
-                new StoreOptions(4, 1 << 20, Duration.ofDays(1), hasQuota ? new DiskQuota(directory, 1 << 30) : null);
+        var options = new StoreOptions(
+                4, 1 << 20, Duration.ofDays(1), hasQuota ? new DiskQuota(directory, 1 << 30) : null, true);
         try (MerkleStore store = MerkleStore.open(directory, options)) {
             StoreFixtures.commitMutations(store, List.of(removed));
             store.recordVersion(1);
@@ -99,12 +100,36 @@ class PurgeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void shortValueThatALoggedLeafReplacedIsErasedBeforeItsVersionCountsAsPurged(boolean hasQuota) throws IOException {
+        Mutation.Put replaced = createPut("a", 100);
+        Mutation.Put current = createPut("a", 100);
+        try (MerkleStore store = MerkleStore.open(
+                directory, StoreOptions.forMirror(4, hasQuota ? new DiskQuota(directory, 1 << 30) : null))) {
+            StoreFixtures.commitMutations(store, List.of(replaced));
+            try (WriteTransaction transaction = store.beginTransaction()) {
+                transaction.apply(TreeId.DATA, current);
+                transaction.apply(TreeId.DIRECTORY, PurgeRequest.createMutation(2));
+                transaction.commit(Durability.BUFFERED);
+            }
+            try (StoreSnapshot snapshot = store.openSnapshot()) {
+                store.recordVersion(2);
+                await().during(Duration.ofSeconds(1)).until(() -> store.getPurgedVersion() == 0);
+                assertThat(snapshot.getValue(TreeId.DATA, current.key())).isEqualTo(current.value());
+            }
+            await().atMost(TIMEOUT).until(() -> store.getPurgedVersion() == 2);
+            waitUntilPurged(replaced.value());
+        }
+        assertThat(isOnDisk(current.value())).isTrue();
+    }
+
     @Test
     void valueHeldByASnapshotSurvivesPurgesUntilTheSnapshotCloses() {
         Mutation.Put held = createPut("a", 2000);
         Mutation.Put unheld = createPut("b", 2000);
         try (MerkleStore store =
-                MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), null))) {
+                MerkleStore.open(directory, new StoreOptions(4, 1 << 20, Duration.ofMillis(300), null, true))) {
             StoreFixtures.commitMutations(store, List.of(held));
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 StoreFixtures.commitMutations(store, List.of(unheld, new Mutation.Delete(held.key())));
@@ -139,7 +164,7 @@ class PurgeTest {
 
         try (Engine engine = Engine.open(directory, 1 << 20)) {
             new BackgroundWrite(engine, new EngineBatch(), () -> {}).waitForCompletion();
-            engine.getWriter().compactAllColumns();
+            StoreFixtures.purgeAllColumns(engine);
             waitUntilPurged(removed.value());
         }
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {

@@ -57,14 +57,22 @@ public final class StoreFixtures {
         return Bytes.wrap(bytes);
     }
 
-    /** Asserts that the closed store holds exactly the engine entries of a new store with {@code records}. */
+    /** Asserts that the closed store, with its leaf logs merged, holds exactly the engine entries of a new store with {@code records}. */
     public static void assertCanonicalEntries(Path storeDirectory, int bucketBits, Map<RecordKey, Bytes> records) {
+        try (MerkleStore store = MerkleStore.open(storeDirectory, StoreOptions.forMirror(bucketBits));
+                StoreSnapshot snapshot = store.openSnapshot()) {
+            new StorePurge(store, snapshot.getTree(TreeId.DATA).engine()).mergeLeafLogs();
+        }
         Path expectedDirectory = storeDirectory.resolveSibling("expected");
         try (MerkleStore store = MerkleStore.open(expectedDirectory, StoreOptions.forMirror(bucketBits))) {
             commitRecords(store, records);
         }
         assertThat(digestTreeEntries(storeDirectory)).isEqualTo(digestTreeEntries(expectedDirectory));
         MerkleStore.destroy(expectedDirectory);
+    }
+
+    static void purgeAllColumns(Engine engine) {
+        List.of(Column.values()).forEach(engine::purgeDeletedEntries);
     }
 
     public static List<Path> listFiles(Path directory) throws IOException {

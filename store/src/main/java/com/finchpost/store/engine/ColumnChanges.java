@@ -57,6 +57,8 @@ final class ColumnChanges {
             Bytes value = change.value();
             if (value == null) {
                 batch.delete(handle, change.key());
+            } else if (change.isAppend()) {
+                batch.merge(handle, change.key(), value.array());
             } else {
                 batch.put(handle, change.key(), value.array());
             }

@@ -7,6 +7,8 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.store.DiskQuota;
 import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
+import com.finchpost.store.StoreOptions;
+import com.finchpost.store.engine.EngineOptions.Compaction;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,22 +62,26 @@ public final class Engine implements AutoCloseable {
 
     /** Opens the database in {@code directory}, creating both if necessary. */
     public static Engine open(Path directory, long writeBufferBytes) {
-        return open(directory, writeBufferBytes, null);
+        return new Engine(directory, writeBufferBytes, null, Compaction.EAGER);
     }
 
-    public static Engine open(Path directory, long writeBufferBytes, @Nullable DiskQuota quota) {
-        return new Engine(directory, writeBufferBytes, quota, /* compactionEnabled= */ true);
+    public static Engine open(Path directory, StoreOptions options) {
+        return new Engine(
+                directory,
+                options.writeBufferBytes(),
+                options.quota(),
+                options.minimizesWrites() ? Compaction.DEFERRED : Compaction.EAGER);
     }
 
     /** Like {@link #open}, but existing table files are never read or replaced in the background. */
     public static Engine openWithoutCompaction(Path directory, long writeBufferBytes) {
-        return new Engine(directory, writeBufferBytes, null, /* compactionEnabled= */ false);
+        return new Engine(directory, writeBufferBytes, null, Compaction.DISABLED);
     }
 
-    private Engine(Path directory, long writeBufferBytes, @Nullable DiskQuota quota, boolean compactionEnabled) {
+    private Engine(Path directory, long writeBufferBytes, @Nullable DiskQuota quota, Compaction compaction) {
         this.directory = directory;
         Directories.createDirectory(directory);
-        options = new EngineOptions(writeBufferBytes, quota, compactionEnabled);
+        options = new EngineOptions(writeBufferBytes, quota, compaction);
         List<ColumnFamilyDescriptor> descriptors = Arrays.stream(Column.values())
                 .map(column -> new ColumnFamilyDescriptor(
                         column.familyName.getBytes(US_ASCII), options.getColumnOptions(column)))
@@ -127,12 +133,12 @@ public final class Engine implements AutoCloseable {
                 .orElse(-1);
     }
 
-    /** Rewrites every file, dropping all entries that neither the current state nor an open snapshot contains. */
-    public void purgeDeletedEntries() {
+    /** Rewrites a column, dropping all entries that neither the current state nor an open snapshot contains. */
+    public void purgeDeletedEntries(Column column) {
         if (reservations == null) {
-            writer.compactAllColumns();
+            writer.purgeColumn(column);
         } else {
-            new IncrementalPurge(this, reservations).compactAllColumns();
+            new IncrementalPurge(this, reservations).purgeColumn(column);
         }
     }
 

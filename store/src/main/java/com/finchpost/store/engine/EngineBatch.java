@@ -20,7 +20,7 @@ public final class EngineBatch {
 
     /** A null {@code value} is a deletion. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Change(byte[] key, @Nullable Bytes value) {}
+    record Change(byte[] key, @Nullable Bytes value, boolean isAppend) {}
 
     private record RangeDeletion(Column column, Bytes fromKey, Bytes toKey) {}
 
@@ -34,8 +34,18 @@ public final class EngineBatch {
 
     /** Deletes the entry if {@code value} is null. */
     public void putOrDelete(Column column, byte[] key, @Nullable Bytes value) {
-        openColumn(column).addChange(new Change(key, value));
-        byteCount += OPERATION_OVERHEAD_BYTES + key.length + (value == null ? 0 : value.length());
+        addChange(column, new Change(key, value, /* isAppend= */ false));
+    }
+
+    /** Extends an entry of {@link Column#PAGES} without rewriting it. Not for a {@link BackgroundWrite}. */
+    public void appendToPageEntry(byte[] key, Bytes suffix) {
+        addChange(Column.PAGES, new Change(key, suffix, /* isAppend= */ true));
+    }
+
+    private void addChange(Column column, Change change) {
+        openColumn(column).addChange(change);
+        Bytes value = change.value();
+        byteCount += OPERATION_OVERHEAD_BYTES + change.key().length + (value == null ? 0 : value.length());
     }
 
     /** Deletes from {@code fromKey} up to, but excluding, {@code toKey} without reading the entries. */
@@ -64,7 +74,7 @@ public final class EngineBatch {
         }
         for (RangeDeletion range : rangeDeletions) {
             if (range.column() == column && range.fromKey().compareTo(key) <= 0 && key.compareTo(range.toKey()) < 0) {
-                return new Change(key.array(), null);
+                return new Change(key.array(), null, /* isAppend= */ false);
             }
         }
         return null;
@@ -91,12 +101,21 @@ public final class EngineBatch {
         return !rangeDeletions.isEmpty();
     }
 
-    boolean hasDataPages() {
-        ColumnChanges pages = changes.get(Column.PAGES);
-        return pages != null
-                && pages.sortByKey().stream()
-                        .anyMatch(change -> change.value() != null
-                                && KeySpace.PAGES.decodeBucketIndex(TreeId.DATA, 0, change.key()) == 0);
+    boolean hasDataRecords() {
+        return hasDataChange(KeySpace.PAGES, /* isDeletion= */ false)
+                || hasDataChange(KeySpace.LEAF_LOGS, /* isDeletion= */ false);
+    }
+
+    boolean deletesLeafLog() {
+        return hasDataChange(KeySpace.LEAF_LOGS, /* isDeletion= */ true);
+    }
+
+    private boolean hasDataChange(KeySpace keySpace, boolean isDeletion) {
+        ColumnChanges column = changes.get(keySpace.getColumn());
+        return column != null
+                && column.sortByKey().stream()
+                        .anyMatch(change -> (change.value() == null) == isDeletion
+                                && keySpace.decodeBucketIndex(TreeId.DATA, 0, change.key()) == 0);
     }
 
     int estimateBytes() {

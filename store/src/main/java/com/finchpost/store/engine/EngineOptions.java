@@ -29,6 +29,21 @@ final class EngineOptions implements AutoCloseable {
 
     private static final int QUOTA_FILES_PER_JOB = 256;
 
+    /** A small quota gets small files, so that compaction needs a fixed share of it. */
+    private static final int FILES_PER_QUOTA = 512;
+
+    private static final long MIN_TABLE_FILE_BYTES = 64L << 10;
+    private static final int DEFERRED_LEVEL_0_FILES = 12;
+    private static final int DEFERRED_BASE_LEVEL_WRITE_BUFFERS = 8;
+    private static final int DEFERRED_LEVEL_RATIO = 4;
+
+    enum Compaction {
+        DISABLED,
+        EAGER,
+        /** Merges more flushes at a time, which rewrites the lower levels less often. */
+        DEFERRED
+    }
+
     // Declared first: initialising SharedResources loads the native library.
     private final Cache blockCache = SharedResources.BLOCK_CACHE;
     private final long tableFileBytes;
@@ -36,13 +51,18 @@ final class EngineOptions implements AutoCloseable {
     private final DBOptions database;
     private final Map<Column, ColumnFamilyOptions> columns = new EnumMap<>(Column.class);
 
-    EngineOptions(long writeBufferBytes, @Nullable DiskQuota quota, boolean compactionEnabled) {
-        tableFileBytes = quota == null ? Engine.TABLE_FILE_BYTES : writeBufferBytes;
+    EngineOptions(long writeBufferBytes, @Nullable DiskQuota quota, Compaction compaction) {
+        tableFileBytes = quota == null
+                ? Engine.TABLE_FILE_BYTES
+                : Math.clamp(quota.maxBytes() / FILES_PER_QUOTA, MIN_TABLE_FILE_BYTES, Engine.TABLE_FILE_BYTES);
         long affordableJobCount =
                 quota == null ? Long.MAX_VALUE : quota.maxBytes() / (QUOTA_FILES_PER_JOB * tableFileBytes);
         backgroundJobCount =
                 Math.clamp(Math.min(Runtime.getRuntime().availableProcessors(), affordableJobCount), 2, 16);
-        database = new DBOptions()
+        // The Java binding has no setter for this option.
+        Properties properties = new Properties();
+        properties.setProperty("wal_compression", compaction == Compaction.DEFERRED ? "kZSTD" : "kNoCompression");
+        database = DBOptions.getDBOptionsFromProps(properties)
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 .setLogger(SharedResources.LOGGER)
@@ -61,9 +81,14 @@ final class EngineOptions implements AutoCloseable {
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
         for (Column column : Column.values()) {
-            columns.put(
-                    column,
-                    createColumnOptions(column, writeBufferBytes).setDisableAutoCompactions(!compactionEnabled));
+            ColumnFamilyOptions options = createColumnOptions(column, writeBufferBytes)
+                    .setDisableAutoCompactions(compaction == Compaction.DISABLED);
+            if (compaction == Compaction.DEFERRED) {
+                options.setLevel0FileNumCompactionTrigger(DEFERRED_LEVEL_0_FILES);
+                options.setMaxBytesForLevelMultiplier(DEFERRED_LEVEL_RATIO);
+                options.setMaxBytesForLevelBase(DEFERRED_BASE_LEVEL_WRITE_BUFFERS * writeBufferBytes);
+            }
+            columns.put(column, options);
         }
     }
 
@@ -123,7 +148,9 @@ final class EngineOptions implements AutoCloseable {
                         createTableConfig(column == Column.VALUES ? VALUE_BLOCK_BYTES : SMALL_BLOCK_BYTES));
         return switch (column) {
             case METADATA -> options.setCompressionType(CompressionType.LZ4_COMPRESSION);
-            case PAGES -> options.setCompressionType(CompressionType.NO_COMPRESSION);
+            case PAGES ->
+                options.setCompressionType(CompressionType.NO_COMPRESSION)
+                        .setMergeOperator(SharedResources.CONCATENATION);
             // The prefix filter lets a seek skip the levels that hold no value of its partition.
             case VALUES ->
                 options.useCappedPrefixExtractor(KeySpace.PARTITION_PREFIX_BYTES)

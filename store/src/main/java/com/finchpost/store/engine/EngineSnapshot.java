@@ -135,14 +135,6 @@ public final class EngineSnapshot implements AutoCloseable {
         });
     }
 
-    /** Returns the uncompressed size of the values in the current table files, with overwritten ones that remain. */
-    public long estimateValueBytes() {
-        checkOpen();
-        return engine.call(database -> Long.parseLong(
-                database.getMapProperty(engine.getHandle(Column.VALUES), "rocksdb.aggregated-table-properties")
-                        .getOrDefault("raw_value_size", "0")));
-    }
-
     /** Visits the entries from {@code fromKey} up to, but excluding, {@code toKey} while the visitor returns true. */
     public void scanRange(Column column, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
         prepareIteration();

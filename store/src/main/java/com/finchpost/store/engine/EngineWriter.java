@@ -35,6 +35,8 @@ public final class EngineWriter {
     /** Kept for a whole burst, because faulting in its pages costs more than filling them. Used under the lock. */
     private volatile @Nullable WriteBatch burstBuffer;
 
+    private volatile long logMergeSequence;
+
     EngineWriter(Engine engine) {
         this.engine = engine;
     }
@@ -51,12 +53,20 @@ public final class EngineWriter {
             setMode(/* burst= */ false, purging);
             engine.run(_ -> releaseBurstBuffer());
         }
+        if (batch.deletesLeafLog()) {
+            logMergeSequence = engine.call(RocksDB::getLatestSequenceNumber) + 1;
+        }
         try (WriteBatch buffer = new WriteBatch(batch.estimateBytes())) {
             batch.writeTo(
                     engine,
                     durability == Durability.SYNC ? SharedResources.SYNCED_WRITE : SharedResources.BUFFERED_WRITE,
                     buffer);
         }
+    }
+
+    /** Returns a sequence number that only snapshots after the last deletion of a leaf log reach. */
+    public long getLogMergeSequence() {
+        return logMergeSequence;
     }
 
     /** Atomically applies {@code batch} and starts its flush. */
@@ -99,14 +109,12 @@ public final class EngineWriter {
         });
     }
 
-    /** Rewrites every file, dropping all entries that neither the current state nor an open snapshot contains. */
-    public void compactAllColumns() {
+    /** Implements {@link Engine#purgeDeletedEntries} for a store without a quota. */
+    void purgeColumn(Column column) {
         setPurging(true);
         try {
             flushMemtables(/* wait= */ true);
-            for (Column column : Column.values()) {
-                compactColumn(column);
-            }
+            compactColumn(column);
         } finally {
             setPurging(false);
         }

@@ -22,20 +22,17 @@ record IncrementalPurge(Engine engine, SpaceReservations reservations) {
     private static final int FILES_PER_RANGE = 16;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    void compactAllColumns() {
+    void purgeColumn(Column column) {
         // A range that a snapshot holds would stay until a later commit, and a full store refuses commits.
         long deletionSequence = reservations.getRangeDeletionSequence();
         waitWhile(database -> hasSnapshotBefore(database, deletionSequence));
-        // Values first, because they free the most space.
-        for (Column column : List.of(Column.values()).reversed()) {
-            List<byte[]> firstKeys = listFirstKeys(column);
-            byte[] fromKey = null;
-            for (int index = FILES_PER_RANGE; index < firstKeys.size(); index += FILES_PER_RANGE) {
-                compactRange(column, fromKey, firstKeys.get(index));
-                fromKey = firstKeys.get(index);
-            }
-            compactRange(column, fromKey, null);
+        List<byte[]> firstKeys = listFirstKeys(column);
+        byte[] fromKey = null;
+        for (int index = FILES_PER_RANGE; index < firstKeys.size(); index += FILES_PER_RANGE) {
+            compactRange(column, fromKey, firstKeys.get(index));
+            fromKey = firstKeys.get(index);
         }
+        compactRange(column, fromKey, null);
     }
 
     private List<byte[]> listFirstKeys(Column column) {

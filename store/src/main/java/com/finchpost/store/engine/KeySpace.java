@@ -14,6 +14,8 @@ import java.util.Arrays;
 public enum KeySpace {
     /** Position of the bucket -> bucket hash. Empty buckets have no entry. */
     BUCKET_HASHES(Column.PAGES, 0x10),
+    /** Position of the bucket -> its leaf log. Present exactly if the root page's hash differs from the bucket hash. */
+    LEAF_LOGS(Column.PAGES, 0x18),
     /** Position of the bucket -> its root page; position and subtree hash -> any other page. */
     PAGES(Column.PAGES, 0x20),
     /** Partition hash and sort key -> value, unless the value is inlined in its page. */

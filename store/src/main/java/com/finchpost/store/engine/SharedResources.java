@@ -12,8 +12,10 @@ import org.rocksdb.Filter;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Logger;
+import org.rocksdb.MergeOperator;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 
@@ -37,6 +39,7 @@ final class SharedResources {
     static final WriteBufferManager WRITE_BUFFERS =
             new WriteBufferManager(WRITE_BUFFER_BYTES, new LRUCache(WRITE_BUFFER_BYTES));
 
+    static final MergeOperator CONCATENATION = new StringAppendOperator("");
     static final Filter BLOOM_FILTER = new BloomFilter(10);
     static final CompressionOptions FAST_ZSTD =
             new CompressionOptions().setEnabled(true).setLevel(1);

@@ -78,11 +78,11 @@ final class SpaceReservations {
         } else {
             measureSpace(database, batchBytes);
             long requiredBytes = reservedBytes + batchBytes;
-            if (requiredBytes > quota.maxBytes() && batch.hasDataPages()) {
+            if (requiredBytes > quota.maxBytes() && batch.hasDataRecords()) {
                 throw new DiskQuota.ExceededException(
                         quota, "would need " + requiredBytes + " bytes, with space for compaction");
             }
-            if (level0FileCount >= MAX_LEVEL_0_FILES && batch.hasDataPages()) {
+            if (level0FileCount >= MAX_LEVEL_0_FILES && batch.hasDataRecords()) {
                 throw new DiskQuota.ExceededException(quota, "has " + level0FileCount + " files that await compaction");
             }
         }

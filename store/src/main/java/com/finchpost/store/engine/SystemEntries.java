@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.store.Durability;
 import com.finchpost.store.StoreException;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The entries of {@link Column#METADATA} that the store keeps for itself. Their keys start with a zero byte. */
 public final class SystemEntries {
     private static final int FORMAT_VERSION = 1;
+
+    /** Format 1 plus leaf logs. */
+    private static final int LEAF_LOG_FORMAT_VERSION = 2;
+
     private static final byte[] FORMAT_KEY = {0, 0};
     private static final byte[] PURGE_TIME_KEY = {0, 1};
     private static final byte[] PURGED_VERSION_KEY = {0, 2};
@@ -21,12 +26,20 @@ public final class SystemEntries {
         byte[] format = readEntry(engine, FORMAT_KEY);
         if (format == null) {
             writeEntry(engine, FORMAT_KEY, new byte[] {FORMAT_VERSION, (byte) bucketBits});
-        } else if (format[0] != FORMAT_VERSION) {
-            throw new StoreException(
-                    "store " + engine.directory + " has format " + format[0] + ", expected " + FORMAT_VERSION);
+        } else if (format[0] != FORMAT_VERSION && format[0] != LEAF_LOG_FORMAT_VERSION) {
+            throw new StoreException("store " + engine.directory + " has format " + format[0] + ", expected "
+                    + FORMAT_VERSION + " or " + LEAF_LOG_FORMAT_VERSION);
         } else if (format[1] != bucketBits) {
             throw new StoreException(
                     "store " + engine.directory + " has bucket_bits " + format[1] + ", expected " + bucketBits);
+        }
+    }
+
+    /** Makes releases that cannot read leaf logs refuse the store. */
+    public static void writeLeafLogFormat(Engine engine, int bucketBits) {
+        byte[] format = {LEAF_LOG_FORMAT_VERSION, (byte) bucketBits};
+        if (!Arrays.equals(format, readEntry(engine, FORMAT_KEY))) {
+            writeEntry(engine, FORMAT_KEY, format);
         }
     }
 

@@ -1,5 +1,7 @@
 package com.finchpost.store.trie;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
@@ -7,10 +9,12 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link PageFormat} lazily: a node is decoded when it is first visited. */
-public final class PageDecoder {
+final class PageDecoder {
     private final PageSource source;
     private final byte[] page;
 
@@ -19,20 +23,35 @@ public final class PageDecoder {
         this.page = page;
     }
 
-    public static TrieNode loadTrie(PageSource source, Hash bucketHash) {
-        return decodePage(source, source.readRootPage(), bucketHash);
+    static List<TrieLeaf> decodeLeafLog(PageSource source) {
+        ByteReader reader = new ByteReader(requireNonNullElse(source.readLeafLog(), new byte[0]));
+        List<TrieLeaf> leaves = new ArrayList<>();
+        try {
+            while (reader.getRemaining() > 0) {
+                reader.expectFormat("logged leaf", PageFormat.LEAF);
+                leaves.add(readLeaf(reader, reader.readHash()));
+            }
+        } catch (VerificationException e) {
+            throw source.reportCorruption("leaf log is malformed: " + e.getMessage());
+        }
+        return leaves;
     }
 
-    private static TrieNode decodePage(PageSource source, byte @Nullable [] page, Hash expectedHash) {
+    /** {@code subtreeHash} only names a missing page. */
+    static TrieNode decodePage(PageSource source, byte @Nullable [] page, Hash subtreeHash) {
         if (page == null || page.length < Long.BYTES) {
-            throw source.reportCorruption("page " + expectedHash + " is missing");
+            throw source.reportCorruption("page " + subtreeHash + " is missing");
         }
         int rootOffset = (int) ByteBuffer.wrap(page).getLong(page.length - Long.BYTES);
-        TrieNode root = new PageDecoder(source, page).decodeNode(rootOffset);
+        return new PageDecoder(source, page).decodeNode(rootOffset);
+    }
+
+    private TrieBranch loadChildPage(Hash expectedHash) {
+        TrieNode root = decodePage(source, source.readChildPage(expectedHash), expectedHash);
         if (!root.hash().equals(expectedHash)) {
             throw source.reportCorruption("page has hash " + root.hash() + ", expected " + expectedHash);
         }
-        return root;
+        return (TrieBranch) root;
     }
 
     TrieNode decodeNode(int offset) {
@@ -64,8 +83,7 @@ public final class PageDecoder {
 
     private TrieBranch readPageReference(ByteReader reader) throws VerificationException {
         Hash hash = reader.readHash();
-        return new TrieBranch.PageRoot(hash, reader.readVarint(Integer.MAX_VALUE), () ->
-                (TrieBranch) decodePage(source, source.readChildPage(hash), hash));
+        return new TrieBranch.PageRoot(hash, reader.readVarint(Integer.MAX_VALUE), () -> loadChildPage(hash));
     }
 
     private static TrieLeaf readLeaf(ByteReader reader, Hash partitionHash) throws VerificationException {

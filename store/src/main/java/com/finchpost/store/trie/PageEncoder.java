@@ -3,6 +3,7 @@ package com.finchpost.store.trie;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,16 @@ final class PageEncoder {
         PageEncoder encoder = new PageEncoder(childPageSink, obsoletePageSink);
         int rootOffset = TrieFold.foldTrie(root, encoder::writeLeafOrReference, encoder::writeBranch);
         return Bytes.wrap(encoder.writer.writeLong(rootOffset).toByteArray());
+    }
+
+    /** Returns leaves that contain no offsets, so that the results can be concatenated. */
+    static Bytes encodeLeaves(List<TrieLeaf> leaves) {
+        PageEncoder encoder = new PageEncoder((_, _) -> {}, _ -> {});
+        for (TrieLeaf leaf : leaves) {
+            encoder.partitionHash = null;
+            encoder.writeLeaf(leaf);
+        }
+        return Bytes.wrap(encoder.writer.toByteArray());
     }
 
     /** Like the other write methods, returns the offset of the node. */

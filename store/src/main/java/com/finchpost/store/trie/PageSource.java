@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 public interface PageSource {
     byte @Nullable [] readRootPage();
 
+    byte @Nullable [] readLeafLog();
+
     byte @Nullable [] readChildPage(Hash subtreeHash);
 
     /** Returns the exception to throw for a page that is missing or wrong. */

@@ -13,7 +13,7 @@ import com.finchpost.store.TopTree;
 import com.finchpost.store.engine.Column;
 import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.engine.KeySpace;
-import com.finchpost.store.trie.PageDecoder;
+import com.finchpost.store.trie.LeafLog;
 import com.finchpost.store.trie.PageSource;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieProver;
@@ -87,6 +87,11 @@ final class LmdbStore implements AutoCloseable {
         try (Txn<ByteBuffer> transaction = environment.txnRead()) {
             PageSource pages = new PageSource() {
                 @Override
+                public byte[] readLeafLog() {
+                    return new byte[0];
+                }
+
+                @Override
                 public byte[] readRootPage() {
                     return readEntry(transaction, rootPageKey);
                 }
@@ -102,7 +107,7 @@ final class LmdbStore implements AutoCloseable {
                 }
             };
             return TrieProver.proveRanges(
-                    PageDecoder.loadTrie(pages, bucketHash),
+                    LeafLog.replayLog(pages, bucketHash).editor().getRoot(),
                     bucket.query().ranges(),
                     leaves -> readValues(transaction, leaves));
         }

@@ -45,7 +45,12 @@ class PageFuzzTest {
     }
 
     /** The bucket's pages, with {@code replacement} as the root page. */
-    private record Pages(Bytes replacement) implements PageSource {
+    private record Pages(Bytes replacement, Bytes leafLog) implements PageSource {
+        @Override
+        public byte[] readLeafLog() {
+            return leafLog.array();
+        }
+
         @Override
         public byte[] readRootPage() {
             return replacement.array();
@@ -81,7 +86,11 @@ class PageFuzzTest {
     void fuzzPage(byte[] input) {
         List<TrieLeaf> leaves = new ArrayList<>();
         try {
-            Hash recomputedHash = collectLeaves(PageDecoder.loadTrie(new Pages(Bytes.wrap(input)), bucketHash), leaves);
+            Hash recomputedHash = collectLeaves(
+                    LeafLog.replayLog(new Pages(Bytes.wrap(input), Bytes.EMPTY), bucketHash)
+                            .editor()
+                            .getRoot(),
+                    leaves);
             if (recomputedHash.equals(bucketHash)) {
                 assertEquals(Lists.transform(LEAVES, TrieLeaf::key), Lists.transform(leaves, TrieLeaf::key));
                 return;
@@ -90,6 +99,26 @@ class PageFuzzTest {
             assertFalse(e.getMessage().isEmpty());
         }
         assertFalse(Arrays.equals(rootPage.array(), input), "the valid page was rejected");
+    }
+
+    static Stream<byte[]> listLeafLogs() {
+        return Stream.of(LeafLog.encodeLeaves(LEAVES).array());
+    }
+
+    @MethodSource("listLeafLogs")
+    @FuzzTest
+    void fuzzLeafLog(byte[] input) {
+        Bytes firstLeafPage = new TrieEditor(LEAVES.getFirst()).encodePages().rootPage();
+        List<TrieLeaf> leaves = new ArrayList<>();
+        try {
+            TrieNode root = LeafLog.replayLog(new Pages(firstLeafPage, Bytes.wrap(input)), bucketHash)
+                    .editor()
+                    .getRoot();
+            assertEquals(bucketHash, collectLeaves(root, leaves));
+            assertEquals(Lists.transform(LEAVES, TrieLeaf::key), Lists.transform(leaves, TrieLeaf::key));
+        } catch (CorruptPageException _) {
+            assertFalse(Arrays.equals(LeafLog.encodeLeaves(LEAVES).array(), input), "the valid log was rejected");
+        }
     }
 
     /** Returns the hash of {@code node}, computed from its leaves and not from the stored branch hashes. */
