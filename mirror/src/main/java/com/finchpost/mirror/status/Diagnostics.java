@@ -27,7 +27,10 @@ final class Diagnostics {
     }
 
     static List<Problem> findProblems(
-            MirrorStatus status, @Nullable String enrolmentFailure, @Nullable String forkAlert) {
+            MirrorStatus status,
+            @Nullable String enrolmentFailure,
+            @Nullable String forkAlert,
+            @Nullable String diskFailure) {
         Diagnostics diagnostics = new Diagnostics(status);
         if (status.traffic().monthlyCapExhausted()) {
             // Every other symptom follows from this one.
@@ -41,6 +44,12 @@ final class Diagnostics {
                     "fork",
                     "The origin's history has forked: " + forkAlert + ".",
                     "Send the log line \"The history has forked\" to the network's operator. This mirror is not at fault.");
+        }
+        if (diskFailure != null) {
+            diagnostics.addProblem(
+                    "disk_write_failed",
+                    diskFailure + ".",
+                    "Free space on that disk, or check the quota, permissions and hardware. No restart is needed.");
         }
         diagnostics.checkCertificate();
         diagnostics.checkFreshness();

@@ -122,7 +122,7 @@ public final class StatusService {
                 server.getCertificateExpiry().map(Instant::toEpochMilli).orElse(null),
                 List.of());
         return status.withProblems(Diagnostics.findProblems(
-                status, enroller.getLastFailure(), replica.getForkDetector().getAlert()));
+                status, enroller.getLastFailure(), replica.getForkDetector().getAlert(), ownership.getDiskFailure()));
     }
 
     private boolean isFresh() {

@@ -24,6 +24,7 @@ import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
@@ -52,9 +53,6 @@ public final class MirrorStore implements AutoCloseable {
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
-    /** Limits the records that are fetched in vain while the disk is full. */
-    private static final Duration FAILURE_INTERVAL = Duration.ofSeconds(10);
-
     private final Replica replica;
     private final Path storeDirectory;
     private final @Nullable DiskQuota quota;
@@ -64,6 +62,7 @@ public final class MirrorStore implements AutoCloseable {
     private final Resynchronizer resynchronizer;
     private final Duration scrubPeriod;
 
+    private final DiskMonitor diskMonitor;
     private final VersionFile versionFile;
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread;
@@ -113,6 +112,8 @@ public final class MirrorStore implements AutoCloseable {
         this.holders = holders;
         this.scrubPeriod = scrubPeriod;
         runner = new RepairRunner(transport, metrics);
+        diskMonitor =
+                new DiskMonitor(requireNonNull(storeDirectory.toAbsolutePath().getParent()), Ticker.systemTicker());
         versionFile = new VersionFile(storeDirectory.resolveSibling(VersionFile.FILE_NAME));
         resynchronizer = new Resynchronizer(holders, runner);
 
@@ -122,10 +123,15 @@ public final class MirrorStore implements AutoCloseable {
                 "finchpost_repair_remaining_buckets",
                 "Owned buckets that await repair.",
                 () -> getProgress().remainingBucketCount());
+        metrics.registerCounter(
+                "finchpost_mirror_disk_written_bytes_total",
+                "Bytes that the process has written to disks.",
+                DiskMonitor::readWrittenBytes);
         var saver = new VersionSaver(
                 versionFile,
                 new ManifestFile(storeDirectory.resolveSibling(ManifestFile.FILE_NAME)),
                 replica,
+                diskMonitor,
                 this::tryPublishSavedVersions);
         savedVersions = saver.readSavedVersions();
         saverThread = Thread.ofPlatform().daemon().name("version-saver").start(saver);
@@ -213,10 +219,9 @@ public final class MirrorStore implements AutoCloseable {
         return opened == null ? 0 : opened.getStore().getPurgedVersion();
     }
 
-    /** Returns the size of the store's files, or 0 before it is open. Reads the file system. */
-    public long getDiskUsageBytes() {
-        StoreWriter opened = writer;
-        return opened == null ? 0 : opened.getStore().getDiskUsageBytes();
+    /** Returns why writes to the data directory fail, or null. */
+    public @Nullable String getDiskFailure() {
+        return diskMonitor.getFailure();
     }
 
     /** Returns the reserved part of the disk quota, or 0 before the store is open. Reads the file system. */
@@ -271,7 +276,7 @@ public final class MirrorStore implements AutoCloseable {
         }
         StoreWriter opened = writer;
         if (opened == null) {
-            opened = new StoreWriter(replica, storeDirectory, StoreOptions.forMirror(bucketBits, quota));
+            opened = new StoreWriter(replica, storeDirectory, StoreOptions.forMirror(bucketBits, quota), diskMonitor);
             writer = opened;
             replica.setCorruptionListener((_, _) -> requireNonNull(writer).reportStoreFailure());
             thread.start();
@@ -315,13 +320,14 @@ public final class MirrorStore implements AutoCloseable {
                 } catch (StoreCorruptionException e) {
                     LOG.warn("Store is corrupt: {}", e.getMessage());
                     opened.reportStoreFailure();
-                } catch (DiskQuota.ExceededException e) {
-                    LOG.warn("Repair waits for disk space: {}", e.getMessage());
-                    delay = FAILURE_INTERVAL;
                 } catch (RuntimeException e) {
-                    LOG.warn("Repair failed and will be retried in {} s", FAILURE_INTERVAL.toSeconds(), e);
+                    if (e instanceof StoreException) {
+                        diskMonitor.reportFailure(e);
+                    } else {
+                        LOG.warn("Repair failed and will be retried", e);
+                    }
                     opened.reportStoreFailure();
-                    delay = FAILURE_INTERVAL;
+                    delay = DiskMonitor.RETRY_INTERVAL;
                 }
                 var _ = wakeups.tryAcquire(delay.toNanos(), NANOSECONDS);
                 wakeups.drainPermits();

@@ -54,6 +54,11 @@ public final class ShardOwnership {
         return store.getProgress();
     }
 
+    /** Returns {@link MirrorStore#getDiskFailure}. Thread-safe. */
+    public @Nullable String getDiskFailure() {
+        return store.getDiskFailure();
+    }
+
     /** Returns the size of all files in the data directory. Thread-safe. */
     public long measureDiskUsage() {
         return DiskUsage.measureBytes(dataDirectory);

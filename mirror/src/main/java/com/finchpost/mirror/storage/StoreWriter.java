@@ -20,7 +20,6 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Iterables;
-import com.google.common.util.concurrent.RateLimiter;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,7 +52,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
 
     private final Replica replica;
     private final MerkleStore store;
-    private final RateLimiter failureLogLimiter = RateLimiter.create(1.0 / 60);
+    private final DiskMonitor diskMonitor;
 
     /** The applied versions since the last resynchronisation, oldest first. Replaced under the lock. */
     private volatile List<AppliedVersion> history = List.of();
@@ -83,9 +82,15 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     }
 
     /** Opens the store, or replaces it with an empty one if it is too damaged to open. */
-    StoreWriter(Replica replica, Path directory, StoreOptions options) {
+    StoreWriter(Replica replica, Path directory, StoreOptions options, DiskMonitor diskMonitor) {
+        this.diskMonitor = diskMonitor;
         this.replica = replica;
-        this.store = openStore(directory, options);
+        try {
+            store = openStore(directory, options);
+        } catch (StoreException e) {
+            diskMonitor.reportFailure(e);
+            throw e;
+        }
     }
 
     MerkleStore getStore() {
@@ -243,8 +248,9 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
                 });
             }
         } catch (StoreException e) {
-            if (failureLogLimiter.tryAcquire()) {
-                LOG.error("Cannot store version {} (logged once a minute): {}", header.version(), e.getMessage());
+            // The recovery logs corruption.
+            if (!(e instanceof StoreCorruptionException)) {
+                diskMonitor.reportFailure(e);
             }
             reportStoreFailure();
         }

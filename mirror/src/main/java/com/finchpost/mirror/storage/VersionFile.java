@@ -34,8 +34,8 @@ final class VersionFile {
     private static final int FORMAT = 1;
     private static final int HEADER_BYTES = 2;
 
-    /** The file is rewritten after this many appended bytes: every 12 minutes at 300 edits/s. */
-    private static final long MAX_APPENDED_BYTES = 8L << 20;
+    /** The file is rewritten when the appended bytes exceed both this and the size of the bucket hashes. */
+    private static final long MIN_APPENDED_BYTES = 8L << 20;
 
     /** {@code root}'s signature is unverified. */
     record SavedVersion(SignedRoot root, TopTree topTree) {}
@@ -65,7 +65,7 @@ final class VersionFile {
         TopTree base = writtenTree;
         // After a failure, the file may end in a partial record.
         writtenTree = null;
-        if (base == null || appendedBytes > MAX_APPENDED_BYTES) {
+        if (base == null || appendedBytes > Math.max(MIN_APPENDED_BYTES, computeOffset(base.getBucketCount()))) {
             rewriteFile(root, topTree);
             appendedBytes = 0;
         } else {

@@ -29,7 +29,6 @@ final class VersionSaver implements Runnable {
     private static final Duration RESTORE_DELAY = Duration.ofSeconds(12);
 
     private static final Duration SAVE_INTERVAL = Duration.ofMillis(500);
-    private static final Duration FAILURE_INTERVAL = Duration.ofMinutes(1);
 
     @FunctionalInterface
     interface Publisher {
@@ -40,14 +39,21 @@ final class VersionSaver implements Runnable {
     private final VersionFile versionFile;
     private final ManifestFile manifestFile;
     private final Replica replica;
+    private final DiskMonitor diskMonitor;
     private final Publisher publisher;
     private @Nullable VersionHeader savedHeader;
     private @Nullable VersionManifest savedManifest;
 
-    VersionSaver(VersionFile versionFile, ManifestFile manifestFile, Replica replica, Publisher publisher) {
+    VersionSaver(
+            VersionFile versionFile,
+            ManifestFile manifestFile,
+            Replica replica,
+            DiskMonitor diskMonitor,
+            Publisher publisher) {
         this.versionFile = versionFile;
         this.manifestFile = manifestFile;
         this.replica = replica;
+        this.diskMonitor = diskMonitor;
         this.publisher = publisher;
     }
 
@@ -63,7 +69,7 @@ final class VersionSaver implements Runnable {
                 restoreVersions();
             }
             while (true) {
-                Thread.sleep(trySaveVersions() ? SAVE_INTERVAL : FAILURE_INTERVAL);
+                Thread.sleep(trySaveVersions() ? SAVE_INTERVAL : DiskMonitor.RETRY_INTERVAL);
             }
         } catch (InterruptedException e) {
             var _ = trySaveVersions();
@@ -159,8 +165,7 @@ final class VersionSaver implements Runnable {
             }
             return true;
         } catch (IOException e) {
-            LOG.warn(
-                    "Cannot save the served version; retrying in {} s: {}", FAILURE_INTERVAL.toSeconds(), e.toString());
+            diskMonitor.reportFailure(e);
             return false;
         }
     }

@@ -69,6 +69,6 @@ class DiagnosticsTest {
                 new SyncStatus(7L, signedAtMillis, rootAgeMillis > 10_000, List.of(), List.of(), 0, null, null),
                 null,
                 List.of());
-        return StatusFormatter.formatPage(status.withProblems(Diagnostics.findProblems(status, null, null)));
+        return StatusFormatter.formatPage(status.withProblems(Diagnostics.findProblems(status, null, null, null)));
     }
 }
