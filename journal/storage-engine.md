@@ -31,6 +31,8 @@ before its first edit, because entries of 900 bytes and 5 KB pack badly into 4 K
 checksums, leaves deleted bytes in free pages, and never shrinks its file. At 134 lookups/s, RocksDB's
 extra 66 µs is 1% of a core. RocksDB stays.
 
+[disk-writes.md](disk-writes.md) attributes and cuts a mirror's writes.
+
 ## Reading a page
 
 The first guess was that decompression dominated an uncached full page. With compression off it still took
