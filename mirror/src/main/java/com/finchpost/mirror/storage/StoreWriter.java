@@ -148,7 +148,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     /** Commits and publishes a version. If the store fails, the version is still published, and served by forwarding. */
     synchronized void applyVersion(
             VersionHeader header, TopTree topTree, DeltaBatch deltas, List<Mutation> directoryMutations) {
-        storeDeltas(header, deltas, directoryMutations);
+        storeDeltas(deltas, directoryMutations);
         publishVersion(header, topTree, history.subList(history.size() < MAX_TRACKED_VERSIONS ? 0 : 1, history.size()));
         history.getLast().recordMutations(deltas.mutations());
         history.getLast().recordMutations(directoryMutations);
@@ -156,7 +156,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
 
     /** Commits deltas as a part of the newest version. */
     synchronized void applyLateDeltas(DeltaBatch deltas) {
-        storeDeltas(history.getLast().target().header(), deltas, List.of());
+        storeDeltas(deltas, List.of());
         history.getLast().recordMutations(deltas.mutations());
         replica.replaceLatestSnapshot(store.openSnapshot());
     }
@@ -238,7 +238,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private void storeDeltas(VersionHeader header, DeltaBatch deltas, List<Mutation> directoryMutations) {
+    private void storeDeltas(DeltaBatch deltas, List<Mutation> directoryMutations) {
         lateShards = deltas.lateShards();
         try {
             if (!recovering && !(deltas.mutations().isEmpty() && directoryMutations.isEmpty())) {
