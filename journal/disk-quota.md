@@ -67,3 +67,9 @@ later commit, and a full store refuses commits. The purge therefore waits for th
 Two mirrors with 500 MB quotas and 12 shards followed 50 edits/s, and each got a 280 MB file (one run, busy machine). The new one
 dropped five shards within 10 s and a sixth later, and held six ready shards from 60 s on, with 15 lines of output in all. After 130 s,
 0.2.0 had dropped three, had four of nine ready, and had logged 341 lines.
+
+## A full disk
+
+Release 0.4.0 logged 54 stack traces in 74 s. The store's writers now report to one `DiskMonitor`. In one run, a mirror's tmpfs was full for
+74 s under 100 edits/s. The monitor logged one line, and the monthly traffic count another. All 1,229 lookups were right. The mirror was in
+sync within 10 s of space returning, and its status was clear within 30 s.

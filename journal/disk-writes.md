@@ -28,6 +28,20 @@ Most bytes were trie pages: an edit changes a few hashes, but rewrote every page
 appends the leaf instead, and a read replays the log. The last row writes least, but a quota reserves level 0 and the base level twice, and
 a read of values checks every level-0 file.
 
+## Result
+
+| Busy machine, one run unless noted | Before | After |
+|---|---|---|
+| 3.75M records, 8 GiB quota: a day's edits; one purge | 35.5 GB; 6.2 GB | 10.5 GB; 7.1 GB |
+| The same per day, at each purge interval | 48 GB | 18.3 GB |
+| Peak disk; CPU time | 4.5 GB; 428 s | 4.2 GB; 419 s |
+| Seeding 937,500 records on one core without a quota: written; time | 3.39 GB; 46 s | 1.55 GB; 49 s |
+| Its peak resident memory | 312 MiB | 413 MiB |
+| Proving a first page after 0.22 edits per record (`ProofTime.java`, three alternating runs) | 71 to 87 µs | 77 to 86 µs |
+
+The memory is probably that of the write buffers, which may now reach 64 MiB. With an 8 GiB quota they stay at 16 MiB. The proofs are of
+uniformly drawn companies; a large company's replay reads more pages, and was not timed separately.
+
 ## Erasure
 
 A delete is never logged, so a takedown rewrites its pages at once. An overwritten value of up to 160 bytes stays in its page until the log
