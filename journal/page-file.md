@@ -12,9 +12,9 @@ The plan has three steps:
 2. **Refresh-ahead.** Between a version's data and its root, a mirror revalidates its frequently read sections, in one batch per shard.
 3. **One page file**, admitted by read frequency and kept across restarts, in place of the cache tiers and heavy-load mode.
 
-Steps 1 and 2 are built, on the existing heap cache, and [mirror.md](../docs/mirror.md#revalidation) describes them. Step 3 is not.
+[mirror.md](../docs/mirror.md) describes all three. Steps 1 and 2 were built first, on the earlier heap cache.
 
-## Measurements
+## Steps 1 and 2 on the heap cache
 
 One origin node and 8 mirrors that each hold a quarter of the shards, on loopback, with 200,000 generated records:
 
@@ -51,10 +51,9 @@ answer and no failure. The new mirrors exchanged differences and batches, and go
 - **48 bits instead of the simulated 40.** A collision bans an honest holder for 10 minutes. At 40 bits, a fleet with 100,000 revalidations a second would
   see about one a day (calculated).
 - **A parameter of `/v1/section` instead of a new route**, so that nodes of 0.4.0 need no negotiation.
-- **Refreshed sections are staged.** The cache has one entry per sub-query. Replacing it on arrival would turn each read of the still active
+- **Refreshed sections were staged,** until the page file. The heap cache had one entry per sub-query. Replacing it on arrival would turn each read of the still active
   version into a miss for 2 s, and for ever for a company that is edited in every version.
 - **A failed batch excludes a holder from batches only.** They are optional, and a slow one must not cost a mirror its feed upstream.
-- **Not done:** a holder admits batches at the priority of forwarded lookups, so under overload it does not shed them first. The requester's limits bound them.
 
 ## Projections
 
@@ -84,19 +83,78 @@ each of its entries 40 µs plus 1 µs per 50 B. No holder is slow or faulty, and
 | `promote_share=0.5` | 71.8% | 15.0 | 2.78 | 14.6% | 27 |
 | `aging_reads=12e6` | 71.1% | 15.1 | 2.77 | 14.8% | 30 |
 | `lookups=33` (off peak) | 68.1% | 4.4 | 10.96 | 7.5% | 13 |
-| `file_mb=84 hours=2 admit_reads=1 refresh_reads=2`: about the built heap cache | 49.0% | 17.5 | 2.32 | 14.6% | |
+| `file_mb=84 hours=2 admit_reads=1 refresh_reads=2`: about the earlier heap cache | 49.0% | 17.5 | 2.32 | 14.6% | |
 | The same with `refresh_reads=99` | 34.8% | 17.4 | 2.31 | 12.6% | |
 
 Refresh-ahead gives the local share (29 points) and saves no bytes. The first guess of a 1 GB file was too small for a
 local share of 72%: that takes 2 to 3 GB. Without the page file, the projection is 49%. Every variant with refresh-ahead and a file of 1 GB or more ends above 65%, below which the alternative, one
 stream of all edits to every mirror, would have been built.
 
-## The page file's design (not built)
+## The page file
 
-- Immutable, memory-mapped segment files. The oldest is deleted when the file is full or the segment is 23 hours old. There is no
-  compaction: an entry that is read in the oldest third is appended again, if it matches the top tree.
-- A record has a checksum, the key, the bucket hash and the position of the key's previous record. It holds a page or a difference; a chain of 32 is folded into a page.
-- The index has 64-bit keys with a 24-bit partition prefix, so that each version's changed buckets can be found by a scan.
-- A count-min sketch admits a key at 3 reads once the file is full. The default size is 3 GiB.
-- Outlines and partition proofs of held buckets are in the same log.
-- The mirror's purged version is at most the version at which its oldest segment was opened, and a forced purge deletes all segments.
+| Question | Chosen | Rejected |
+|---|---|---|
+| Reclaiming space | Delete the oldest segment; a read in the last third appends the entry again | Compaction, which copies entries that nobody reads |
+| Storing a refresh | A zstd frame with the previous state as its dictionary | Whole pages: up to 180 GB a day at 150 refreshes/s (calculated). The wire difference, which would tie two formats together |
+| A section between publication and activation | It is the newest record, and readers follow the link to the previous one | Staging on the heap, as in step 2 |
+| Which sections to refresh | Index ids start with 24 bits of the partition hash, so a changed bucket is a range of slots | A table of sub-queries, which held 5,120 at 600 B each |
+| Reads on an event loop | A copy from the mapping, after a `mincore` that is remembered for 30 s | Sending from the mapping: a fault inside TLS would end the process, and nothing could be checksummed first |
+| Reads that wait for the disk | `pread` on a disk thread | A page fault, during which no safepoint completes |
+| Wear | A token bucket with three priorities | Admission alone. The simulation omitted the holder's own rebuilds, up to 20 GB a day more (calculated) |
+| Scheduled store purges | The purged version lags by up to the 23 hours of a segment | Erasing the file each time, which takes hours to refill |
+
+**One departure from the plan: an 8 MiB heap buffer remains.** Rebuilding a page from differences includes compressing it, about 300 µs,
+which a popular page must not pay on every read. The buffer also keeps a popular company at one request per change on a full disk.
+
+**Wrong guess: `catch (InternalError)` around the copy handles SIGBUS.** In compiled code the JVM delivers that error later, outside the `try`.
+Four of the 12 cases of `DamagedFileTest` fail that way. A call through a method handle that cannot be inlined puts a return inside the `try`, and all pass.
+
+**Wrong guess: the purge test's byte search would find a review in the page file.** zstd entropy-codes its base64 text. The test now also takes
+down a review that is too short to be compressed, and first asserts that the page file contains it.
+
+### Replay on the real file
+
+`experiments/page-file/PageFileReplay.java` runs the simulation's traffic through the product's `EntryCache`, for one bucket in 16, with the file,
+index and budgets scaled alike. Files, differences, admission, expiry and the write limit are real; sections are random bytes, and there is no
+network. **These are projections for 60M records,** from one run with a 3 GiB file.
+
+| Hours | Local | Refreshes/s | Writes, GB/day |
+|---|---|---|---|
+| 0 to 1 | 63.5% | 102 | 53.8, filling the file |
+| 1 to 6 | 70.7% | 136 | 22.5 |
+| 6 to 12 | 72.1% | 130 | 19.7 |
+| 18 to 24 | 73.9% | 143 | 19.9 |
+| 42 to 48 | 74.2% | 153 | 20.2 |
+
+### One saturated core
+
+Three alternating invocations of `bench mirror --workloads ZIPF --duration 5` for each commit, on an idle machine. Each figure is a median of three runs.
+
+| | Thousand lookups/s | vs nginx | vs Netty | Hits | Answer, KB | Anonymous memory, MiB |
+|---|---|---|---|---|---|---|
+| Cache tiers and heavy-load mode, `f54e8c2f` | 14.9, 12.2, 11.0 | 0.56, 0.46, 0.36 | 0.42, 0.38, 0.32 | 85% | 10.3 | 407, 408, 389 |
+| Page file, `f622121c` | 16.8, 17.4, 15.3 | 0.59, 0.57, 0.56 | 0.48, 0.50, 0.50 | 95% | 9.8 | 328, 334, 355 |
+
+The gain is 1.37x by the median rates. The earlier 0.34x came from a slower host, so it does not compare with 0.57x.
+
+**Wrong guess: the 1.3x nginx of a prototype on a file of whole answers would carry over.** It had no edits, top tree, outline or checksum.
+Profiles on a loaded machine, one each, against 100 for the transport in the same profile:
+
+| | Hit path | Index; residency, within it | Misses | GC |
+|---|---|---|---|---|
+| As first built | 30 | 2.2; 2.8 | 44 | 5.9 |
+| Ids beside their locations, a bit per resident page, and a young generation of 64 instead of 32 MiB | 33 | 1.6; 2.4 | 40 | 3.6 |
+| The same with 32 MiB and no edits | 30 | 1.9; 1.8 | 0 | 4.4 |
+
+The first pass thus gained nothing measurable in the hit path. The larger young generation gains about 1% of the total and was not kept,
+because a full-size top tree needs the old generation.
+
+The second pass profiled a saturated mirror with 1/16 of the shards, beside 15 holders on seven overloaded cores (3,300 to 5,500 lookups/s,
+24% forwarded, no comparable earlier run). Compressing each refreshed section, only to decompress it for its difference, took 7% of the core, and
+was removed; the profile was not repeated. Rebuilding pages from differences took 16%. That stays: a 40 Mbit/s uplink ends at a tenth of this rate.
+
+Calculated from the profiles and not built:
+
+- **Whole answers kept for one version:** about 2%, because the popular entries are the ones already in the CPU's caches.
+- **zstd level 1 for full pages:** 3.5%, for 4% more bytes on the volunteers' uplinks.
+- **Hand-written HTTP/2 frames:** about a sixth, by the earlier prototype, which had no flow control or limits. Even that would give only 0.7x nginx.
