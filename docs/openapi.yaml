@@ -22,7 +22,7 @@ paths:
         - {$ref: '#/components/parameters/Query'}
         - {$ref: '#/components/parameters/MinVersion'}
         - {$ref: '#/components/parameters/FloorRoot'}
-        - {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
+        - {$ref: '#/components/parameters/Nonce'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         '409': {$ref: '#/components/responses/Behind'}
@@ -47,6 +47,7 @@ paths:
         - {$ref: '#/components/parameters/Query'}
         - {$ref: '#/components/parameters/MinVersion'}
         - {$ref: '#/components/parameters/FloorRoot'}
+        - {$ref: '#/components/parameters/Nonce'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         '409': {$ref: '#/components/responses/Behind'}
@@ -575,6 +576,7 @@ components:
     Query: {name: q, in: query, required: true, description: An encoded query, schema: {$ref: '#/components/schemas/Base64Url'}}
     MinVersion: {name: min_version, in: query, description: The client's version floor, schema: {$ref: '#/components/schemas/Count'}}
     FloorRoot: {name: root, in: query, description: The floor's signed root, schema: {$ref: '#/components/schemas/Base64Url'}}
+    Nonce: {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
   requestBodies:
     QueryString: {required: true, description: The query string of the GET form, content: {text/plain: {}}}
     Repair: {required: true, description: At most 256 KiB, content: {application/octet-stream: {}}}

@@ -156,7 +156,7 @@ class OperatorCommandsTest {
         // The page file holds only a short page uncompressed.
         String excerpt = text.substring(100, 124);
         awaitSpread(runCommand("review add short.example --id 01 --value " + excerpt + ADMIN));
-        assertThat(runCommand("lookup --config @mirror-only.json --json short.example"))
+        assertThat(runCommand("lookup --config @mirror-only.json --state @client-state --json short.example"))
                 .contains(excerpt);
         runCommand("review takedown short.example 01" + ADMIN);
         long takedownVersion = parseVersion(runCommand("review takedown shop.example 01" + ADMIN));
