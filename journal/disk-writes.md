@@ -48,6 +48,9 @@ A delete is never logged, so a takedown rewrites its pages at once. An overwritt
 is merged. A purge therefore merges every log, and waits for the snapshots that hold the old pages. That makes it 37% larger. It now runs
 every 22 hours instead of 12, inside the same deadline of 25.
 
+At first the pages were compacted only after that wait. A mirror holds its last version throughout an origin outage, so a short review that
+was taken down earlier stayed on disk for as long. The purge now compacts the pages before the wait too. That second pass was not measured.
+
 ## Wrong guesses
 
 - Doubling the log's limit gained only 3%, probably because deletes, 8% of the edits, merge most logs earlier.

@@ -25,14 +25,15 @@ record StorePurge(MerkleStore store, Engine engine) implements Runnable {
         // Values first, because they free the most space.
         engine.purgeDeletedEntries(Column.VALUES);
         engine.purgeDeletedEntries(Column.METADATA);
-        try {
-            mergeLeafLogs();
-            // Older snapshots hold the replaced pages, although they do not show the overwritten values.
-            long mergeSequence = engine.getWriter().getLogMergeSequence();
-            while (!engine.isClosed() && engine.getOldestSnapshotSequence() < mergeSequence) {
-                Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-            }
-        } finally {
+        // Deleted records must not depend on the wait below, which lasts as long as an origin outage.
+        engine.purgeDeletedEntries(Column.PAGES);
+        mergeLeafLogs();
+        // Older snapshots hold the replaced pages, although they do not show the overwritten values.
+        long mergeSequence = engine.getWriter().getLogMergeSequence();
+        while (!engine.isClosed() && engine.getOldestSnapshotSequence() < mergeSequence) {
+            Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+        }
+        if (mergeSequence > 0) {
             engine.purgeDeletedEntries(Column.PAGES);
         }
     }

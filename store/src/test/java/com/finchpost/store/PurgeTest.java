@@ -124,6 +124,28 @@ class PurgeTest {
         assertThat(isOnDisk(current.value())).isTrue();
     }
 
+    /** During an origin outage, a mirror keeps the snapshot of its last version indefinitely. */
+    @Test
+    void deletedShortValueIsErasedWhileALaterSnapshotStaysOpen() throws IOException {
+        Mutation.Put removed = createPut("a", 100);
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
+            StoreFixtures.commitMutations(store, List.of(removed, createPut("b", 100)));
+        }
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
+            StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(removed.key())));
+            try (WriteTransaction transaction = store.beginTransaction()) {
+                transaction.apply(TreeId.DATA, createPut("b", 100));
+                transaction.apply(TreeId.DIRECTORY, PurgeRequest.createMutation(2));
+                transaction.commit(Durability.BUFFERED);
+            }
+            assertThat(isOnDisk(removed.value())).isTrue();
+            try (StoreSnapshot _ = store.openSnapshot()) {
+                store.recordVersion(2);
+                waitUntilPurged(removed.value());
+            }
+        }
+    }
+
     @Test
     void valueHeldByASnapshotSurvivesPurgesUntilTheSnapshotCloses() {
         Mutation.Put held = createPut("a", 2000);
