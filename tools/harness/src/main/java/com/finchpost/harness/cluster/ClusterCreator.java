@@ -206,7 +206,9 @@ public final class ClusterCreator {
         files.writeControl(new NodeControl(false, node.behavior(), 0, 0));
         if (authority != null) {
             authority.issueCertificate(
-                    spec.emulatedNetwork ? ReferenceCertificate.listHosts(node.getHost()) : List.of(node.getHost()),
+                    spec.emulatedNetwork || !spec.originHosts.isEmpty()
+                            ? ReferenceCertificate.listHosts(node.getHost())
+                            : List.of(node.getHost()),
                     files.getPath().resolve("server.pem"),
                     files.getPath().resolve("server.key"));
         }

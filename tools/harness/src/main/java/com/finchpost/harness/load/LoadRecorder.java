@@ -52,10 +52,13 @@ public final class LoadRecorder {
         addCount(
                 failure.getRejection().isPresent() ? LoadCounter.REJECTED_RESPONSES : LoadCounter.UNAVAILABLE_RESPONSES,
                 1);
-        String cause = failure.getRejection()
+        failureCounts.merge(purpose + " " + describeCause(failure), 1L, Long::sum);
+    }
+
+    static String describeCause(AttemptException failure) {
+        return failure.getRejection()
                 .map(RejectionReason::getWireName)
                 .orElseGet(() -> VARIABLE_TEXT.matcher(failure.getMessage()).replaceAll("#"));
-        failureCounts.merge(purpose + " " + cause, 1L, Long::sum);
     }
 
     void recordDisturbance(String description) {

@@ -100,7 +100,8 @@ public final class ReadLoad {
             long scheduledNanos = schedule.startNanos() + nextArrivalOffsetNanos;
             LoadSchedule.waitUntil(scheduledNanos);
 
-            double rate = traffic.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
+            ReadTraffic.Stage stage = traffic.findStage(offsetSeconds - schedule.warmupSeconds());
+            double rate = stage.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
             // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
             if (!throttle.awaitAdmission(scheduledNanos + MAX_ARRIVAL_DELAY_NANOS)) {
@@ -109,6 +110,7 @@ public final class ReadLoad {
             } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
                 startLookup(
                         population.selectClient(drawClientClass(progress < 1), traffic.clientCount(), random),
+                        stage.hotShare(),
                         scheduledNanos,
                         schedule.startSecond() + (long) offsetSeconds);
                 lookupCount++;
@@ -134,8 +136,8 @@ public final class ReadLoad {
         return draw < traffic.newShare() + traffic.coldShare() ? ClientClass.COLD : ClientClass.WARM;
     }
 
-    private void startLookup(ClientPopulation.Selection selection, long scheduledNanos, long second) {
-        boolean hot = random.nextDouble() < traffic.hotShare();
+    private void startLookup(ClientPopulation.Selection selection, double hotShare, long scheduledNanos, long second) {
+        boolean hot = random.nextDouble() < hotShare;
         boolean absent = !hot && random.nextDouble() < ReadTraffic.ABSENCE_SHARE;
         int rank = hot ? 0 : dataset.sampleRank(random);
         ClientPopulation.Member member = selection.member();

@@ -2,29 +2,59 @@ package com.finchpost.harness.load;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Comparators;
+import java.util.Comparator;
+import java.util.List;
+
 /**
  * The lookups of one generator. Each share is a fraction of all lookups.
  *
  * @param hotShare lookups of the most popular company, on top of its Zipf share
+ * @param stages changes of {@code lookupsPerSecond} and {@code hotShare} during the measured interval
  */
 public record ReadTraffic(
-        double lookupsPerSecond, int clientCount, double coldShare, double newShare, double hotShare) {
+        double lookupsPerSecond,
+        int clientCount,
+        double coldShare,
+        double newShare,
+        double hotShare,
+        List<Stage> stages) {
     public static final double REFERENCE_COLD_SHARE = 0.10;
     public static final double REFERENCE_NEW_SHARE = 0.02;
     static final double ABSENCE_SHARE = 0.25;
 
+    /** The traffic from {@code offsetSeconds} after the warm-up until the next stage. */
+    public record Stage(int offsetSeconds, double lookupsPerSecond, double hotShare) {
+        public Stage {
+            checkArgument(offsetSeconds >= 0, "stage offset is %s s; expected at least 0", offsetSeconds);
+            checkArgument(lookupsPerSecond > 0, "rate is %s; expected a positive number", lookupsPerSecond);
+            checkArgument(hotShare >= 0 && hotShare <= 1, "hot share is %s; expected 0 to 1", hotShare);
+        }
+    }
+
     public ReadTraffic {
-        checkArgument(lookupsPerSecond > 0, "rate is %s; expected a positive number", lookupsPerSecond);
+        var _ = new Stage(0, lookupsPerSecond, hotShare);
         checkArgument(clientCount >= 1, "client count is %s; expected at least 1", clientCount);
         checkArgument(
                 coldShare >= 0 && newShare >= 0 && coldShare + newShare <= 1,
                 "cold share %s and new share %s must be fractions that sum to at most 1",
                 coldShare,
                 newShare);
-        checkArgument(hotShare >= 0 && hotShare <= 1, "hot share is %s; expected 0 to 1", hotShare);
+        checkArgument(
+                Comparators.isInStrictOrder(stages, Comparator.comparingInt(Stage::offsetSeconds)),
+                "stages are %s; expected increasing offsets",
+                stages);
     }
 
     public static ReadTraffic ofReference(double lookupsPerSecond, int clientCount) {
-        return new ReadTraffic(lookupsPerSecond, clientCount, REFERENCE_COLD_SHARE, REFERENCE_NEW_SHARE, 0);
+        return new ReadTraffic(lookupsPerSecond, clientCount, REFERENCE_COLD_SHARE, REFERENCE_NEW_SHARE, 0, List.of());
+    }
+
+    /** Returns the traffic at {@code offsetSeconds} after the warm-up, which is negative during the warm-up. */
+    Stage findStage(double offsetSeconds) {
+        return stages.reversed().stream()
+                .filter(stage -> stage.offsetSeconds() <= offsetSeconds)
+                .findFirst()
+                .orElseGet(() -> new Stage(0, lookupsPerSecond, hotShare));
     }
 }

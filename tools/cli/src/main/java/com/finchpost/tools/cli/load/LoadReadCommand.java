@@ -1,16 +1,22 @@
 package com.finchpost.tools.cli.load;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.load.ReadLoad;
 import com.finchpost.harness.load.ReadTraffic;
+import com.finchpost.harness.load.TracingClientFactory;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
+import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,19 +52,49 @@ final class LoadReadCommand implements Callable<Integer> {
     @Option(names = "--edit-limit", description = "At least the number of edits that all writers will have written.")
     private long editLimit = 500_000;
 
+    @Option(
+            names = "--stage",
+            paramLabel = "SECONDS:RATE:HOT_SHARE",
+            description = "Change the rate and the hot share this long after the warm-up.")
+    private List<String> stages = new ArrayList<>();
+
+    @Option(
+            names = "--trace",
+            paramLabel = "FILE",
+            description = "Write the attempts of each traced lookup, as gzipped JSON Lines.")
+    private @Nullable Path traceFile;
+
+    @Option(names = "--trace-share", description = "Share of the clients whose lookups are traced.")
+    private double traceShare = 0.1;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         ClientConfig config = JsonFiles.readFile(configFile, ClientConfig.class);
         NetworkProfile network = NetworkProfile.of(region == null ? config : config.withRegion(region));
-        var traffic = new ReadTraffic(rate, clientCount, coldShare, newShare, hotShare);
+        var traffic = new ReadTraffic(
+                rate,
+                clientCount,
+                coldShare,
+                newShare,
+                hotShare,
+                stages.stream().map(LoadReadCommand::parseStage).toList());
         var dataset = options.createDataset();
         var schedule = options.createSchedule();
         try (OutputStream output = options.openOutput();
                 EventLoops eventLoops = EventLoops.create()) {
             var clients = new VerifyingClientFactory(network, eventLoops, _ -> ChannelCustomizer.NONE, (_, _) -> {});
-            ReadLoad.run(dataset, traffic, schedule, clients, eventLoops, editLimit)
-                    .writeTo(output);
+            try (var tracer = traceFile == null ? null : new TracingClientFactory(clients, traceShare, traceFile)) {
+                ReadLoad.run(dataset, traffic, schedule, tracer == null ? clients : tracer, eventLoops, editLimit)
+                        .writeTo(output);
+            }
         }
         return 0;
+    }
+
+    private static ReadTraffic.Stage parseStage(String text) {
+        List<String> fields = Splitter.on(':').splitToList(text);
+        checkArgument(fields.size() == 3, "--stage is '%s'; expected SECONDS:RATE:HOT_SHARE", text);
+        return new ReadTraffic.Stage(
+                Integer.parseInt(fields.get(0)), Double.parseDouble(fields.get(1)), Double.parseDouble(fields.get(2)));
     }
 }

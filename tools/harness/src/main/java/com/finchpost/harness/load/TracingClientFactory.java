@@ -1,0 +1,144 @@
+package com.finchpost.harness.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.finchpost.client.CompanyPage;
+import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.selection.AttemptListener;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.transport.ChannelCustomizer;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one gzipped JSON line per lookup of a random share of the clients, from which a wait's cause can be derived. */
+public final class TracingClientFactory implements SimulatedClient.Factory, Closeable {
+    /** An attempt or connection of the client while the lookup was pending. {@code address} is {@code host:port}. */
+    record Event(
+            long offsetMillis,
+            String type,
+            String address,
+            @Nullable String reason) {}
+
+    /**
+     * One line of the file. Concurrent lookups of one client have each other's events too.
+     *
+     * @param lookupIndex the number of lookups that the client started earlier
+     * @param reviewCount absent if the lookup failed
+     */
+    record Trace(
+            long startedAt,
+            int lookupIndex,
+            long waitMillis,
+            @Nullable Integer reviewCount,
+            List<Event> events) {}
+
+    private record PendingLookup(long startNanos, Queue<Event> events) {
+        long measureElapsedMillis() {
+            return NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        }
+    }
+
+    private final VerifyingClientFactory clients;
+    private final double traceShare;
+    private final Path traceFile;
+    private final PrintWriter output;
+
+    public TracingClientFactory(VerifyingClientFactory clients, double traceShare, Path traceFile) throws IOException {
+        this.clients = clients;
+        this.traceShare = traceShare;
+        this.traceFile = traceFile;
+        output = new PrintWriter(new GZIPOutputStream(Files.newOutputStream(traceFile)), false, UTF_8);
+    }
+
+    @Override
+    public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
+        if (ThreadLocalRandom.current().nextDouble() >= traceShare) {
+            return clients.createClient(clientIndex, recorder);
+        }
+        ClientTracer tracer = new ClientTracer();
+        ChannelCustomizer networkPath = clients.networkPath()
+                .apply(clientIndex)
+                .andThen((_, address) ->
+                        tracer.addEvent("connect", address.getHostString() + ":" + address.getPort(), null));
+        SimulatedClient client = new VerifyingClientFactory(
+                        clients.network(), clients.eventLoops(), _ -> networkPath, clients.options())
+                .createClient(clientIndex, recorder, tracer);
+        return new SimulatedClient(
+                company -> tracer.traceLookup(client, company), client.transport(), client.resources());
+    }
+
+    @Override
+    public void close() throws IOException {
+        output.close();
+        if (output.checkError()) {
+            throw new IOException("cannot write the trace file " + traceFile);
+        }
+    }
+
+    private final class ClientTracer implements AttemptListener {
+        private final Queue<PendingLookup> pendingLookups = new ConcurrentLinkedQueue<>();
+        private final AtomicInteger lookupCount = new AtomicInteger();
+
+        /** Returns the client's own future, so that the caller's timeout still cancels the lookup. */
+        CompletableFuture<CompanyPage> traceLookup(SimulatedClient client, String company) {
+            long startedAt = System.currentTimeMillis();
+            int lookupIndex = lookupCount.getAndIncrement();
+            var lookup = new PendingLookup(System.nanoTime(), new ConcurrentLinkedQueue<>());
+            pendingLookups.add(lookup);
+            CompletableFuture<CompanyPage> result = client.lookup().apply(company);
+            var _ = result.whenComplete((page, _) -> {
+                pendingLookups.remove(lookup);
+                output.println(Json.encodeLine(new Trace(
+                        startedAt,
+                        lookupIndex,
+                        lookup.measureElapsedMillis(),
+                        page == null ? null : page.reviews().size(),
+                        List.copyOf(lookup.events()))));
+            });
+            return result;
+        }
+
+        @Override
+        public void onAttemptStarted(Purpose purpose, NodeAddress node) {
+            addAttemptEvent(purpose, "started", node, null);
+        }
+
+        @Override
+        public void onAttemptFailed(Purpose purpose, NodeAddress node, AttemptException failure) {
+            addAttemptEvent(purpose, "failed", node, LoadRecorder.describeCause(failure));
+        }
+
+        @Override
+        public void onAttemptAccepted(Purpose purpose, NodeAddress node, Duration responseTime) {
+            addAttemptEvent(purpose, "accepted", node, null);
+        }
+
+        private void addAttemptEvent(Purpose purpose, String outcome, NodeAddress node, @Nullable String reason) {
+            addEvent(
+                    purpose.name().toLowerCase(Locale.ROOT) + "_" + outcome,
+                    URI.create(node.url()).getAuthority(),
+                    reason);
+        }
+
+        private void addEvent(String type, String address, @Nullable String reason) {
+            pendingLookups.forEach(
+                    lookup -> lookup.events().add(new Event(lookup.measureElapsedMillis(), type, address, reason)));
+        }
+    }
+}
