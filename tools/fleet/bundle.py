@@ -124,6 +124,7 @@ def prepare_bundle(bundle, plan_file, host_name, release):
             for index, host in enumerate(hosts)
             for node_id in (*host["node_ids"], *host["offline_ids"])
         }
+        draft[origin_count:] = sorted(draft[origin_count:], key=lambda node: node["region"])
         names = [name_by_id[node["id"]] for node in draft]
         nodes = create_network(finchpost, plan, Path(temporary, "network"), names[:origin_count], names[origin_count:])
         shutil.make_archive(setup_directory / "network", "gztar", temporary, "network")

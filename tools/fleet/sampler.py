@@ -48,7 +48,7 @@ class NodeProbe:
         return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines if line[:1].isalpha())}
 
     def read_counters(self):
-        """Returns None if the process has exited."""
+        """Returns None if the process has exited or does not answer."""
         process_directory = Path(f"/proc/{self.read_pid()}")
         try:
             user_ticks, system_ticks = (process_directory / "stat").read_text().rsplit(")", 1)[1].split()[11:13]
@@ -59,7 +59,8 @@ class NodeProbe:
             }
         except (OSError, KeyError):
             return None
-        return counters | self.fetch_metrics()
+        metrics = self.fetch_metrics()
+        return counters | metrics if metrics else None
 
 
 def read_host_counters(interface):
