@@ -114,7 +114,8 @@ def prepare_bundle(bundle, plan_file, host_name, release):
     finchpost = bundle.install_release(release) / "finchpost"
     origin_count = plan["origin_count"]
     setup_directory = bundle.directory / "setup"
-    shutil.copytree(TOOL_DIRECTORY, setup_directory, dirs_exist_ok=True)
+    shutil.rmtree(setup_directory, ignore_errors=True)
+    shutil.copytree(TOOL_DIRECTORY, setup_directory)
     with tempfile.TemporaryDirectory() as temporary:
         # Behaviours and shards depend only on the plan, so a draft with placeholder hosts reveals them.
         draft = create_network(finchpost, plan, Path(temporary, "draft"), ["draft"], ["draft"] * plan["region_count"])
@@ -133,6 +134,29 @@ def prepare_bundle(bundle, plan_file, host_name, release):
     keys = ("role", "region", "core_count")
     for values, group in itertools.groupby(hosts, lambda host: [host[key] for key in keys]):
         print(json.dumps(dict(zip(keys, values), host_count=len(list(group)))))
+
+
+def add_extension(bundle, release, checkout_directory):
+    """Build the extension of a release for the prepared network. The browser hosts are idle in runs without one."""
+    directory = bundle.directory / "setup/browser"
+    directory.mkdir(exist_ok=True)
+    config_file = extract_archive(bundle.directory / "setup/network.tar.gz") / "client.json"
+    with tempfile.TemporaryDirectory() as temporary:
+        build = ["npm", "--silent", "run", "build", "--", "--release", "--config", config_file, "--output", temporary]
+        subprocess.run(build, cwd=checkout_directory / "web", stdout=subprocess.DEVNULL, check=True)
+        shutil.unpack_archive(f"{temporary}/finchpost-extension-chromium.zip", directory / release)
+    subprocess.run(
+        ["npx", "esbuild", "benchmark/fleet-client.ts", "--bundle", "--platform=node", "--format=esm"]
+        + ["--banner:js=const require = (await import('node:module')).createRequire(import.meta.url);"]
+        + ["--log-level=error", f"--outfile={directory}/client.mjs"],
+        cwd=TOOL_DIRECTORY / "../../web/extension",
+        check=True,
+    )
+    # A company's name depends only on the seed and its rank, so a small data set has the most popular names.
+    generate = ["generate", "--records=100000", f"--seed={bundle.read_plan()['seed']}"]
+    output = subprocess.check_output([bundle.install_release(release) / "finchpost", *generate])
+    records = map(json.loads, output.splitlines())
+    write_json(directory / "companies.json", [record["company"] for record in records if record["key"] == "score"])
 
 
 def schedule_phases(plan, names=None):

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from bundle import extract_archive, list_intervals, read_json, write_json
+from bundle import list_intervals, read_json, write_json
 from sampler import NodeProbe, find_interface, record_samples, sleep_until
 
 REFERENCE_RECORD_COUNT = 60_000_000
@@ -168,11 +168,17 @@ class Host:
 
     def list_client_commands(self, run, directory):
         finchpost = self.bundle.install_release(run["release"]) / "finchpost"
+        browser_directory = self.bundle.directory / "setup/browser"
         match self.spec["role"]:
             case "load":
                 return [[finchpost, *self.list_reader_arguments(run, directory)]]
             case "writer":
                 return [[finchpost, *arguments] for arguments in self.list_writer_arguments(run, directory)]
+            case "browser" if (browser_directory / run["release"]).exists():
+                command = ["node", browser_directory / "client.mjs", self.network_directory]
+                command += [browser_directory / run["release"], browser_directory / "companies.json"]
+                command += [directory / "browser.jsonl", run["start_at"], run["start_at"] + run["total_seconds"]]
+                return [command] * self.plan["browsers_per_region"]
         return []
 
     def list_reader_arguments(self, run, directory):
@@ -198,9 +204,10 @@ class Host:
         admin_file = self.network_directory / "admin.json"
         commands, edit_count = [], 0
         for start, end, (rate,) in list_intervals(run, ["edits_per_second"]):
+            # A writer has the same rate in its warm-up, but only there may it start late.
             commands.append(
                 ["load", "write", f"--config={admin_file}", *self.list_data_options(), f"--rate={rate}"]
-                + [f"--start-at={run['start_at'] + start}", "--warmup=0", f"--duration={end - start}"]
+                + [f"--start-at={run['start_at'] + start}", f"--warmup={end - start - 1}", "--duration=1"]
                 + [f"--first-edit={edit_count}", f"--output={directory}/write-{start}.gz"]
             )
             edit_count += (end - start) * rate
