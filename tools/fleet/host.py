@@ -70,6 +70,8 @@ class Host:
     def execute_run(self):
         """Do this host's part of the scheduled run. Without a snapshot, the seeded nodes serve a single run."""
         run = self.bundle.read_run()
+        if (delay := time.time() - run["start_at"]) > self.plan["warmup_seconds"]:
+            raise ValueError(f"run '{run['name']}' started {delay:.0f} s ago; expected the run/ of a new 'schedule'")
         if self.snapshot_directory.exists():
             self.stop_nodes()
             copy_network(self.snapshot_directory, self.network_directory)

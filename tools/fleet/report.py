@@ -8,7 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
-from bundle import read_json, write_json
+from bundle import list_intervals, read_json, write_json
 from tail import summarize_tail
 
 # Above either, a phase's waits describe the generators rather than the fleet.
@@ -40,8 +40,10 @@ class RunOutputs:
         self.run = read_json(run_files[0])
         self.plan = self.run["plan"]
         self.reader_count = sum(self.plan["load_hosts_per_region"])
-        if (count := len(self.list_files("read.gz"))) != self.reader_count:
-            raise ValueError(f"the directories have {count} read.gz files; expected {self.reader_count}")
+        writer_count = len(list_intervals(self.run, ["edits_per_second"]))
+        for pattern, expected_count in (("read.gz", self.reader_count), ("write-*.gz", writer_count)):
+            if (count := len(self.list_files(pattern))) != expected_count:
+                raise ValueError(f"the directories have {count} {pattern} files; expected {expected_count}")
         self.hosts = [
             read_json(path.with_name("host.json")) | read_json_lines(path)[0]
             for path in self.list_files("samples.json.gz")

@@ -14,7 +14,7 @@ def describe_node(node, client_region):
 
 
 def classify_trace(trace, node_by_address):
-    """Returns the client's state, and the first cause that applies, from the end of the lookup backwards."""
+    """Returns the client's state, and the first cause that applies."""
 
     def find_event(event_type, address=None):
         matches = (event for event in trace["events"] if event["type"] == event_type)
@@ -27,12 +27,12 @@ def classify_trace(trace, node_by_address):
     state = "new" if trace["lookup_index"] == 0 else "cold" if first and find_event("connect", first["address"]) else "warm"
     if "review_count" not in trace or not first or not accepted:
         return state, "no answer"
-    if trace["wait_millis"] - accepted["offset_millis"] > MIN_GAP_MILLIS and find_event("time_started"):
-        return state, "waited for a time proof"
     started = find_event("lookup_started", accepted["address"]) or first
     if started["offset_millis"] - first["offset_millis"] > MIN_GAP_MILLIS:
         failure = find_event("lookup_failed", first["address"])
         return state, f"{describe_event(first)} {'failed' if failure else 'was late'}; {describe_event(accepted)} answered"
+    if find_event("time_started"):
+        return state, "needed a separate time request"
     return state, f"{describe_event(accepted)} answered the first attempt"
 
 
