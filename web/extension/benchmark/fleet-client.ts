@@ -15,8 +15,13 @@ const REPEAT_INTERVAL_MS = 70_000;
 const COLD_SHARE = 0.1;
 const ABSENCE_SHARE = 0.25;
 
-const [networkDirectory = '', extensionDirectory = '', companiesFile = '', outputFile = '', ...seconds] =
-  process.argv.slice(2);
+const [
+  networkDirectory = '',
+  extensionDirectory = '',
+  companiesFile = '',
+  outputFile = '',
+  ...seconds
+] = process.argv.slice(2);
 const [startAtMs = 0, endAtMs = 0] = seconds.map((second) => 1000 * Number(second));
 const companies = JSON.parse(readFileSync(companiesFile, 'utf8')) as string[];
 const lastDrawMsByHost = new Map<string, number>();
@@ -53,8 +58,11 @@ try {
     workerUrl = targetInfos.find(({ url }) => url.endsWith('/background.js'))?.url;
   }
   const needsConsent = existsSync(join(extensionDirectory, 'consent.html'));
-  const tab = await browser.openTab(new URL(needsConsent ? 'consent.html' : 'manifest.json', workerUrl).href);
-  if (needsConsent) await tab.evaluate(`document.querySelector('.choice[value="automatic"]').click()`);
+  const tab = await browser.openTab(
+    new URL(needsConsent ? 'consent.html' : 'manifest.json', workerUrl).href,
+  );
+  if (needsConsent)
+    await tab.evaluate(`document.querySelector('.choice[value="automatic"]').click()`);
   let floorVersion = 0;
   while ((await setTimeout(IDLE_MS, Date.now())) < endAtMs) {
     const isCold = Math.random() < COLD_SHARE;
@@ -68,7 +76,9 @@ try {
     let outcome = 'failed';
     if (answer.kind === 'verified') {
       const isCorrect =
-        !answer.score === isAbsent && Number(answer.version) >= floorVersion && answer.ageMs <= MAX_ROOT_AGE_MS;
+        !answer.score === isAbsent &&
+        Number(answer.version) >= floorVersion &&
+        answer.ageMs <= MAX_ROOT_AGE_MS;
       floorVersion = Number(answer.version);
       outcome = isCorrect ? 'correct' : 'wrong';
     }

@@ -46,8 +46,12 @@ public record ReadTraffic(
                 stages);
     }
 
+    public ReadTraffic(double lookupsPerSecond, int clientCount, double coldShare, double newShare, double hotShare) {
+        this(lookupsPerSecond, clientCount, coldShare, newShare, hotShare, List.of());
+    }
+
     public static ReadTraffic ofReference(double lookupsPerSecond, int clientCount) {
-        return new ReadTraffic(lookupsPerSecond, clientCount, REFERENCE_COLD_SHARE, REFERENCE_NEW_SHARE, 0, List.of());
+        return new ReadTraffic(lookupsPerSecond, clientCount, REFERENCE_COLD_SHARE, REFERENCE_NEW_SHARE, 0);
     }
 
     /** Returns the traffic at {@code offsetSeconds} after the warm-up, which is negative during the warm-up. */

@@ -10,38 +10,54 @@ import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ReadLoadTest {
+    private static final Dataset DATASET = new Dataset(1, 1000);
+
     @Test
     void lowRateWithFourSecondWaitsStartsEveryLookup() throws Exception {
         AtomicLong startedCount = new AtomicLong();
+
+        LoadReport report = runLoad(ReadTraffic.ofReference(150, 10), _ -> {
+            startedCount.incrementAndGet();
+            return new CompletableFuture<CompanyPage>().orTimeout(4, TimeUnit.SECONDS);
+        });
+
+        assertThat(report.getTotal().countLookups(ClientClass.values()))
+                .isPositive()
+                .isEqualTo(startedCount.get());
+    }
+
+    @Test
+    void stageChangesRateAndHotShare() throws Exception {
+        List<String> companies = new ArrayList<>();
+
+        runLoad(new ReadTraffic(50, 10, 0, 0, 0, List.of(new ReadTraffic.Stage(2, 1000, 1))), company -> {
+            companies.add(company);
+            return CompletableFuture.failedFuture(new IOException("no network"));
+        });
+
+        assertThat(companies).hasSizeBetween(850, 1350);
+        assertThat(companies.subList(0, 30)).anyMatch(company -> !company.equals(DATASET.getCompany(0)));
+        assertThat(companies.subList(200, companies.size())).containsOnly(DATASET.getCompany(0));
+    }
+
+    private static LoadReport runLoad(ReadTraffic traffic, Function<String, CompletableFuture<CompanyPage>> lookup)
+            throws Exception {
         try (EventLoops eventLoops = EventLoops.create(1);
                 HttpTransport transport = new NettyTransport(
                         eventLoops, ClientTls.create(null), AddressPolicy.ALLOW_PRIVATE, ChannelCustomizer.NONE)) {
-            SimulatedClient client = new SimulatedClient(
-                    _ -> {
-                        startedCount.incrementAndGet();
-                        return new CompletableFuture<CompanyPage>().orTimeout(4, TimeUnit.SECONDS);
-                    },
-                    transport,
-                    () -> {});
-
-            LoadResult result = ReadLoad.run(
-                    new Dataset(1, 1000),
-                    ReadTraffic.ofReference(150, 10),
-                    LoadSchedule.startNow(0, 3),
-                    (_, _) -> client,
-                    eventLoops,
-                    0);
-
-            assertThat(new LoadReport(List.of(result)).getTotal().countLookups(ClientClass.values()))
-                    .isPositive()
-                    .isEqualTo(startedCount.get());
+            SimulatedClient client = new SimulatedClient(lookup, transport, () -> {});
+            return new LoadReport(List.of(
+                    ReadLoad.run(DATASET, traffic, LoadSchedule.startNow(0, 3), (_, _) -> client, eventLoops, 0)));
         }
     }
 }
