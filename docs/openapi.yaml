@@ -217,6 +217,34 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/KeyList'}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/new-reviews:
+    post:
+      operationId: selectNewReviews
+      tags: [origin]
+      summary: Find keys that are not stored, of companies whose median review has an integer id
+      security: [token: [moderator]]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/KeyList'}}}
+      responses:
+        '200':
+          description: Each such key's index in the request, with the key and any date of that median review
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [reviews]
+                properties:
+                  reviews:
+                    type: array
+                    items:
+                      type: object
+                      required: [index, stored]
+                      properties:
+                        index: {type: integer}
+                        stored: {type: object, required: [key], properties: {key: {type: string}, date: {type: string}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/audit:
     get:
       operationId: getAuditPage

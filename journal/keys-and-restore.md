@@ -79,3 +79,10 @@ keyed, since a key that is made after the last backup would be lost with the ori
 Invitations carried the first trust root, so that a mirror can relay the whole chain. Until it met a newer epoch, it followed whoever signed with the
 first key. Carrying only the newest root would have worked with 0.4.0 mirrors, but they could then not lead an old client to the current key. So an invitation has the whole
 chain, and `mirror join` of 0.4.0 rejects one from a network that has rotated.
+
+## Mirrors that are down
+
+A restore waited only for mirrors that answered "not ready". With the one current mirror down, it settled on a lagging mirror's version and key epoch, and exited 0.
+No signature can say that a version was the last, and no quorum of mirrors is sure to hold it. So the command needs an offer from every listed
+mirror, or the last version and epoch from the operator. The version alone is not enough: a rotated-out key can have signed a higher one.
+Trusting the directory's `offline` status was rejected, because that status comes from the version in doubt. In a fleet with 10% offline, the flags are always needed.

@@ -21,10 +21,30 @@ No precondition says "this company has records", so `delete_company` is checked 
 
 ## Merged companies
 
-Refusing every second spelling of a host would refuse an ordinary file with one pasted URL. Refusing only equal keys misses a seller's
-reviews beside its marketplace's. The rule takes both signs of two companies: equal keys, or reviews under a path. One case stays
-undecidable: a seller's score alone looks like any pasted URL. The check runs on the sorted spill files, and only on those with such a
-spelling, so it needs no memory per company and a clean import pays nothing.
+Refusing every second spelling of a host would refuse an ordinary file with one pasted URL. The first rule took two signs of two companies: equal keys, or reviews
+under a path beside another spelling. A seller's score alone then still overwrote its marketplace's, because it looks like any pasted URL. So every URL with a
+path is now refused, and the message names the host to write. Only `www.` is left to the comparison of keys, which runs on the sorted spill files.
+
+## The order of ids
+
+| Option for ascending ids of equal length | Result |
+|---|---|
+| Require a flag that states the order of all integer ids | Not built. Complete, but it fails every correct script of 0.4.0 |
+| Guess from the size of the ids | Not built. Snowflake ids and timestamps ascend and are large |
+| **Read the reviews' `date`** | Refuses only on evidence: more adjacent pairs ascend than descend. Reviews without dates stay undecidable |
+
+`write` compares a new id with the company's median review. The first one is often from `review add`, whose ids have a length of their own.
+
+## Removed ids
+
+| Option for keeping them through a restore | Result |
+|---|---|
+| Compare the backup with the recovered records | Misses a review that was added and removed since the backup. Kept for versions before log format 3 |
+| Add them to the outcome journal | Not built. It holds 25 hours, and a backup can be older |
+| **A permanent journal of 8-byte digests in the data tree** | Complete, for 0.6% of the size of a removed review |
+
+Takedowns before 0.5.0 left no trace in the store. Refusing every new id on an upgraded network until its history is supplied would stop
+all writers during the upgrade. A rule about gaps between ids misses the usual case, a removed newest review. So `diff --record-takedowns` takes the ids from a dump.
 
 ## Scores
 

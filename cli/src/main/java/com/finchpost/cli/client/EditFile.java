@@ -1,4 +1,5 @@
 package com.finchpost.cli.client;
+import com.finchpost.protocol.codec.Bytes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -24,8 +25,10 @@ import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.store.bulk.CompanyCheck;
 import com.finchpost.store.bulk.ImportRecord;
 import com.finchpost.store.bulk.InputRules;
+import com.finchpost.store.bulk.ReviewOrder;
 import com.finchpost.store.bulk.SortedInput;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
@@ -45,6 +48,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,25 +62,35 @@ final class EditFile implements Closeable {
     private final FileChannel spool;
     private final InputRules rules;
     private final boolean allowMissing;
+    private final boolean allowReusedId;
     private final Set<CompanyId> deletedCompanies = new LinkedHashSet<>();
     private final Set<RecordKey> removedKeys = new HashSet<>();
     private boolean hasReviewPut;
     private long transactionCount;
     private long deleteCount;
     private boolean hasAlias;
+    private long integerIdCount;
+    private boolean hasPutAfterDelete;
 
     /** @param otherForms what a run with other flags, or with other takedowns, sends for this line */
     record Edit(long lineNumber, Transaction transaction, List<Transaction> otherForms) {}
 
+    private record ReviewPut(
+            long lineNumber,
+            RecordApi.CompanyKey key,
+            @Nullable ReviewOrder order) {}
+
     /** @param allowMissing whether a delete may match nothing */
-    EditFile(InputRules rules, boolean allowMissing) throws IOException {
+    EditFile(InputRules rules, boolean allowMissing, boolean allowReusedId) throws IOException {
+        this.allowReusedId = allowReusedId;
         this.rules = rules;
         this.allowMissing = allowMissing;
         spool = FileChannel.open(Files.createTempFile("finchpost-write", null), READ, WRITE, DELETE_ON_CLOSE);
     }
 
     /** Reads {@code input}, deriving missing ids from any {@code idPrefix}, or throws a list of its invalid lines. */
-    void readInput(InputStream input, @Nullable String idPrefix, ReasonOption reason) throws IOException {
+    void readInput(InputStream input, @Nullable String idPrefix, ReasonOption reason, AdminConfig config)
+            throws IOException, InterruptedException {
         JsonLines lines = new JsonLines(input, WriteRequest.MAX_BODY_BYTES);
         LineErrors errors = new LineErrors();
         Writer writer = Channels.newWriter(spool, UTF_8);
@@ -97,33 +111,19 @@ final class EditFile implements Closeable {
             }
         }
         writer.flush();
-        if (hasAlias && !rules.allowMergedCompanies()) {
-            try (TemporaryDirectory directory = new TemporaryDirectory(null)) {
-                SortedInput.detectMerges(openLines(), EditFile::listPutKeys, directory.getPath(), errors);
-            }
+        if (hasAlias || integerIdCount > 1) {
+            checkCompanies(EditFile::listPuts, () -> rules.createChecks(errors));
         }
-        errors.throwIfAny();
-    }
-
-    /** Makes each put of a review that was taken down conditional on that review having been reinstated. */
-    void guardRemovedReviews(AdminConfig config) throws IOException, InterruptedException {
-        if (!hasReviewPut) {
-            return;
+        if (hasPutAfterDelete && !allowReusedId) {
+            checkCompanies(ReusedIdDetector::listRecords, () -> List.of(new ReusedIdDetector(errors)));
         }
-        Iterator<List<RecordApi.CompanyKey>> batches = Iterators.partition(
-                Iterators.concat(Iterators.transform(
-                        iterateEdits(),
-                        edit -> edit.transaction().operations().stream()
-                                .filter(EditFile::isReviewPut)
-                                .map(put -> new RecordApi.CompanyKey(
-                                        CompanyId.parse(put.company()).formatHash(), requireNonNull(put.key())))
-                                .iterator())),
-                KEYS_PER_REQUEST);
-        try (RecordClient client = new RecordClient(config)) {
-            while (batches.hasNext()) {
-                client.selectRemovedKeys(batches.next())
-                        .forEach(key -> removedKeys.add(CompanyKeys.parseKey(key.company(), key.key())));
+        try {
+            if (hasReviewPut) {
+                compareWithOrigin(config, errors);
             }
+        } finally {
+            // Invalid lines are listed even if the origin cannot be asked.
+            errors.throwIfAny();
         }
     }
 
@@ -164,6 +164,56 @@ final class EditFile implements Closeable {
     @Override
     public void close() throws IOException {
         spool.close();
+    }
+
+    private void checkCompanies(SortedInput.LineParser parser, Supplier<List<CompanyCheck>> checkFactory)
+            throws IOException {
+        try (TemporaryDirectory directory = new TemporaryDirectory(null)) {
+            SortedInput.checkCompanies(openLines(), parser, directory.getPath(), checkFactory);
+        }
+    }
+
+    /** Finds the puts that would undo a takedown, to make them conditional, and reports those that would sort wrongly. */
+    private void compareWithOrigin(AdminConfig config, LineErrors errors) throws IOException, InterruptedException {
+        Iterator<List<ReviewPut>> batches = Iterators.partition(
+                Iterators.concat(Iterators.transform(
+                        iterateEdits(),
+                        edit -> edit.transaction().operations().stream()
+                                .filter(EditFile::isReviewPut)
+                                .map(put -> new ReviewPut(
+                                        edit.lineNumber(),
+                                        new RecordApi.CompanyKey(
+                                                CompanyId.parse(put.company()).formatHash(), requireNonNull(put.key())),
+                                        ReviewOrder.of(put.key(), Bytes.ofUtf8(requireNonNull(put.value())))))
+                                .iterator())),
+                KEYS_PER_REQUEST);
+        try (RecordClient client = new RecordClient(config)) {
+            while (batches.hasNext()) {
+                List<ReviewPut> puts = batches.next();
+                List<RecordApi.CompanyKey> keys = Lists.transform(puts, ReviewPut::key);
+                if (!allowReusedId) {
+                    client.selectRemovedKeys(keys)
+                            .forEach(key -> removedKeys.add(CompanyKeys.parseKey(key.company(), key.key())));
+                }
+                if (integerIdCount > 0 && !rules.allowUnorderedIds()) {
+                    client.selectNewReviews(keys)
+                            .forEach(review -> checkOrder(puts.get(review.index()), review.stored(), errors));
+                }
+            }
+        }
+    }
+
+    private void checkOrder(ReviewPut put, ReviewOrder stored, LineErrors errors) {
+        ReviewOrder added = put.order();
+        if (added == null) {
+            return;
+        }
+        boolean followsOlderReview = added.key().compareTo(stored.key()) > 0 && added.compareDates(stored) > 0;
+        if (added.differsInLength(stored) || (followsOlderReview && !rules.ascendingIds())) {
+            errors.addError(
+                    put.lineNumber(),
+                    "line " + put.lineNumber() + ": " + added.describeConflict(stored, "in the network"));
+        }
     }
 
     private JsonLines openLines() throws IOException {
@@ -207,12 +257,17 @@ final class EditFile implements Closeable {
                 Stream.concat(input.listPreconditions().stream(), guards).toList(), input.operations());
     }
 
-    private static List<ImportRecord> listPutKeys(JsonLines.Line line) {
+    private static List<ImportRecord> listPuts(JsonLines.Line line) {
         InputRules noRules = new InputRules(true, true, true, true, false);
         return line.parse(Transaction.class, Transaction::operations).stream()
                 .filter(operation -> operation.op() == Operation.Kind.PUT)
                 .map(put -> ImportRecord.of(
-                        new CompanyRecord(put.company(), requireNonNull(put.key()), ""), line.number(), noRules))
+                        new CompanyRecord(
+                                put.company(),
+                                requireNonNull(put.key()),
+                                ReviewOrder.extractDateMember(requireNonNull(put.value()))),
+                        line.number(),
+                        noRules))
                 .toList();
     }
 
@@ -239,7 +294,7 @@ final class EditFile implements Closeable {
     }
 
     private Operation checkOperation(Operation given) {
-        CompanyId company = CompanyId.parse(given.company());
+        CompanyId company = rules.parseCompany(given.company());
         if (given.key() == null) {
             deletedCompanies.add(company);
             return given;
@@ -247,6 +302,8 @@ final class EditFile implements Closeable {
         if (given.op() == Operation.Kind.PUT) {
             rules.checkPut(company, given.key());
             hasReviewPut |= isReviewPut(given);
+            hasPutAfterDelete |= isReviewPut(given) && (deleteCount > 0 || !deletedCompanies.isEmpty());
+            integerIdCount += ReviewOrder.hasIntegerId(given.key()) ? 1 : 0;
             hasAlias |= !ImportRecord.deriveAlias(given.company(), company).isEmpty();
         } else {
             deleteCount++;

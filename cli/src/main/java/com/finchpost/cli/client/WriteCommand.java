@@ -97,12 +97,9 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
     @Override
     public Integer call() throws IOException, InterruptedException {
         AdminConfig config = JsonFiles.readFile(configFile, AdminConfig.class);
-        try (EditFile edits = new EditFile(inputOptions.toRules(), allowMissing)) {
+        try (EditFile edits = new EditFile(inputOptions.toRules(), allowMissing, allowReusedId)) {
             try (InputStream input = InputFiles.openInput(editsFile)) {
-                edits.readInput(input, idPrefix, reasonOption);
-            }
-            if (!allowReusedId) {
-                edits.guardRemovedReviews(config);
+                edits.readInput(input, idPrefix, reasonOption, config);
             }
             CompanyDeletions deletions = new CompanyDeletions(config, edits);
             deletions.confirmTakedown(takedownOptions);

@@ -52,9 +52,15 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     @Option(
             names = "--min-version",
             paramLabel = "VERSION",
-            description = "Accept any complete version from this one on, and wait for no mirror. Default: require the"
-                    + " newest version that any running mirror knows.")
+            description = "Accept any complete version from this one on, and wait for no mirror. Default: require an"
+                    + " offer from every mirror, and take the newest.")
     private @Nullable Long minVersion;
+
+    @Option(
+            names = "--min-key-epoch",
+            paramLabel = "EPOCH",
+            description = "The origin's last key epoch. Required if a mirror is down, since it may know a later one.")
+    private @Nullable Long minKeyEpoch;
 
     @Option(
             names = "--supersede-running-origin",
@@ -68,7 +74,13 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     public Integer call() throws IOException, InterruptedException {
         NetworkSpec network = JsonFiles.readFile(specFile, NetworkSpec.class);
         NetworkRestorer.Result result = new NetworkRestorer(
-                        backupDirectory, network, mirrorUrls, !acceptDataLoss, minVersion, supersedeRunningOrigin)
+                        backupDirectory,
+                        network,
+                        mirrorUrls,
+                        !acceptDataLoss,
+                        minVersion,
+                        minKeyEpoch,
+                        supersedeRunningOrigin)
                 .restoreNetwork(directory, epochOptions.loadFactory());
         getOutput()
                 .printf(

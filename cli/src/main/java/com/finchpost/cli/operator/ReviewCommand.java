@@ -13,6 +13,7 @@ import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.store.bulk.InputRules;
 import com.finchpost.transport.EventLoops;
 import java.io.IOException;
 import java.util.List;
@@ -84,9 +85,11 @@ public final class ReviewCommand extends PrintingCommand {
             @Mixin AdminOptions admin,
             @Mixin TakedownOptions takedown,
             @Mixin ReasonOption reason,
+            @Option(names = "--allow-merged-companies", description = "Treat a URL with a path as its host.")
+                    boolean allowPath,
             @Parameters(paramLabel = "COMPANY") String input)
             throws IOException, InterruptedException {
-        CompanyId company = CompanyId.parse(input);
+        CompanyId company = allowPath ? CompanyId.parse(input) : InputRules.DEFAULT.parseCompany(input);
         RecordApi.CompanySummary current = admin.fetchCompany(company);
         checkArgument(
                 current.recordCount() > 0, "%s had no score or review; check the spelling and the subdomain", company);

@@ -34,7 +34,7 @@ final class ReviewEditOptions {
     @Mixin
     private ReasonOption reason;
 
-    @Parameters(index = "0", paramLabel = "COMPANY", description = "The company's host name, or a URL on its site.")
+    @Parameters(index = "0", paramLabel = "COMPANY", description = "The company's host name, or its home page.")
     private String company;
 
     @Option(names = "--score", paramLabel = "TEXT", description = "Also set the company's score, in the same version.")
@@ -53,7 +53,7 @@ final class ReviewEditOptions {
     private boolean allowAnyValue;
 
     CompanyId getCompany() {
-        return CompanyId.parse(company);
+        return input.toRules().parseCompany(company);
     }
 
     String parseKey(String id) {

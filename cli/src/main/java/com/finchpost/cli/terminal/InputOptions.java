@@ -13,13 +13,13 @@ public final class InputOptions {
 
     @Option(
             names = "--allow-merged-companies",
-            description = "Treat www.HOST, HOST and URLs on HOST as one company even where they conflict.")
+            description = "Treat a URL with a path as its HOST, and www.HOST as HOST even where they conflict.")
     private boolean allowMergedCompanies;
 
     @Option(
-            names = "--allow-unpadded-ids",
-            description = "Accept a dump with integer review ids of different lengths, which sort as 10, 7, 9.")
-    private boolean allowUnpaddedIds;
+            names = {"--allow-unordered-ids", "--allow-unpadded-ids"},
+            description = "Accept integer review ids that sort oldest first, or as 10, 7, 9.")
+    private boolean allowUnorderedIds;
 
     @Option(
             names = "--ascending-ids",
@@ -27,6 +27,6 @@ public final class InputOptions {
     private boolean ascendingIds;
 
     public InputRules toRules() {
-        return new InputRules(allowAnyKey, allowDotlessCompany, allowMergedCompanies, allowUnpaddedIds, ascendingIds);
+        return new InputRules(allowAnyKey, allowDotlessCompany, allowMergedCompanies, allowUnorderedIds, ascendingIds);
     }
 }

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.OutcomeJournal;
+import com.finchpost.origin.state.JournalPartitions;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.Limits;
@@ -121,7 +121,7 @@ public final class ExportEndpoints {
 
     private static void readCompany(
             StoreSnapshot snapshot, Hash hash, List<TrieLeaf> leaves, List<RecordApi.ExportedRecord> records) {
-        if (OutcomeJournal.isJournalPartition(hash)) {
+        if (JournalPartitions.isJournalPartition(hash)) {
             return;
         }
         CompanyId company = CompanyNames.findCompany(snapshot, hash);

@@ -83,11 +83,6 @@ public final class FanOutClient {
         });
     }
 
-    /** Returns the URLs that answer, but only that they are busy or have no root. */
-    public List<String> findUnreadyMirrors() throws InterruptedException {
-        return selectUrls(ReadPaths.ROOT, response -> response.status() == 429 || response.status() == 503);
-    }
-
     /** Returns the URLs at which an origin node runs, ready or not. */
     public List<String> findOriginNodes() throws InterruptedException {
         return selectUrls(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.store.bulk.ReviewOrder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ public final class RecordApi {
     static final String COMPANIES_PATH = "/v1/admin/companies";
     static final String NAMES_PATH = "/v1/admin/names";
     static final String REMOVED_KEYS_PATH = "/v1/admin/removed-keys";
+    static final String NEW_REVIEWS_PATH = "/v1/admin/new-reviews";
     static final String AUDIT_PATH = "/v1/admin/audit";
     static final String EXPORTS_PATH = "/v1/admin/exports";
 
@@ -43,6 +45,11 @@ public final class RecordApi {
             checkBatchSize(keys);
         }
     }
+
+    /** The key at {@code index} of a request is not stored, and {@code stored} is its company's median review. */
+    public record NewReview(int index, ReviewOrder stored) {}
+
+    record NewReviewList(List<NewReview> reviews) {}
 
     record NameList(List<String> names) {
         NameList {

@@ -43,6 +43,13 @@ public final class RecordClient implements AutoCloseable {
         return Json.decode(reply.body().array(), RecordApi.KeyList.class).keys();
     }
 
+    /** Returns those of {@code keys} that are not stored, if their company's median review has an integer id. */
+    public List<RecordApi.NewReview> selectNewReviews(List<RecordApi.CompanyKey> keys)
+            throws IOException, InterruptedException {
+        AdminClient.Reply reply = client.postJson(RecordApi.NEW_REVIEWS_PATH, new RecordApi.KeyList(keys));
+        return Json.decode(reply.body().array(), RecordApi.NewReviewList.class).reviews();
+    }
+
     public void recordNames(List<String> names) throws IOException, InterruptedException {
         client.postJson(RecordApi.NAMES_PATH, new RecordApi.NameList(names));
     }

@@ -16,6 +16,7 @@ import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.proof.KeyRange;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.server.Handler;
 import com.finchpost.server.Request;
@@ -24,12 +25,16 @@ import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.store.CompanyNames;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.bulk.ReviewOrder;
+import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** What moderators ask about records. A lookup would lag by the root delay; these answers have every acknowledged write. */
 public final class RecordEndpoints {
@@ -60,6 +65,11 @@ public final class RecordEndpoints {
                 TrafficClass.OPERATIONS,
                 MAX_BODY_BYTES,
                 Handler.ofBlocking(executor, this::selectRemovedKeys));
+        router.post(
+                RecordApi.NEW_REVIEWS_PATH,
+                TrafficClass.OPERATIONS,
+                MAX_BODY_BYTES,
+                Handler.ofBlocking(executor, this::selectNewReviews));
     }
 
     private Response getCompany(Request request) throws InterruptedException {
@@ -111,6 +121,36 @@ public final class RecordEndpoints {
                             snapshot, JsonBodies.validateInput(() -> CompanyKeys.parseKey(key.company(), key.key()))))
                     .toList()));
         }
+    }
+
+    private Response selectNewReviews(Request request) throws InterruptedException {
+        state.authenticate(request, Credential.Role.MODERATOR);
+        List<RecordApi.CompanyKey> keys =
+                JsonBodies.decodeRequest(request, RecordApi.KeyList.class).keys();
+        List<RecordApi.NewReview> reviews = new ArrayList<>();
+        try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
+            for (int index = 0; index < keys.size(); index++) {
+                RecordApi.CompanyKey given = keys.get(index);
+                RecordKey key = JsonBodies.validateInput(() -> CompanyKeys.parseKey(given.company(), given.key()));
+                ReviewOrder stored = findMedianReview(snapshot, key);
+                if (stored != null) {
+                    reviews.add(new RecordApi.NewReview(index, stored));
+                }
+            }
+        }
+        return JsonBodies.createResponse(new RecordApi.NewReviewList(reviews));
+    }
+
+    /** Returns null if {@code newKey} is stored. Unlike the first review, the median is rarely one of {@code review add}. */
+    private static @Nullable ReviewOrder findMedianReview(StoreSnapshot snapshot, RecordKey newKey) {
+        TrieNode partition = snapshot.findPartition(TreeId.DATA, newKey.partitionHash());
+        if (partition == null
+                || TrieSearch.findClosestLeaf(partition, newKey).key().equals(newKey)) {
+            return null;
+        }
+        // The score sorts after the reviews.
+        TrieLeaf median = TrieSearch.getLeaf(partition, (partition.leafCount() - 1) / 2);
+        return ReviewOrder.of(median.key().sortKey().toUtf8(), snapshot.readValue(TreeId.DATA, median));
     }
 
     private static RecordApi.CompanySummary summarizeCompany(StoreSnapshot snapshot, CompanyId company) {

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.state.RemovalJournal;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.store.StoreSnapshot;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,12 +76,14 @@ final class BackupCopy implements AutoCloseable {
      * @param minVersion if not null, the oldest version to accept when mirrors cannot complete a newer one
      */
     void rollForward(RestoreSources sources, @Nullable Long minVersion) throws IOException, InterruptedException {
-        do {
-            if (minVersion == null) {
-                sources.awaitRunningMirrors();
-            }
-            recoverOfferedVersion(sources, minVersion);
-        } while (sources.addListedNodes(store));
+        try (StoreSnapshot before = store.records().openSnapshot()) {
+            do {
+                recoverOfferedVersion(sources, minVersion);
+            } while (sources.addListedNodes(store));
+            RemovalJournal.importRemovals(store, before);
+        } catch (VerificationException e) {
+            throw new IOException("this release cannot read the recovered removals: " + e.getMessage(), e);
+        }
         if (minVersion != null && getVersion() < minVersion) {
             throw new IOException("the newest version that a mirror offers is " + getVersion()
                     + ", but --min-version is " + minVersion);
@@ -99,7 +104,7 @@ final class BackupCopy implements AutoCloseable {
 
     private void recoverOfferedVersion(RestoreSources sources, @Nullable Long minVersion)
             throws IOException, InterruptedException {
-        RestoreSources.Offers offers = sources.fetchOffers();
+        RestoreSources.Offers offers = minVersion == null ? sources.awaitOffers() : sources.fetchOffers();
         long keyEpoch = sources.getTrustRoots().getLast().getKeyEpoch();
         if (offers.headers().isEmpty()) {
             throw new IOException("no mirror supplied a signed version of key epoch " + keyEpoch

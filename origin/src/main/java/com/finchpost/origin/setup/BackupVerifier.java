@@ -1,7 +1,7 @@
 package com.finchpost.origin.setup;
 
 import com.finchpost.origin.config.NetworkSpec;
-import com.finchpost.origin.state.OutcomeJournal;
+import com.finchpost.origin.state.JournalPartitions;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.protocol.VerificationException;
@@ -110,7 +110,7 @@ public final class BackupVerifier implements AutoCloseable {
         for (int rank = 0; root != null && rank < root.leafCount(); rank++) {
             TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
             snapshot.readValue(tree, leaf);
-            recordCount += OutcomeJournal.isJournalPartition(leaf.key().partitionHash()) ? 0 : 1;
+            recordCount += JournalPartitions.isJournalPartition(leaf.key().partitionHash()) ? 0 : 1;
         }
         return recordCount;
     }

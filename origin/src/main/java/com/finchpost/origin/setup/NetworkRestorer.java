@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param extraMirrorUrls sources besides the mirrors that the directory lists
  * @param rollForward false loses every write since the backup, takedowns included
- * @param minVersion the oldest version to accept; null requires the newest one that any running mirror knows
+ * @param minVersion the oldest version to accept; null requires an offer from every mirror, and takes the newest
+ * @param minKeyEpoch the oldest key epoch to continue from; null requires an offer from every mirror
  * @param supersedeRunningOrigin whether to proceed although the old origin runs or signs
  */
 public record NetworkRestorer(
@@ -41,6 +42,7 @@ public record NetworkRestorer(
         List<String> extraMirrorUrls,
         boolean rollForward,
         @Nullable Long minVersion,
+        @Nullable Long minKeyEpoch,
         boolean supersedeRunningOrigin) {
     /**
      * Each version is at least 1 ms later than the one before, so {@code version <= timestamp + margin} holds for all of
@@ -53,11 +55,6 @@ public record NetworkRestorer(
 
     public NetworkRestorer {
         checkArgument(rollForward || minVersion == null, "--min-version and --accept-data-loss exclude each other");
-    }
-
-    /** Creates a restorer that requires the newest version and a stopped origin. */
-    public NetworkRestorer(Path backupDirectory, NetworkSpec spec, List<String> extraMirrorUrls, boolean rollForward) {
-        this(backupDirectory, spec, extraMirrorUrls, rollForward, null, false);
     }
 
     /** Writes the {@link NetworkFiles} into {@code directory}. The backup is not modified. */
@@ -75,11 +72,38 @@ public record NetworkRestorer(
                 checkOriginStopped(sources);
                 if (rollForward) {
                     copy.rollForward(sources, minVersion);
-                    checkOriginStopped(sources);
+                } else {
+                    var _ = sources.fetchOffers();
                 }
+                checkNothingNewer(copy, sources);
+                checkOriginStopped(sources);
                 List<TrustRoot> trustRoots = sources.getTrustRoots();
                 return writeNetwork(copy, directory, trustRoots, createNextEpoch(trustRoots, nextEpochFactory));
             }
+        }
+    }
+
+    /** No signature says that a version was the last. Only all mirrors together, or the operator, can confirm it. */
+    private void checkNothingNewer(BackupCopy copy, RestoreSources sources) throws IOException {
+        long keyEpoch = sources.getTrustRoots().getLast().getKeyEpoch();
+        if (minKeyEpoch != null && keyEpoch < minKeyEpoch) {
+            throw new IOException(
+                    "the newest key epoch that the backup or a mirror has is %d, but --min-key-epoch is %d"
+                            .formatted(keyEpoch, minKeyEpoch));
+        }
+        List<String> missingUrls = sources.listMissingMirrors();
+        if (!missingUrls.isEmpty() && (minKeyEpoch == null || (rollForward && minVersion == null))) {
+            throw new IOException(
+                    ("found key epoch %d and version %d, signed at %s, but %d mirror(s) offer no version and may"
+                                    + " hold a newer one. Repeat the command when they run, or state what the origin last signed with %s."
+                                    + " The mirrors: %s")
+                            .formatted(
+                                    keyEpoch,
+                                    copy.getVersion(),
+                                    copy.getSigningTime(),
+                                    missingUrls.size(),
+                                    rollForward ? "--min-version and --min-key-epoch" : "--min-key-epoch",
+                                    String.join(", ", missingUrls)));
         }
     }
 

@@ -13,6 +13,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -38,7 +39,14 @@ final class RestoreSources implements AutoCloseable {
     private final HttpTransport transport;
     private final Set<String> mirrorUrls = new LinkedHashSet<>();
     private final Set<String> originUrls = new LinkedHashSet<>();
+    private final List<String> extraMirrorUrls;
     private List<TrustRoot> trustRoots = List.of();
+
+    /** The mirrors that may hold the newest version: those of the latest directory but the delisted, and the extra ones. */
+    private List<String> expectedUrls = List.of();
+
+    /** The mirrors that offered a version at the last {@link #fetchOffers}. */
+    private Set<String> offeringUrls = Set.of();
 
     /** The offers at which signing was last found to have stopped. */
     private @Nullable List<VersionHeader> finalHeaders;
@@ -52,6 +60,7 @@ final class RestoreSources implements AutoCloseable {
 
     RestoreSources(NetworkSpec spec, List<String> extraMirrorUrls) {
         this.spec = spec;
+        this.extraMirrorUrls = extraMirrorUrls;
         mirrorUrls.addAll(extraMirrorUrls);
         spec.origins().stream().map(NodeSpec::url).forEach(originUrls::add);
         List<String> operatorUrls =
@@ -73,6 +82,13 @@ final class RestoreSources implements AutoCloseable {
     boolean addListedNodes(StateStore store) throws InterruptedException {
         originUrls.addAll(readUrls(store, DirectoryEntry.ORIGIN_PARTITION));
         boolean added = mirrorUrls.addAll(readUrls(store, DirectoryEntry.MIRROR_PARTITION));
+        expectedUrls = Stream.concat(
+                        extraMirrorUrls.stream(),
+                        readDirectory(store, DirectoryEntry.MIRROR_PARTITION).stream()
+                                .filter(entry -> entry.status() != DirectoryEntry.Status.DELISTED)
+                                .map(DirectoryEntry::url))
+                .distinct()
+                .toList();
         int knownEpochCount = trustRoots.size();
         trustRoots = createFanOutClient()
                 .extendTrustChain(
@@ -94,6 +110,7 @@ final class RestoreSources implements AutoCloseable {
         FanOutClient fanOutClient = createFanOutClient();
         Map<String, VersionHeader> served = fanOutClient.fetchServedVersions(trustRoots);
         Map<String, VersionHeader> applied = fanOutClient.fetchAppliedVersions(trustRoots);
+        offeringUrls = Sets.union(served.keySet(), applied.keySet());
         return new Offers(
                 Stream.concat(served.values().stream(), applied.values().stream())
                         .filter(header ->
@@ -101,24 +118,24 @@ final class RestoreSources implements AutoCloseable {
                         .distinct()
                         .sorted(Comparator.comparingLong(VersionHeader::version).reversed())
                         .toList(),
-                Stream.concat(served.keySet().stream(), applied.keySet().stream())
-                        .distinct()
-                        .toList());
+                List.copyOf(offeringUrls));
     }
 
-    /** Waits for the mirrors that run but offer no version, since one of them may hold the newest. */
-    void awaitRunningMirrors() throws IOException, InterruptedException {
+    /** Returns the offers once every expected mirror makes one, or after {@link #READINESS_TIMEOUT}. */
+    Offers awaitOffers() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
-        List<String> unready = createFanOutClient().findUnreadyMirrors();
-        while (!unready.isEmpty()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IOException(("these mirrors run but offer no version, and may hold the newest one: %s. To"
-                                + " continue without them, pass the last version that the origin signed as --min-version")
-                        .formatted(String.join(", ", unready)));
-            }
+        Offers offers = fetchOffers();
+        while (!offeringUrls.containsAll(expectedUrls) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
-            unready = new FanOutClient(transport, unready).findUnreadyMirrors();
+            trustRoots = createFanOutClient().extendTrustChain(trustRoots);
+            offers = fetchOffers();
         }
+        return offers;
+    }
+
+    /** Returns the expected mirrors that offered no version at the last {@link #fetchOffers}. */
+    List<String> listMissingMirrors() {
+        return expectedUrls.stream().filter(url -> !offeringUrls.contains(url)).toList();
     }
 
     /** Throws if an origin node answers. One that does not sign now can regain its majority. */

@@ -19,6 +19,9 @@ public final class LogFormat {
     /** Adds shard splits. */
     public static final int SPLITS = 3;
 
+    /** The same format adds the {@link RemovalJournal}, and records each key of a deleted company as removed. */
+    public static final int REMOVAL_JOURNAL = SPLITS;
+
     /** The format of a new or restored network. */
     public static final int LATEST = SPLITS;
 

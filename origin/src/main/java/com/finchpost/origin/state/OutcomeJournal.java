@@ -1,7 +1,5 @@
 package com.finchpost.origin.state;
 
-import static com.google.common.collect.ImmutableSet.toImmutableSet;
-
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
@@ -9,15 +7,9 @@ import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
-import com.finchpost.protocol.tree.RecordKey;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.Durability;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
-import com.finchpost.store.trie.TrieLeaf;
-import com.finchpost.store.trie.TrieNode;
-import com.finchpost.store.trie.TrieSearch;
-import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
@@ -26,23 +18,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /**
  * Digests of each version's outcomes, as records of the data tree. Mirrors hold no {@link OutcomeTable}, so without
  * these a restore would recover a transaction's effect but not its id, and a retry would apply it again.
  *
- * <p>The records form a ring of one partition per minute, which the first write of a later minute empties. No company
- * name yields one of these partitions. docs/origin.md has the format, which is part of the log format.
+ * <p>The first write of a minute empties that minute's partition of the {@link JournalPartitions}.
  */
 public final class OutcomeJournal {
-    /** 25 hours, which exceeds {@link OutcomeTable#RETENTION}. */
-    private static final int PARTITION_COUNT = 1500;
-
-    private static final ImmutableSet<Hash> PARTITIONS = IntStream.range(0, PARTITION_COUNT)
-            .mapToObj(index -> RecordKey.hashPartition("finchpost outcomes " + index))
-            .collect(toImmutableSet());
-
     private static final int FORMAT = 1;
     private static final int APPLIED_TAG = 0;
     private static final int ID_DIGEST_BYTES = 8;
@@ -52,10 +35,6 @@ public final class OutcomeJournal {
     private static final Bytes MINUTE_KEY = Bytes.ofUtf8("outcome-journal-minute");
 
     private OutcomeJournal() {}
-
-    public static boolean isJournalPartition(Hash partitionHash) {
-        return PARTITIONS.contains(partitionHash);
-    }
 
     static Bytes digestId(Bytes id) {
         return Bytes.wrap(Arrays.copyOf(Hash.digest(id.array()).toByteArray(), ID_DIGEST_BYTES));
@@ -68,18 +47,17 @@ public final class OutcomeJournal {
             return List.of();
         }
         long minute = toMinute(timestampMillis);
-        Hash partition = PARTITIONS.asList().get((int) (minute % PARTITION_COUNT));
         List<Mutation> mutations = new ArrayList<>();
         if (!encodeMinute(minute).equals(store.getMetadata(MINUTE_KEY))) {
             store.putMetadata(MINUTE_KEY, encodeMinute(minute));
-            mutations.add(new Mutation.DeletePartition(partition));
+            mutations.add(new Mutation.DeletePartition(JournalPartitions.OUTCOMES.selectPartition(timestampMillis)));
         }
-        int recordIndex = 0;
-        for (List<Map.Entry<Bytes, Bytes>> entries : Iterables.partition(entriesById.entrySet(), ENTRIES_PER_RECORD)) {
-            byte[] sortKey =
-                    new ByteWriter().writeLong(version).writeU16(recordIndex++).toByteArray();
-            mutations.add(new Mutation.Put(new RecordKey(partition, Bytes.wrap(sortKey)), encodeRecord(entries)));
-        }
+        mutations.addAll(JournalPartitions.OUTCOMES.createPuts(
+                version,
+                timestampMillis,
+                Iterables.transform(
+                        Iterables.partition(entriesById.entrySet(), ENTRIES_PER_RECORD),
+                        OutcomeJournal::encodeRecord)));
         return mutations;
     }
 
@@ -87,8 +65,10 @@ public final class OutcomeJournal {
     public static void importOutcomes(StateStore store, long recoveredTimestampMillis) throws VerificationException {
         StateHead head = store.readHead();
         try (StoreSnapshot snapshot = store.records().openSnapshot()) {
-            for (Hash partition : PARTITIONS) {
-                Map<Bytes, Bytes> entries = readPartition(snapshot, partition, head.version());
+            for (Hash partition : JournalPartitions.OUTCOMES.getPartitions()) {
+                Map<Bytes, Bytes> entries = new HashMap<>();
+                JournalPartitions.readRecords(
+                        snapshot, partition, head.version(), (version, value) -> decodeRecord(value, version, entries));
                 if (!entries.isEmpty()) {
                     try (WriteTransaction transaction = store.records().beginTransaction()) {
                         head.outcomes().putRestoredEntries(transaction, entries);
@@ -113,22 +93,7 @@ public final class OutcomeJournal {
         return Bytes.wrap(writer.toByteArray());
     }
 
-    /** Returns table entries with a shortened content hash, by id digest. */
-    private static Map<Bytes, Bytes> readPartition(StoreSnapshot snapshot, Hash partition, long afterVersion)
-            throws VerificationException {
-        TrieNode bucket = snapshot.getTrie(TreeId.DATA, partition.getBucketIndex(snapshot.getBucketBits(TreeId.DATA)));
-        TrieNode records = bucket == null ? null : TrieSearch.findPartition(bucket, partition);
-        Map<Bytes, Bytes> entries = new HashMap<>();
-        for (int rank = 0; records != null && rank < records.leafCount(); rank++) {
-            TrieLeaf leaf = TrieSearch.getLeaf(records, rank);
-            long version = new ByteReader(leaf.key().sortKey().array()).readLong();
-            if (version > afterVersion) {
-                decodeRecord(snapshot.readValue(TreeId.DATA, leaf), version, entries);
-            }
-        }
-        return entries;
-    }
-
+    /** Adds table entries with a shortened content hash, by id digest. */
     private static void decodeRecord(Bytes record, long version, Map<Bytes, Bytes> entries)
             throws VerificationException {
         ByteReader reader = new ByteReader(record.array());

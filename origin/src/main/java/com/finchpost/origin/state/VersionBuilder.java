@@ -6,7 +6,9 @@ import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.PayloadDigest;
@@ -17,6 +19,8 @@ import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.PurgeRequest;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
+import com.finchpost.store.trie.TrieNode;
+import com.finchpost.store.trie.TrieSearch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
@@ -44,6 +48,9 @@ final class VersionBuilder {
     private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
     /** Accepted mutations wait here until something reads the records, so that the store applies many in parallel. */
     private final List<Mutation> deferredMutations = new ArrayList<>();
+
+    /** The {@link RemovalJournal} entries of the next version. */
+    private final List<Bytes> removalDigests = new ArrayList<>();
 
     private final ModerationTables moderationTables = new ModerationTables();
 
@@ -172,6 +179,9 @@ final class VersionBuilder {
             OutcomeJournal.createMutations(transaction, head.version() + 1, timestampMillis, pendingOutcomes)
                     .forEach(this::addMutation);
         }
+        RemovalJournal.createMutations(head.version() + 1, timestampMillis, removalDigests)
+                .forEach(this::addMutation);
+        removalDigests.clear();
         List<EncodedDelta> deltas = deltaBuilders.parallelStream()
                 .map(EncodedDelta.Builder::buildDelta)
                 .toList();
@@ -231,9 +241,7 @@ final class VersionBuilder {
 
     private Outcome executeTransaction(EncodedTransaction candidate) {
         if (!candidate.conditions().isEmpty()) {
-            // Once it has unsealed mutations, the transaction cannot commit before the next seal.
-            committer.commitThrough(head.version());
-            applyDeferredMutations();
+            prepareToReadRecords();
         }
         for (int index = 0; index < candidate.conditions().size(); index++) {
             if (!candidate.conditions().get(index).isMetIn(committer.getTransaction())) {
@@ -241,9 +249,33 @@ final class VersionBuilder {
             }
         }
         for (Mutation mutation : candidate.mutations()) {
+            if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
+                RemovedKeys.findRemovedKey(mutation).ifPresent(this::journalRemoval);
+            }
             addMutation(mutation);
         }
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
+    }
+
+    private void prepareToReadRecords() {
+        // Once it has unsealed mutations, the transaction cannot commit before the next seal.
+        committer.commitThrough(head.version());
+        applyDeferredMutations();
+    }
+
+    /** The keys of a deleted company are recorded one by one, since it may be given new records later. */
+    private void journalRemoval(RecordKey removed) {
+        removalDigests.add(RemovedKeys.digestKey(removed));
+        if (removed.sortKey().equals(Bytes.EMPTY)) {
+            prepareToReadRecords();
+            TrieNode records = committer.getTransaction().findPartition(TreeId.DATA, removed.partitionHash());
+            for (int rank = 0; records != null && rank < records.leafCount(); rank++) {
+                RecordKey key = TrieSearch.getLeaf(records, rank).key();
+                RemovedKeys.recordKey(committer.getTransaction(), key);
+                removalDigests.add(RemovedKeys.digestKey(key));
+                pendingBytes += Hash.BYTES + key.sortKey().length();
+            }
+        }
     }
 
     private void addMutation(Mutation mutation) {

@@ -11,23 +11,21 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 
 /**
  * One record of the input. Ordered by key, and among duplicates with the last line first, because that line wins.
  *
  * @param name the normalised host name; empty if the line has only its hash
- * @param alias the name with the line's {@code www.} or URL path, which may denote another company; empty without them
+ * @param alias the name with the line's {@code www.}, which may denote another company; empty without it
  */
 public record ImportRecord(RecordKey key, long lineNumber, String name, String alias, Bytes value)
         implements Comparable<ImportRecord> {
     private static final int OBJECT_OVERHEAD_BYTES = 230;
-    private static final int MAX_PATH_LENGTH = 2000;
 
     /** Throws {@link IllegalArgumentException} if {@code record} is invalid or breaks one of the {@code rules}. */
     public static ImportRecord of(CompanyRecord record, long lineNumber, InputRules rules) {
-        CompanyId company = CompanyId.parse(record.company());
+        CompanyId company = rules.parseCompany(record.company());
         Mutation.Put put = new Mutation.Put(
                 CompanyKeys.parseKey(company, rules.convertKey(record.key())),
                 CompanyKeys.encodeText("value", record.value()));
@@ -45,10 +43,8 @@ public record ImportRecord(RecordKey key, long lineNumber, String name, String a
         if (company.name() == null || input.equals(company.name())) {
             return "";
         }
-        String alias = CompanyHost.extractRemovedPrefix(input)
-                + company.name()
-                + Ascii.truncate(CompanyHost.extractPath(input), MAX_PATH_LENGTH, "...");
-        return alias.equals(company.name()) ? "" : alias;
+        String prefix = CompanyHost.extractRemovedPrefix(input);
+        return prefix.isEmpty() ? "" : prefix + company.name();
     }
 
     static ImportRecord read(ByteReader reader) throws VerificationException {

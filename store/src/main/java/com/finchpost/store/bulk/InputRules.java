@@ -2,9 +2,14 @@ package com.finchpost.store.bulk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.files.LineErrors;
+import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
@@ -17,12 +22,14 @@ public record InputRules(
         boolean allowAnyKey,
         boolean allowDotlessCompany,
         boolean allowMergedCompanies,
-        boolean allowUnpaddedIds,
+        boolean allowUnorderedIds,
         boolean ascendingIds) {
     public static final InputRules DEFAULT = new InputRules(false, false, false, false, false);
 
     /** White space of any script, controls, and format characters such as the zero-width space. */
     private static final Pattern INVISIBLE = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]");
+
+    private static final int MAX_QUOTED_LENGTH = 200;
 
     /** Fits every 64-bit id. */
     private static final int ID_DIGIT_COUNT = 20;
@@ -39,6 +46,19 @@ public record InputRules(
                         && isVisible(key.charAt(key.length() - 1)));
     }
 
+    /** Throws {@link IllegalArgumentException} for a URL with a path, which may be a seller's page on a marketplace. */
+    public CompanyId parseCompany(String input) {
+        CompanyId company = CompanyId.parse(input);
+        checkArgument(
+                allowMergedCompanies
+                        || input.equals(company.name())
+                        || CompanyHost.extractPath(input).isEmpty(),
+                "company '%s' has a path, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)",
+                Ascii.truncate(input, MAX_QUOTED_LENGTH, "..."),
+                company);
+        return company;
+    }
+
     /** Throws {@link IllegalArgumentException} if a record must not be stored under {@code company} and {@code key}. */
     public void checkPut(CompanyId company, String key) {
         checkArgument(
@@ -49,6 +69,18 @@ public record InputRules(
                 allowAnyKey || isStandardKey(key),
                 "key '%s' is neither 'score' nor 'review/ID' with no space around ID (--allow-any-key accepts it)",
                 key);
+    }
+
+    /** Returns the checks that compare the records of one company. */
+    public List<CompanyCheck> createChecks(LineErrors errors) {
+        List<CompanyCheck> checks = new ArrayList<>();
+        if (!allowMergedCompanies) {
+            checks.add(new MergeDetector(errors));
+        }
+        if (!allowUnorderedIds) {
+            checks.add(new IdOrderDetector(errors, !ascendingIds));
+        }
+        return checks;
     }
 
     /** Returns the stored key. An ascending id becomes its nines' complement, which sorts from newest to oldest. */

@@ -1,8 +1,11 @@
 package com.finchpost.store.bulk;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.files.JsonLines;
 import com.finchpost.files.LineErrors;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyRecord;
 import com.google.common.collect.Iterators;
 import com.google.common.io.CountingInputStream;
@@ -15,7 +18,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,13 +55,14 @@ public final class SortedInput implements AutoCloseable {
         return sortRecords(input, rules, directory, progressListener, WorkerGroup.createForHeap());
     }
 
-    /** Adds an error for each record of {@code lines} that would merge two companies. */
-    public static void detectMerges(JsonLines lines, LineParser parser, Path directory, LineErrors errors)
+    /** Sorts the records of {@code lines} in {@code directory}, and passes each company's to new checks. */
+    public static void checkCompanies(
+            JsonLines lines, LineParser parser, Path directory, Supplier<List<CompanyCheck>> checkFactory)
             throws IOException {
         WorkerGroup workers = WorkerGroup.createForHeap();
         List<SpillFile> spillFiles = createSpillFiles(directory);
         new SpillPhase(lines, parser, new LineErrors(), spillFiles, _ -> {}).spillInput(workers);
-        detectMerges(spillFiles, workers, errors);
+        scanFiles(spillFiles, checkFactory, workers);
     }
 
     static SortedInput sortRecords(
@@ -86,12 +89,10 @@ public final class SortedInput implements AutoCloseable {
                         spillFiles,
                         count -> progressListener.accept(toProgress.apply(count)))
                 .spillInput(workers);
-        if (!rules.allowMergedCompanies()) {
-            detectMerges(spillFiles, workers, errors);
-        }
-        if (!rules.allowUnpaddedIds()) {
-            scanFiles(spillFiles, SpillFile::hasSeveralIdLengths, () -> new UnpaddedIdDetector(errors), workers);
-        }
+        scanFiles(
+                spillFiles.stream().filter(file -> file.needsChecks(rules)).toList(),
+                () -> rules.createChecks(errors),
+                workers);
         errors.throwIfAny();
         return new SortedInput(spillFiles, toProgress.apply(lineCount));
     }
@@ -128,24 +129,31 @@ public final class SortedInput implements AutoCloseable {
                 .toList();
     }
 
-    private static void detectMerges(List<SpillFile> spillFiles, WorkerGroup workers, LineErrors errors)
-            throws IOException {
-        scanFiles(spillFiles, SpillFile::hasAlias, () -> new MergeDetector(errors), workers);
-    }
-
-    /** Passes the sorted records of each file that meets {@code condition} to a new consumer. */
     private static void scanFiles(
-            List<SpillFile> spillFiles,
-            Predicate<SpillFile> condition,
-            Supplier<Consumer<ImportRecord>> consumerFactory,
-            WorkerGroup workers)
+            List<SpillFile> spillFiles, Supplier<List<CompanyCheck>> checkFactory, WorkerGroup workers)
             throws IOException {
-        Queue<SpillFile> remainingFiles = new ConcurrentLinkedQueue<>(
-                spillFiles.stream().filter(condition).toList());
+        Queue<SpillFile> remainingFiles = new ConcurrentLinkedQueue<>(spillFiles);
         workers.runOnAllThreads(() -> {
             for (SpillFile file = remainingFiles.poll(); file != null; file = remainingFiles.poll()) {
-                file.readRecords(consumerFactory.get());
+                checkFile(file, checkFactory);
             }
         });
+    }
+
+    private static void checkFile(SpillFile file, Supplier<List<CompanyCheck>> checkFactory) {
+        Hash company = null;
+        List<CompanyCheck> checks = List.of();
+        try (SpillFile.RunMerge records = file.openMerge()) {
+            while (records.hasNext()) {
+                ImportRecord record = requireNonNull(records.next());
+                if (!record.key().partitionHash().equals(company)) {
+                    checks.forEach(CompanyCheck::finishCompany);
+                    checks = checkFactory.get();
+                    company = record.key().partitionHash();
+                }
+                checks.forEach(check -> check.checkRecord(record));
+            }
+        }
+        checks.forEach(CompanyCheck::finishCompany);
     }
 }

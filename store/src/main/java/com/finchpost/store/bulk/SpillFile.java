@@ -22,8 +22,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +40,7 @@ final class SpillFile {
     private final Path path;
     private final List<Run> runs = new ArrayList<>();
     private long sizeBytes;
-    private final Set<Integer> integerIdLengths = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasIntegerId;
     private volatile boolean hasAlias;
 
     SpillFile(Path path) {
@@ -53,14 +51,9 @@ final class SpillFile {
         return sizeBytes;
     }
 
-    /** Returns whether any record has an {@link ImportRecord#alias}. */
-    boolean hasAlias() {
-        return hasAlias;
-    }
-
-    /** Returns whether the integer review ids, of any companies, differ in length. */
-    boolean hasSeveralIdLengths() {
-        return integerIdLengths.size() > 1;
+    /** Returns whether a check of {@code rules} can fail on these records. */
+    boolean needsChecks(InputRules rules) {
+        return (hasAlias && !rules.allowMergedCompanies()) || (hasIntegerId && !rules.allowUnorderedIds());
     }
 
     /** Thread-safe. */
@@ -68,11 +61,11 @@ final class SpillFile {
         if (sortedRecords.stream().anyMatch(record -> !record.alias().isEmpty())) {
             hasAlias = true;
         }
-        for (ImportRecord record : sortedRecords) {
-            int keyLength = record.key().sortKey().length();
-            if (!integerIdLengths.contains(keyLength) && UnpaddedIdDetector.hasIntegerId(record)) {
-                integerIdLengths.add(keyLength);
-            }
+        if (!hasIntegerId
+                && sortedRecords.stream()
+                        .anyMatch(record ->
+                                ReviewOrder.hasIntegerId(record.key().sortKey().toUtf8()))) {
+            hasIntegerId = true;
         }
         ByteWriter run = new ByteWriter();
         ByteWriter content = new ByteWriter();
@@ -98,14 +91,10 @@ final class SpillFile {
 
     /** Passes all records to {@code consumer} in order, then deletes the file. */
     synchronized void drainRecords(Consumer<ImportRecord> consumer) throws IOException {
-        readRecords(consumer);
-        Files.deleteIfExists(path);
-    }
-
-    void readRecords(Consumer<ImportRecord> consumer) {
         try (RunMerge merge = openMerge()) {
             merge.forEachRemaining(consumer);
         }
+        Files.deleteIfExists(path);
     }
 
     synchronized RunMerge openMerge() {

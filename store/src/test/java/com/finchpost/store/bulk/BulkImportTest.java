@@ -162,8 +162,8 @@ class BulkImportTest {
             true,  market.test review/1; market.test/?seller=a review/2
             true,  market.test/a review/1; market.test/b review/2
             false, SHOP.test. score; https://shop.test:443/ score
-            false, www.shop.test review/1; shop.test review/2; https://shop.test/cart score
-            false, https://shop.test/page review/1; http://shop.test/page/ score
+            false, www.shop.test review/1; shop.test review/2; https://shop.test/ score
+            true,  https://shop.test/page review/1; http://shop.test/page/ score
             false, www.shop.test score; www.other.test score; other.shop.test score
             """)
     void spellingsThatDescribeTwoCompaniesAreRefused(boolean expectedRefusal, String lines) throws IOException {
@@ -173,7 +173,7 @@ class BulkImportTest {
                     .map(fields -> formatLine(fields[0], fields[1], "1"))
                     .collect(Collectors.joining());
             if (expectedRefusal) {
-                assertThatThrownBy(() -> importText(input, 4)).hasMessageContaining("would be merged");
+                assertThatThrownBy(() -> importText(input, 4)).hasMessageContaining("--allow-merged-companies");
             } else {
                 assertThat(importText(input, 4).recordCount()).isPositive();
                 MerkleStore.destroy(getStoreDirectory());
@@ -207,7 +207,7 @@ class BulkImportTest {
     private ImportResult importText(String text, int bucketBits) throws IOException {
         return new BulkImport(
                         new WorkerGroup(3, 1 << 20),
-                        new InputRules(false, false, false, /* allowUnpaddedIds= */ true, false))
+                        new InputRules(false, false, false, /* allowUnorderedIds= */ true, false))
                 .createStore(
                         new ByteArrayInputStream(text.getBytes(UTF_8)),
                         getStoreDirectory(),

@@ -35,7 +35,7 @@ class CommandLineContractTest {
         Path records = writeFile("""
                 \uFEFF{"company": "WWW.Shop.Example", "key": "review/2", "value": "older"}\r
                 \r
-                {"company": "https://shop.example/cart", "key": "score", "value": "4.5 ★"}\r
+                {"company": "https://shop.example/", "key": "score", "value": "4.5 ★"}\r
                 {"company": "shop.example", "key": "review/1", "value": "newer"}""");
         runSuccessfully(
                 "cluster",

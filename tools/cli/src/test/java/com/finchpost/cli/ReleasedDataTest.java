@@ -179,6 +179,7 @@ class ReleasedDataTest {
         runSuccessfully(
                 "restore",
                 "--accept-data-loss",
+                "--min-key-epoch=1",
                 "--backup=" + resolvePath("backup"),
                 "--spec=" + resolvePath("network.json"),
                 "--directory=" + resolvePath("restored"),

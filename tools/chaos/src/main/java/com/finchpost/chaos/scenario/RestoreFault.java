@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The loss of every origin disk, and a restore from a backup. Writers stop first, and at least one honest mirror has
@@ -55,6 +56,9 @@ record RestoreFault(
         boolean expiresRoots,
         boolean restartsMirrors)
         implements Fault {
+    /** What an operator reads from the metrics of the lost origin. */
+    private record LastSigned(long keyEpoch, long version) {}
+
     static RestoreFault generateFault(ScenarioRun run) {
         boolean rotatesKey = run.random.nextBoolean();
         int mirrorCount = run.injector.listMirrors().size();
@@ -94,7 +98,7 @@ record RestoreFault(
         }
         run.recordDirectoryChange("mirror", revoked, false, startTime);
         try (var _ = run.workload.getWriters().pauseAllWriters()) {
-            loseOrigin(run);
+            LastSigned lastSigned = loseOrigin(run);
             inner.runAction();
             try (ExtraOrigin signer = attacker == null ? null : run.injector.startExtraOrigin(attacker)) {
                 if (signer != null) {
@@ -104,6 +108,7 @@ record RestoreFault(
                 }
                 replaceOrigin(
                         run,
+                        lastSigned,
                         lagging,
                         attacker == null
                                 ? List.of()
@@ -148,7 +153,7 @@ record RestoreFault(
 
     private static boolean tryRestore(ScenarioRun run, NodeSpec node, NetworkFiles target) throws InterruptedException {
         try {
-            restoreBackup(run, List.of(node), List.of(), false, target);
+            restoreBackup(run, List.of(node), List.of(), false, null, target);
             return true;
         } catch (IOException | IllegalArgumentException | IllegalStateException e) {
             run.describeFault("refused restore drill", e.getMessage());
@@ -158,30 +163,47 @@ record RestoreFault(
 
     /** Returns the first version that the restored origin signs. */
     private static long restoreBackup(
-            ScenarioRun run, List<NodeSpec> nodes, List<String> extraUrls, boolean recovery, NetworkFiles target)
+            ScenarioRun run,
+            List<NodeSpec> nodes,
+            List<String> extraUrls,
+            boolean recovery,
+            @Nullable LastSigned minimum,
+            NetworkFiles target)
             throws IOException, InterruptedException {
         List<SigningKey> offlineKeys = KeyScenarios.readOfflineKeys(run);
-        return new NetworkRestorer(getBackupDirectory(run), createSpec(run, nodes), extraUrls, !recovery)
+        return new NetworkRestorer(
+                        getBackupDirectory(run),
+                        createSpec(run, nodes),
+                        extraUrls,
+                        !recovery,
+                        minimum == null || recovery ? null : minimum.version(),
+                        minimum == null ? null : minimum.keyEpoch(),
+                        false)
                 .restoreNetwork(target.directory(), current -> NextEpoch.generate(current, offlineKeys, recovery))
                 .nextVersion();
     }
 
-    private void loseOrigin(ScenarioRun run) throws IOException, InterruptedException {
+    private LastSigned loseOrigin(ScenarioRun run) throws IOException, InterruptedException {
         run.waiter.awaitResolvedWrites();
+        long signedVersion = run.injector.listOrigins().stream()
+                .flatMap(id -> run.injector.fetchStatus(id).stream())
+                .mapToLong(OriginStatus::signedVersion)
+                .max()
+                .orElseThrow();
+        long keyEpoch;
+        try (AdminClient admin = run.openAdminClient()) {
+            keyEpoch = admin.fetchOverview().decodeTrustRoots().getLast().getKeyEpoch();
+        }
         if (recovery) {
             downloadBackup(run, getBackupDirectory(run));
         } else {
-            long signedVersion = run.injector.listOrigins().stream()
-                    .flatMap(id -> run.injector.fetchStatus(id).stream())
-                    .mapToLong(OriginStatus::signedVersion)
-                    .max()
-                    .orElseThrow();
             run.waiter.awaitVersion("honest mirrors serve the last write", run.listHonestMirrors(), signedVersion);
         }
         run.killNodes(run.injector.listOrigins());
+        return new LastSigned(keyEpoch, signedVersion);
     }
 
-    private void replaceOrigin(ScenarioRun run, List<String> lagging, List<String> extraUrls)
+    private void replaceOrigin(ScenarioRun run, LastSigned lastSigned, List<String> lagging, List<String> extraUrls)
             throws IOException, InterruptedException {
         List<ClusterNode> honest = run.listHonestMirrors();
         List<String> restarted = restartsMirrors ? ClusterNode.listIds(honest) : List.of();
@@ -208,7 +230,17 @@ record RestoreFault(
                     node, run.injector.getDisk(node.id()).readConfig()));
         }
         var restored = new NetworkFiles(getBackupDirectory(run).resolveSibling("restored"));
-        long nextVersion = restoreBackup(run, nodes, extraUrls, recovery, restored);
+        long nextVersion;
+        try {
+            nextVersion = restoreBackup(run, nodes, extraUrls, recovery, null, restored);
+        } catch (IOException e) {
+            // The operator states the minimums only when the command asks for them.
+            if (!String.valueOf(e.getMessage()).contains("--min-key-epoch")) {
+                throw e;
+            }
+            run.describeFault("refused restore", e.getMessage());
+            nextVersion = restoreBackup(run, nodes, extraUrls, recovery, lastSigned, restored);
+        }
         run.injector.installNetwork(restored);
         run.injector.startNodes(run.injector.listOrigins());
         run.workload.getWriters().reconnectToOrigin(run.cluster.getAdminConfig());

@@ -217,7 +217,7 @@ class HttpApiContractTest {
                 """));
         runSuccessfully(
                 "write", config, "--reason=test", Files.writeString(directory.resolve("hashed.jsonl"), """
-                {"operations": [{"op": "put", "company_hash": "%s", "key": "score", "value": "5"}]}
+                {"operations": [{"op": "put", "company_hash": "%s", "key": "review/2", "value": "5"}]}
                 """.formatted(
                                 CompanyId.parse("c.example").formatHash())));
         runSuccessfully("diff", config, Files.writeString(directory.resolve("dump.jsonl"), """

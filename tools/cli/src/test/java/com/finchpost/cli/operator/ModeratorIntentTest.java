@@ -109,7 +109,7 @@ class ModeratorIntentTest {
             "line 5: key",
             "line 6: company 'https'",
             "line 7: 'www.listed.test' and 'listed.test' on line 1",
-            "line 9: 'market.test/sellers/a' and 'market.test' on line 8",
+            "line 9: company 'https://market.test/sellers/a' has a path",
             "7 invalid line(s); nothing was written"
         };
         Object[] flags = {"--allow-any-key", "--allow-dotless-company", "--allow-merged-companies"};
@@ -190,6 +190,80 @@ class ModeratorIntentTest {
         writeEdits(Operation.ofPut("reuse.test", "review/1", "corrected"));
         assertThat(origin.lookupCompany("reuse.test").findValuesAsString("value"))
                 .containsExactly("corrected");
+    }
+
+    @Test
+    void writeRefusesAnIdThatAnEarlierLineDeletes() throws IOException {
+        Operation put = Operation.ofPut("same-input.test", "review/1", "other author");
+        Operation delete = Operation.ofDelete("www.same-input.test", "review/1");
+        Operation otherPut = Operation.ofPut("same-input-2.test", "review/1", "a");
+        writeEdits(put, otherPut);
+        Path edits = origin.writeFile(formatEdit(put)
+                + formatEdit(delete)
+                + formatEdit(put)
+                + formatEdit(Operation.ofDeleteCompany("same-input-2.test"))
+                + formatEdit(otherPut));
+
+        assertFails(
+                origin.runCommand("write", edits),
+                "line 3: 'review/1' is put after line 2",
+                "line 5: 'review/1' is put after line 4",
+                "2 invalid line(s)");
+        origin.runSuccessfully("write", "--allow-reused-id", edits);
+        origin.runSuccessfully("write", origin.writeFile(formatEdit(delete, put) + formatEdit(put)));
+    }
+
+    @Test
+    void idsOfARemovedCompanyStayRemovedOnceItHasNewRecords() throws IOException {
+        writeEdits(Operation.ofPut("returns.test", "review/5", "defamatory"));
+        origin.runSuccessfully("review", "takedown-company", "returns.test");
+        writeEdits(Operation.ofPut("returns.test", "score", "1"));
+
+        assertFails(origin.runCommand("review", "add", "returns.test", "--id=5", "--value=Fine."), "was taken down");
+        origin.runSuccessfully("review", "add", "returns.test", "--id=4", "--value=Fine.");
+    }
+
+    @Test
+    void sellerUrlChangesItsMarketplaceOnlyWithAFlag() throws IOException {
+        String seller = "https://lone-market.test/sellers/a";
+        writeEdits(Operation.ofPut("https://www.lone-market.test/", "score", "4.8"));
+
+        for (Object[] arguments : List.of(
+                new Object[] {"write", origin.writeFile(formatEdit(Operation.ofPut(seller, "score", "1")))},
+                new Object[] {"write", origin.writeFile(formatEdit(Operation.ofDeleteCompany(seller)))},
+                new Object[] {"diff", origin.writeFile(formatRecord(seller, "score", "1"))},
+                new Object[] {"review", "add", seller, "--value=Bad.", "--score=1"},
+                new Object[] {"review", "takedown-company", "lone-market.test/?seller=a"})) {
+            assertFails(origin.runCommand(arguments), "has a path", "write 'lone-market.test'");
+        }
+        assertThat(origin.lookupCompany("lone-market.test").get("score").stringValue())
+                .isEqualTo("4.8");
+        origin.runSuccessfully("review", "takedown-company", seller, "--allow-merged-companies");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"101, 102, oldest first", "9, 10, as text"})
+    void databaseIdsAreRefusedInOneInputAndBesideStoredOnes(int olderId, int newerId, String expectedMessage)
+            throws IOException {
+        String company = "order-" + olderId + ".test";
+        String olderValue = "{\"date\": \"2026-01-05\", \"text\": \"a\"}";
+        String newerValue = olderValue.replace("-01-", "-02-");
+        Operation older = Operation.ofPut(company, "review/" + olderId, olderValue);
+        Operation newer = Operation.ofPut(company, "review/" + newerId, newerValue);
+        Path dump = origin.writeFile(formatRecord(company, "review/" + olderId, olderValue)
+                + formatRecord(company, "review/" + newerId, newerValue));
+
+        assertFails(origin.runCommand("diff", dump), expectedMessage, "--ascending-ids");
+        assertFails(
+                origin.runCommand("write", origin.writeFile(formatEdit(older) + formatEdit(newer))), expectedMessage);
+        writeEdits(older);
+        Path addition = origin.writeFile(formatEdit(newer));
+        assertFails(origin.runCommand("write", addition), "in the network would sort " + expectedMessage);
+        assertFails(origin.runCommand("write", addition, "--ascending-ids"), "in the network would sort as text");
+
+        origin.runSuccessfully("write", addition, "--allow-unordered-ids");
+        // A correction changes no order.
+        writeEdits(newer);
     }
 
     @Test
@@ -282,12 +356,12 @@ class ModeratorIntentTest {
 
     @Test
     void largeTakedownShowsItsCountAndNeedsConfirmation() throws IOException {
-        writeEdits(IntStream.range(0, 300)
+        writeEdits(IntStream.range(100, 400)
                 .mapToObj(id -> Operation.ofPut("large.test", "review/" + id, "a"))
                 .toArray(Operation[]::new));
 
         assertFails(
-                origin.runCommand("review", "takedown-company", "https://large.test/product/7"),
+                origin.runCommand("review", "takedown-company", "https://large.test/"),
                 "large.test (300 reviews",
                 "--yes");
         assertFails(

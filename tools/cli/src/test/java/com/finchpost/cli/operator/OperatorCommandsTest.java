@@ -117,8 +117,7 @@ class OperatorCommandsTest {
                 .isOne();
         runCommand("admin add-credential --output @moderator.json moderator" + ADMIN);
         String moderator = " --config @moderator.json";
-        String addedKey = runCommand(
-                        "review add https://WWW.shop.example/cart --value misspeled --score 4.6" + moderator)
+        String addedKey = runCommand("review add https://WWW.shop.example/ --value misspeled --score 4.6" + moderator)
                 .split(" ", -1)[1];
         runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
         awaitSpread(runCommand("review correct shop.example " + addedKey + " --value corrected" + moderator));
@@ -270,7 +269,8 @@ class OperatorCommandsTest {
         String restore = "restore --backup @backup --spec @network.json --directory @restored" + OFFLINE_KEYS;
 
         assertThat(executeCommand(restore).errors()).contains("no mirror supplied");
-        assertThat(runCommand(restore + " --accept-data-loss")).contains("Recovered version");
+        assertThat(runCommand(restore + " --accept-data-loss --min-key-epoch 1"))
+                .contains("Recovered version");
     }
 
     @Test

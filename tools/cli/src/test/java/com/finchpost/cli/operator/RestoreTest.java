@@ -136,6 +136,52 @@ class RestoreTest {
     }
 
     @Test
+    void restoreSettlesOnNoOlderVersionOrEpochWhileACurrentMirrorIsDown() throws Exception {
+        joinMirror("current", ADMIN);
+        runCommand("backup --output @backup" + ADMIN);
+        mirrors.get("first").close(Duration.ZERO);
+        runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+        awaitMirror("current", writeEdit("takedown", DELETE, ADMIN));
+        origin.stopNodes();
+        mirrors.get("current").close(Duration.ZERO);
+        startMirror("first", Duration.ZERO);
+        awaitMirror("first", 1);
+
+        for (String options : List.of("", " --min-version 1", " --accept-data-loss")) {
+            assertThat(executeCommand(RESTORE + options).errors())
+                    .contains("found key epoch 1", "1 mirror(s) offer no version", "--min-key-epoch");
+        }
+        assertThat(executeCommand(RESTORE + " --min-version 1 --min-key-epoch 2")
+                        .errors())
+                .contains("is 1, but --min-key-epoch is 2");
+        startMirror("current", Duration.ZERO);
+        runCommand(RESTORE);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void idsThatWereRemovedAfterTheBackupAreNotReused() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        String putAfterBackup = PUT.replace("10", "11");
+        String putOfRemovedCompany = PUT.replace("shop", "other");
+        writeEdit("puts", putAfterBackup + "," + putOfRemovedCompany, ADMIN);
+        writeEdit("takedowns", DELETE + "," + DELETE.replace("10", "11"), ADMIN);
+        runCommand("review takedown-company other.example" + ADMIN);
+        awaitMirror("first", parseVersion(runCommand("review add other.example --value fair" + ADMIN)));
+        origin.stopNodes();
+        runCommand(RESTORE);
+        origin = startOrigin("restored");
+
+        for (String put : List.of(PUT, putAfterBackup, putOfRemovedCompany)) {
+            Files.writeString(directory.resolve("reuse.jsonl"), "{\"operations\": [" + put + "]}");
+            assertThat(executeCommand("write @reuse.jsonl" + RESTORED_ADMIN).errors())
+                    .as(put)
+                    .contains("--allow-reused-id");
+        }
+    }
+
+    @Test
     void idFromBetweenTheBackupAndTheLossKeepsItsOutcome() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         long putVersion = writeEdit("put", PUT, ADMIN);
