@@ -65,7 +65,10 @@ failed write to the origin-private file system with 8 MB stored does, and 0.4.0 
 |---|---|
 | Remove `NEL` and `Report-To` with `declarativeNetRequest`, and block the collector | Measured: `fetch` no longer sees the headers, but the report is still sent. The network stack reads them first |
 | Clear the policy with `browsingData` | Not built. As far as we know it goes only together with the domain's cookies |
-| **Read the header, and leave that mirror alone until the policy expires** | One first contact is reported, and none after it, also after a restart |
+| **Read the header, and leave that mirror alone until the policy expires** | One first contact is reported, and none after it, also after a restart. But a redirect hides the header from `fetch`, and its policy is obeyed |
+| Observe the headers with `webRequest` | Measured in Chromium 156: it sees those of a redirect. It needs another permission, and only detects the tag |
+| Fetch from a sandboxed frame | Measured: the policy applies to later frames too |
+| **Fetch from a credentialless frame of the offscreen document** | Measured: the policy is obeyed, but ends with the document. Each request takes two more messages between contexts |
 
 A permanent exclusion would be simpler, but a proxy's block page with such a header would then cost every mirror for ever.
 

@@ -9,7 +9,10 @@ import { createManifest, ICON_PATHS, type TargetBrowser } from './manifest.js';
 const EXTENSION_DIRECTORY = join(import.meta.dirname, '..');
 /** A fixed modification time makes the zip files reproducible. */
 const ZIP_ENTRY_TIME = new Date(2000, 0, 1);
-const PAGE_NAMES = { chromium: ['popup', 'consent', 'clock'], firefox: ['popup', 'consent'] };
+const PAGE_NAMES = {
+  chromium: ['popup', 'consent', 'clock', 'network'],
+  firefox: ['popup', 'consent'],
+};
 
 export interface BuildOptions {
   readonly configJson: unknown;

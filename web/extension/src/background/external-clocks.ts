@@ -4,6 +4,8 @@ import { CLOCK_REQUEST } from '../external-clock.js';
 const READ_TIMEOUT_MS = 50;
 const MAX_TAB_COUNT = 8;
 
+let pendingCreation: Promise<void> | undefined;
+
 /**
  * Reads the clocks that let a restarted worker keep its time proof: an offscreen document's in
  * Chromium, and those of the oldest tabs in Firefox, which has no offscreen documents.
@@ -18,13 +20,18 @@ export async function readExternalClocks(): Promise<ExternalClockReading[]> {
 }
 
 /** Resolves once a clock can be read. The document lasts until the browser exits. */
-export async function openClockDocument(): Promise<void> {
+export function openClockDocument(): Promise<void> {
+  pendingCreation ??= createMissingDocument().finally(() => (pendingCreation = undefined));
+  return pendingCreation;
+}
+
+async function createMissingDocument(): Promise<void> {
   if (TARGET_BROWSER !== 'chromium' || (await chrome.offscreen.hasDocument())) return;
   await chrome.offscreen.createDocument({
     url: 'clock.html',
     // The API requires a reason, and its list has none for a clock.
     reasons: [chrome.offscreen.Reason.WORKERS],
-    justification: 'Provides a monotonic clock across restarts of the service worker.',
+    justification: 'Provides a monotonic clock, and a frame whose requests store no identifier.',
   });
 }
 

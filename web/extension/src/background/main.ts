@@ -8,6 +8,7 @@ import {
   LookupError,
   StorageError,
 } from '@finchpost/client';
+import { createFrameFetch } from '../frame-fetch.js';
 import type {
   Diagnostics,
   PageCursor,
@@ -29,7 +30,9 @@ import { lookupSite } from './site-lookup.js';
  * and sends nothing at all if the user has revoked that access.
  */
 const fetchWithoutOrigin: FetchFunction = (url, init) =>
-  fetch(url, { ...init, mode: TARGET_BROWSER === 'firefox' ? 'same-origin' : 'cors' });
+  fetch(url, { ...init, mode: 'same-origin' });
+const browserFetch =
+  TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(openClockDocument);
 
 const answerCache = new AnswerCache();
 const log = new DiagnosticsLog();
@@ -50,7 +53,7 @@ function openClient(): Promise<FinchpostClient> {
     sessionStore,
     readExternalClocks,
     minTimeSource: 'stored_proof',
-    fetch: createPrivateFetch({ fetch: fetchWithoutOrigin, store, hasConsent, originUrls }),
+    fetch: createPrivateFetch({ fetch: browserFetch, store, hasConsent, originUrls }),
     onAttemptFailure: (failure) => {
       if (failure.reason === 'clock') lastClockFailureMs = performance.now();
       log.recordFailure(failure);

@@ -16,9 +16,10 @@ export class MirrorProxy {
   /** How lookups are treated. A byte array is sent as the answer, whatever the request. */
   lookupMode: 'forward' | 'refuse' | 'hold' | Uint8Array = 'forward';
   refusesTime = false;
+  redirectsAll = false;
   readonly #heldLookups: (() => void)[] = [];
 
-  /** Added to every forwarded response. */
+  /** Added to every forwarded response and redirect. */
   extraHeaders: Record<string, string> = {};
 
   constructor(
@@ -32,7 +33,8 @@ export class MirrorProxy {
       response.setHeader('Access-Control-Allow-Origin', '*');
       const isRefused = this.refusesTime && isTimeRequest(request);
       const mode = isLookup(request) ? this.lookupMode : isRefused ? 'refuse' : 'forward';
-      if (mode === 'forward') this.#forwardRequest(request, response);
+      if (this.redirectsAll) response.writeHead(302, { ...this.extraHeaders, location: '/' }).end();
+      else if (mode === 'forward') this.#forwardRequest(request, response);
       else if (mode === 'hold')
         this.#heldLookups.push(() => this.#forwardRequest(request, response));
       else if (mode === 'refuse') response.writeHead(503).end();
