@@ -445,6 +445,15 @@ paths:
               schema: {type: object, required: [purged_version], properties: {purged_version: {type: integer, format: int64}}}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/audit-notice:
+    post:
+      operationId: noteAudit
+      tags: [mirror]
+      summary: Says that one answered lookup was an audit. Unauthenticated; it only lowers the status's client_request_count
+      responses:
+        '204': {description: Counted}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/shards:
     get:
       operationId: getReadyShards
@@ -960,7 +969,7 @@ components:
       type: object
       required: [client_request_count, shed_request_count, sent_bytes, received_bytes, monthly_bytes, monthly_cap_exhausted]
       properties:
-        client_request_count: {type: integer, format: int64}
+        client_request_count: {type: integer, format: int64, description: Answered lookups without audits}
         shed_request_count: {type: integer, format: int64}
         sent_bytes: {type: integer, format: int64}
         received_bytes: {type: integer, format: int64}

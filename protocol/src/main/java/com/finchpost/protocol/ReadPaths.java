@@ -8,6 +8,7 @@ public final class ReadPaths {
     public static final String TRUST = "/v1/trust";
     public static final String TIME = "/v1/time";
     public static final String MANIFEST = "/v1/manifest";
+    public static final String AUDIT_NOTICE = "/v1/audit-notice";
 
     private ReadPaths() {}
 }

@@ -1,5 +1,4 @@
 package com.finchpost.cli.client;
-import com.finchpost.protocol.codec.Bytes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -15,6 +14,7 @@ import com.finchpost.files.LineErrors;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;

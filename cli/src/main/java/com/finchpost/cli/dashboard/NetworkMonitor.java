@@ -9,17 +9,20 @@ import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.TrustHistory;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,7 +58,6 @@ final class NetworkMonitor implements AutoCloseable {
     // Each of these is confined to one polling thread.
     private final Queue<Double> egressSamples = EvictingQueue.create(EGRESS_SAMPLE_COUNT);
     private final TrafficSampler originSampler = new TrafficSampler();
-    private final TrafficSampler originLookupSampler = new TrafficSampler();
     private final TrafficSampler mirrorSampler = new TrafficSampler();
 
     private volatile @Nullable KnownDirectory directory;
@@ -64,6 +66,7 @@ final class NetworkMonitor implements AutoCloseable {
     private volatile @Nullable List<NetworkSnapshot.Mirror> mirrors;
     private volatile NetworkSnapshot.@Nullable Lookups lookups;
     private volatile List<NetworkSnapshot.Origin> origins = List.of();
+    private volatile Collection<Traffic> originTraffic = List.of();
     private volatile List<Double> egressHistory = List.of();
 
     private interface PollTask {
@@ -160,6 +163,7 @@ final class NetworkMonitor implements AutoCloseable {
                 .<Callable<NetworkSnapshot.Origin>>map(url -> () -> probeOrigin(url, trafficByUrl.get(url)))
                 .toList();
         origins = executor.invokeAll(probes).stream().map(Future::resultNow).toList();
+        originTraffic = trafficByUrl.values();
         egressSamples.add(
                 trafficByUrl.values().stream().mapToDouble(Traffic::egressMbps).sum());
         egressHistory = List.copyOf(egressSamples);
@@ -193,10 +197,8 @@ final class NetworkMonitor implements AutoCloseable {
                 .map(mirror -> mirror.entry().url())
                 .filter(mirrorRoots::containsKey)
                 .toList();
-        Map<String, Traffic> originTraffic =
-                originLookupSampler.sampleTraffic(originTransport, listReachableOriginUrls());
         Map<String, Traffic> trafficByUrl = mirrorSampler.sampleTraffic(transport, reportingUrls);
-        lookups = TrafficSampler.summarizeLookups(originTraffic.values(), trafficByUrl.values());
+        lookups = TrafficSampler.summarizeLookups(originTraffic, trafficByUrl.values());
         mirrors = records.stream()
                 .map(mirror -> {
                     VersionHeader header = mirrorRoots.get(mirror.entry().url());
@@ -215,26 +217,37 @@ final class NetworkMonitor implements AutoCloseable {
 
     private Map<String, VersionHeader> fetchRoots(HttpTransport transport, List<String> urls)
             throws InterruptedException {
+        Map<String, SignedRoot> roots = new FanOutClient(transport, urls)
+                .fetchFromAll(ReadPaths.ROOT, response -> SignedRoot.decode(response.body()));
         KnownDirectory known = directory;
-        FanOutClient nodes = new FanOutClient(transport, urls);
-        Map<String, VersionHeader> headers;
-        if (known == null) {
-            // Without a directory, only the origin nodes of admin.json are known, and they are trusted.
-            headers = nodes.fetchFromAll(
-                    ReadPaths.ROOT,
-                    response -> SignedRoot.decode(response.body()).header());
-        } else {
-            List<TrustRoot> trustRoots = known.overview().decodeTrustRoots();
-            headers = nodes.fetchServedVersions(trustRoots);
-            // Asked afterwards, so that a key rotation during the poll is seen too.
-            List<TrustRoot> extended =
-                    new FanOutClient(originTransport, listReachableOriginUrls()).extendTrustChain(trustRoots);
-            if (extended.size() > trustRoots.size()) {
-                headers = nodes.fetchServedVersions(extended);
-            }
+        // Without a directory, only the origin nodes of admin.json are known, and they are trusted.
+        if (known != null) {
+            TrustHistory history =
+                    new TrustHistory(extendTrustRoots(known.overview().decodeTrustRoots(), roots.values()));
+            roots.values().removeIf(root -> !isAuthentic(history, root));
         }
+        Map<String, VersionHeader> headers = Maps.transformValues(roots, SignedRoot::header);
         headers.values().forEach(this::recordHeader);
         return headers;
+    }
+
+    /** Asks the origin for later trust roots only if one of {@code roots} claims a key epoch after {@code known}. */
+    private List<TrustRoot> extendTrustRoots(List<TrustRoot> known, Collection<SignedRoot> roots)
+            throws InterruptedException {
+        return roots.stream()
+                        .anyMatch(root ->
+                                root.header().keyEpoch() > known.getLast().getKeyEpoch())
+                ? new FanOutClient(originTransport, listReachableOriginUrls()).extendTrustChain(known)
+                : known;
+    }
+
+    private static boolean isAuthentic(TrustHistory history, SignedRoot root) {
+        try {
+            history.selectRoot(root.header().keyEpoch()).verifyRoot(root);
+            return true;
+        } catch (VerificationException _) {
+            return false;
+        }
     }
 
     /** Compares key epochs first, because a stolen key may have signed a huge version before a recovery. */

@@ -45,6 +45,12 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
     private boolean allowReusedId;
 
     @Option(
+            names = "--record-takedowns",
+            description =
+                    "DUMP is an old one: change no record, but mark its reviews that the network lacks as taken down.")
+    private boolean recordTakedowns;
+
+    @Option(
             names = "--temporary-directory",
             paramLabel = "DIR",
             description = "Where to sort the dump, which takes about half its size. Default: the system's.")
@@ -72,8 +78,12 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 RecordClient.RecordStream export = client.openExport();
                 var differences = new RecordComparison(dump.iterateRecords(), export.records(), unrecordedNames::add);
                 compareRecords(client, differences);
-                printNotice("against version %d, the dump adds %d records, changes %d and deletes %d"
-                        .formatted(export.version(), addedCount, changedCount, deletedCount));
+                printNotice(
+                        recordTakedowns
+                                ? "version %d lacks %d reviews whose takedown is not recorded"
+                                        .formatted(export.version(), addedCount)
+                                : "against version %d, the dump adds %d records, changes %d and deletes %d"
+                                        .formatted(export.version(), addedCount, changedCount, deletedCount));
             }
         }
         if (skippedCount > 0) {
@@ -93,7 +103,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
             throws IOException, InterruptedException {
         while (comparison.hasNext()) {
             RecordComparison.Difference difference = comparison.compareNext();
-            if (difference != null) {
+            if (difference != null && (!recordTakedowns || difference.isMissingReview())) {
                 int scale = !batch.isEmpty() && batch.getLast().company().equals(difference.company()) ? 2 : 1;
                 if (batch.size() >= scale * BATCH_DIFFERENCE_COUNT || batchBytes >= (long) scale * BATCH_BYTES) {
                     printBatch(client);
@@ -118,8 +128,10 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 .toList();
         if (!allowReusedId && !addedKeys.isEmpty()) {
             Set<RecordApi.CompanyKey> removedKeys = new LinkedHashSet<>(client.selectRemovedKeys(addedKeys));
-            removedKeys.forEach(key -> printNotice("'" + key.key() + "' of " + key.company() + " was taken down"));
-            skippedCount += removedKeys.size();
+            if (!recordTakedowns) {
+                removedKeys.forEach(key -> printNotice("'" + key.key() + "' of " + key.company() + " was taken down"));
+                skippedCount += removedKeys.size();
+            }
             batch.removeIf(difference -> removedKeys.contains(difference.toCompanyKey()));
         }
         batch.forEach(this::countDifference);
@@ -132,7 +144,9 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
             Transaction transaction = new Transaction(
                     null,
                     preconditions.isEmpty() ? null : preconditions,
-                    Lists.transform(differences, RecordComparison.Difference::toOperation));
+                    Lists.transform(
+                            differences,
+                            difference -> recordTakedowns ? difference.toDelete() : difference.toOperation()));
             getOutput().append(Json.encodeLine(transaction)).append('\n');
         }
         checkOutput();

@@ -6,6 +6,7 @@ import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
@@ -34,9 +35,15 @@ final class RecordComparison {
             @Nullable String storedValue,
             @Nullable String dumpValue) {
         Operation toOperation() {
-            return dumpValue == null
-                    ? Operation.ofDelete(company.toString(), key)
-                    : Operation.ofPut(company.toString(), key, dumpValue);
+            return dumpValue == null ? toDelete() : Operation.ofPut(company.toString(), key, dumpValue);
+        }
+
+        Operation toDelete() {
+            return Operation.ofDelete(company.toString(), key);
+        }
+
+        boolean isMissingReview() {
+            return storedValue == null && key.startsWith(CompanyKeys.REVIEW_PREFIX);
         }
 
         /** A put must not undo an edit that was made after the export. {@code write} guards a delete by itself. */

@@ -69,7 +69,7 @@ public final class StatusFormatter {
         rows.put("Subscribers", Integer.toString(status.sync().subscriberCount()));
         rows.put(
                 "Traffic",
-                "%s requests from clients, audits and dashboards; %s sent and %s received in %s s"
+                "%s lookups answered for clients; %s sent and %s received in %s s"
                         .formatted(
                                 traffic.clientRequestCount(),
                                 formatBytes(traffic.sentBytes()),

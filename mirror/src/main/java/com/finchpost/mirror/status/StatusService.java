@@ -9,10 +9,12 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.mirror.sync.Synchronizer;
+import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.note.VerifierKey;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
+import com.finchpost.replica.lookup.LookupMetrics;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.Metrics;
@@ -25,6 +27,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
 /** Builds a mirror's status, and serves it as JSON, as a page, as metrics and as readiness. Thread-safe. */
@@ -38,6 +41,7 @@ public final class StatusService {
     private final ShardOwnership ownership;
     private final Enroller enroller;
     private final NodeRuntime runtime;
+    private final LongAdder auditCount = new LongAdder();
     private final long startNanos = System.nanoTime();
 
     /** Cached, because anyone can request the status. */
@@ -74,6 +78,10 @@ public final class StatusService {
                                 runtime.getExecutor(), _ -> Response.ofJson(200, Json.encode(buildStatus()))));
         server.getRouter()
                 .get("/", TrafficClass.OPERATIONS, Handler.ofBlocking(runtime.getExecutor(), _ -> buildPage()));
+        server.getRouter().post(ReadPaths.AUDIT_NOTICE, TrafficClass.OPERATIONS, 0, Handler.ofImmediate(_ -> {
+            auditCount.increment();
+            return Response.ofNoContent();
+        }));
         server.setReadinessCheck(() -> isFresh() ? Optional.empty() : Optional.of("the mirror has no fresh root"));
         Metrics metrics = server.getMetrics();
         metrics.registerGauge(
@@ -146,19 +154,13 @@ public final class StatusService {
     private MirrorStatus.Traffic describeTraffic() {
         MonthlyTraffic monthly = server.getMonthlyTraffic();
         return new MirrorStatus.Traffic(
-                readClientCounter("finchpost_http_requests_total"),
+                Math.max(0, (long) server.getMetrics().getTotal(LookupMetrics.COUNT_METRIC) - auditCount.sum()),
                 (long) server.getMetrics().getTotal("finchpost_http_shed_requests_total"),
                 server.getTrafficMeter().getSentBytes(),
                 server.getTrafficMeter().getReceivedBytes(),
                 monthly.getUsedBytes(),
                 monthly.getCapBytes().isPresent() ? monthly.getCapBytes().getAsLong() : null,
                 monthly.isExhausted());
-    }
-
-    private long readClientCounter(String name) {
-        return server.getMetrics()
-                .registerCounter(name, "", "class", TrafficClass.CLIENT.getLabel())
-                .sum();
     }
 
     private Response buildPage() {

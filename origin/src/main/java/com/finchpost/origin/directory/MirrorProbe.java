@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 /** One audit: the lookup that a new client would send, verified as a client would verify it. */
 final class MirrorProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(1);
 
     /** An honest mirror is seconds behind. Beyond this it is of little use, although clients still accept its root. */
     private static final Duration MAX_LAG = Duration.ofSeconds(60);
@@ -46,6 +47,9 @@ final class MirrorProbe {
         try (HttpTransport transport = transports.get()) {
             response = transport.fetchResponse(
                     HttpRequest.get(url).withTimeout(TIMEOUT).withMaxResponseBytes(query.getMaxAnswerBytes()));
+            if (response.status() == 200) {
+                sendNotice(transport, mirror);
+            }
         } catch (TransportException e) {
             return createResult(mirror, DirectoryEntry.Status.OFFLINE, "unreachable: " + e.getMessage());
         }
@@ -59,6 +63,17 @@ final class MirrorProbe {
         return response.status() == 200
                 ? checkAnswer(mirror, response.body(), query, control, nowMillis)
                 : createResult(mirror, DirectoryEntry.Status.OFFLINE, "lookup ended with status " + response.status());
+    }
+
+    /** Lets the mirror subtract the lookup from its clients'. Sent afterwards, so that the mirror cannot prefer audits. */
+    private static void sendNotice(HttpTransport transport, DirectoryEntry mirror) throws InterruptedException {
+        try {
+            transport.fetchResponse(HttpRequest.post(mirror.url() + ReadPaths.AUDIT_NOTICE, new byte[0])
+                    .withTimeout(NOTICE_TIMEOUT)
+                    .withMaxResponseBytes(0));
+        } catch (TransportException _) {
+            // The notice has no effect on the audit's result.
+        }
     }
 
     private AuditResult checkAnswer(

@@ -224,6 +224,20 @@ class ModeratorIntentTest {
     }
 
     @Test
+    void takedownsThatLeftNoRecordAreSuppliedFromAnOldDump() throws IOException {
+        writeEdits(
+                Operation.ofPut("old.test", "review/1", "corrected"), Operation.ofPut("old.test", "review/3", "later"));
+        Path dump = origin.writeFile(
+                formatRecord("old.test", "review/1", "first") + formatRecord("old.test", "review/2", "defamatory"));
+
+        origin.runSuccessfully("write", origin.writeFile(origin.runSuccessfully("diff", "--record-takedowns", dump)));
+
+        assertFails(origin.runCommand("review", "add", "old.test", "--id=2", "--value=Fine."), "was taken down");
+        assertThat(origin.runSuccessfully("diff", "--record-takedowns", dump)).isEmpty();
+        assertThat(origin.lookupCompany("old.test").findValuesAsString("value")).containsExactly("corrected", "later");
+    }
+
+    @Test
     void sellerUrlChangesItsMarketplaceOnlyWithAFlag() throws IOException {
         String seller = "https://lone-market.test/sellers/a";
         writeEdits(Operation.ofPut("https://www.lone-market.test/", "score", "4.8"));

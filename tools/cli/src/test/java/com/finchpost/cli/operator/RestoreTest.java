@@ -16,6 +16,7 @@ import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.setup.KeyFiles;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
@@ -27,6 +28,7 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
+import com.finchpost.server.MetricSamples;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
@@ -267,6 +269,24 @@ class RestoreTest {
         assertThat(mirrors.get("new").getReplica().getTrustChain().roots())
                 .extracting(root -> root.getKeyEpoch())
                 .containsExactly(1L, 2L);
+    }
+
+    @Test
+    void auditsAndPollsAreNotCountedAsClientRequests() throws Exception {
+        await().atMost(TIMEOUT)
+                .until(() -> MetricSamples.parse(fetchFromMirror("first", "/metrics"))
+                                .sumSeries("finchpost_lookups_total")
+                        >= 2);
+        fetchFromMirror("first", ReadPaths.ROOT);
+        fetchFromMirror(
+                "first",
+                ReadPaths.LOOKUP + "?q="
+                        + BinaryParameters.encode(
+                                CompanyKeys.createPageQuery(RecordKey.hashPartition("shop.example"), 1)
+                                        .encode()));
+
+        await().atMost(TIMEOUT)
+                .until(() -> fetchFromMirror("first", "/v1/status").matches("(?s).*\"client_request_count\" ?: ?1,.*"));
     }
 
     @Test
