@@ -58,6 +58,8 @@ async function findDocument(): Promise<DocumentClient | undefined> {
 export function relayFrameRequests(): void {
   const frame = Object.assign(document.createElement('iframe'), {
     credentialless: true,
+    // Unlike a worker, a document sends these client hints by default.
+    allow: "ch-ua 'none'; ch-ua-mobile 'none'; ch-ua-platform 'none'",
     src: 'network.html',
   });
   const loaded = new Promise((resolve) => (frame.onload = resolve));

@@ -49,26 +49,32 @@ public record InputRules(
     /** Throws {@link IllegalArgumentException} for a URL with a path, which may be a seller's page on a marketplace. */
     public CompanyId parseCompany(String input) {
         CompanyId company = CompanyId.parse(input);
-        checkArgument(
-                allowMergedCompanies
-                        || input.equals(company.name())
-                        || CompanyHost.extractPath(input).isEmpty(),
-                "company '%s' has a path, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)",
-                Ascii.truncate(input, MAX_QUOTED_LENGTH, "..."),
-                company);
-        return company;
+        if (allowMergedCompanies
+                || input.equals(company.name())
+                || CompanyHost.extractPath(input).isEmpty()) {
+            return company;
+        }
+        // A mistyped scheme, as in "https:/shop.example", parses as a host with a path.
+        checkDot(company);
+        throw new IllegalArgumentException(
+                "company '%s' has a path, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)"
+                        .formatted(Ascii.truncate(input, MAX_QUOTED_LENGTH, "..."), company));
     }
 
     /** Throws {@link IllegalArgumentException} if a record must not be stored under {@code company} and {@code key}. */
     public void checkPut(CompanyId company, String key) {
-        checkArgument(
-                allowDotlessCompany || company.name() == null || company.name().contains("."),
-                "company '%s' has no dot; expected a host name or a complete URL (--allow-dotless-company accepts it)",
-                company);
+        checkDot(company);
         checkArgument(
                 allowAnyKey || isStandardKey(key),
                 "key '%s' is neither 'score' nor 'review/ID' with no space around ID (--allow-any-key accepts it)",
                 key);
+    }
+
+    private void checkDot(CompanyId company) {
+        checkArgument(
+                allowDotlessCompany || company.name() == null || company.name().contains("."),
+                "company '%s' has no dot; expected a host name or a complete URL (--allow-dotless-company accepts it)",
+                company);
     }
 
     /** Returns the checks that compare the records of one company. */
