@@ -49,7 +49,7 @@ class EmulatedNetworkTest {
         private static void checkLinks(ServerSocket server) throws IOException {
             assertThat(measureTransferMillis(server, NEAR_HOST, 1)).isGreaterThanOrEqualTo(2 * 30);
             assertThat(measureTransferMillis(server, FAR_HOST, 1)).isGreaterThanOrEqualTo(2 * 150);
-            assertThat(measureTransferMillis(server, FAR_HOST, 16_000))
+            assertThat(measureTransferMillis(server, FAR_HOST, 50_000))
                     .as("more than the initial congestion window")
                     .isGreaterThanOrEqualTo(3 * 150);
             for (LinkConditions conditions : List.of(
