@@ -1,0 +1,60 @@
+# Where the extension's lookup spends its time
+
+## Problem
+
+A warm lookup took 98 ms against a target of 50, and its p99 at 1% loss was 299 ms against 140. The roofline is one round trip of 30 ms.
+The [TCP settings](http3.md#tcp-settings) removed one round trip; `bench browser` then gave 53 and 220 ms (one run).
+
+```sh
+cd web  # STOP_WORKER=1 stops the worker before each sample; OPEN_PAGE=1 opens a shop page.
+../finchpost emulate-network --default-region 1 -- npx tsx ../experiments/extension-lookup/trace-phases.mts CHECKOUT...
+```
+
+The script wraps the browser's APIs with timers, and lets variants take turns on one cluster. Medians of 40 to 150 samples repeat
+within about 0.5 ms. Earlier comparisons of whole page loads on a busy machine could not resolve a gain of 5 ms.
+
+## First pass: the worker
+
+| ms | Warm | Worker stopped |
+|---|---|---|
+| The page's message reaches the worker | 1.8 | 23.6 |
+| Loading state, and starting the search | 0.9 | 13.1 |
+| `fetch`: the round trip, the network service and the mirror | 38.0 | 37.6 |
+| Body and signature | 0.8 | 2.2 |
+| Decompression and proof | 1.1 | 9.9 |
+| Lock, and the durable write of the floor | 4.3 | 5.2 |
+| Reply | 1.8 | 1.8 |
+| Total | 48.7 | 93.4 |
+
+| Change | Own gain | Kept |
+|---|---|---|
+| Decode a sample zstd frame when the client opens; V8 compiles WebAssembly lazily | First proof 8.6 to 6.2 ms | Yes |
+| Also hash 64 KB | 6.2 to 3.1 ms. Without the frame it had shown no clear gain | Yes |
+| Commit the IndexedDB transaction explicitly (`early-commit.patch`) | 0.5 ms, within the noise | No |
+| With requests sent from a credentialless frame, which added 3.9 ms: messages instead of a transferred stream (`chunk-messages.patch`) | 1.3 and 0.6 ms in two runs, for flow control of our own | No |
+
+## Second pass: the page
+
+On a page without a blocking script, the badge came 80 ms after parsing: settings 12, building the badge and messaging 8, `fetch` 37,
+verification 10, commit 6, reply and rendering 7. The warm-up makes that 74. The worker's start is hidden behind the navigation.
+
+Reading the settings when the content script starts (`early-settings.patch`) gained nothing, and neither did letting the worker read them
+(`extension-start/prefetch.patch`). The read took about 10 ms wherever it began, so the page's own thread is not the delay, as we had guessed.
+
+## Lost requests
+
+At 1% loss, one request in a hundred is lost, so that case is the p99. A browser's kernel waits over 200 ms unless a later packet reveals
+the gap. The tail probe is that packet, and its time sets the result. One run per cell, each column's runs at the same time:
+
+| Tail probe, ms | Chromium, 1,200 lookups: p99; maximum | Java client: p99; warm p99 |
+|---|---|---|
+| None | | 178; 153 |
+| After twice the median response time plus 15 ms | 192; 330 | 227; 214 |
+| After the least response time plus 15 ms | **142; 187** | **159; 110** |
+
+The Java column is `bench network --regions 1 --mirrors 20 --mirror-coverage 0.25 --origins 1 --records 20000 --rate 500 --edit-rate 20
+--warmup 15 --duration 15 --seed 2`. In an earlier round with a warm-up of 6 s, the generator stalled in the first two rows, and the third gave 166; 109.
+
+**The late probe was worse than none** for the Java client, whose kernel retransmits after about 90 ms. Probably the probe restarts that timer
+just before it expires; we did not trace the packets. The early probe costs one small request for each forwarded lookup.
+We first blamed delayed acknowledgements, but limiting them to 8 ms (`experiments/http3/short-ack-delay.patch`) left the warm p99 at 214 ms, against 211.
