@@ -19,7 +19,6 @@ import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
-import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.tls.CertificateAuthority;
@@ -44,7 +43,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a cluster's directory: the network with its mirrors already enrolled, and each node's configuration. */
 public final class ClusterCreator {
-    private static final int SHARD_COUNT = TreeLayout.DEFAULT_SHARD_COUNT;
     private static final int SEED_PEER_COUNT = 24;
     private static final double DEFAULT_WEIGHT = 40;
     private static final long SHARED_PROCESS_CACHE_BYTES = 1L << 20;
@@ -123,7 +121,7 @@ public final class ClusterCreator {
                 listDirectoryEntries(),
                 spec.expectedRecordCount,
                 spec.bucketBits,
-                SHARD_COUNT,
+                spec.shardCount,
                 null,
                 null,
                 authority == null ? null : authority.getCertificatePem(),
@@ -134,7 +132,7 @@ public final class ClusterCreator {
 
     private List<DirectoryEntry> listDirectoryEntries() {
         Map<String, List<Integer>> shardsById = ShardPlanner.planShards(
-                SHARD_COUNT,
+                spec.shardCount,
                 mirrors.stream()
                         .map(mirror -> new ShardPlanner.Holder(
                                 mirror.id(),
@@ -156,7 +154,7 @@ public final class ClusterCreator {
                     DirectoryEntry.Status.ONLINE,
                     key,
                     mirror.id(),
-                    SHARD_COUNT,
+                    spec.shardCount,
                     requireNonNull(shardsById.get(mirror.id()))));
         }
         return entries;
@@ -164,8 +162,8 @@ public final class ClusterCreator {
 
     private int computeShardCapacity(ClusterNode mirror) {
         return spec.honestMirrorsAreFull && mirror.behavior() == Behavior.HONEST
-                ? SHARD_COUNT
-                : (int) Math.ceil(spec.mirrorCoverage * SHARD_COUNT);
+                ? spec.shardCount
+                : (int) Math.ceil(spec.mirrorCoverage * spec.shardCount);
     }
 
     private void writeMirrorFiles(ClusterNode mirror, SigningKey key, ClientConfig client, TrustRoot trustRoot) {

@@ -8,6 +8,7 @@ import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.network.RoundTrips;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.protocol.tree.TreeLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class ClusterSpec {
     boolean http3;
     boolean referenceFaults;
     boolean emulatedNetwork;
+    int shardCount = TreeLayout.DEFAULT_SHARD_COUNT;
     long seed = 1;
     long expectedRecordCount;
     Map<Behavior, Integer> faultyCounts = Map.of();
@@ -154,6 +156,11 @@ public final class ClusterSpec {
     /** Sizes the tree for more records than the cluster imports. */
     public ClusterSpec expectedRecordCount(long count) {
         expectedRecordCount = count;
+        return this;
+    }
+
+    public ClusterSpec shards(int count) {
+        shardCount = count;
         return this;
     }
 

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
             BrowserBenchCommand.class,
             MirrorBenchCommand.class,
             RegionLossBenchCommand.class,
+            GrowthBenchCommand.class,
             HonestMirrorBenchCommand.class,
             OverloadBenchCommand.class,
             PolicyBenchCommand.class,
