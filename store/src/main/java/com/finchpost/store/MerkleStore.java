@@ -149,7 +149,16 @@ public final class MerkleStore implements AutoCloseable {
 
     /** Estimates the disk bytes of the data buckets {@code [fromBucket, toBucket)}. */
     public long estimateDiskBytes(int fromBucket, int toBucket) {
-        return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket)
+        return estimateBytes(fromBucket, toBucket, /* includeMemtables= */ true);
+    }
+
+    /** Like {@link #estimateDiskBytes}, but omits the memtables, which hold every overwritten page uncompressed. */
+    public long estimateFlushedBytes(int fromBucket, int toBucket) {
+        return estimateBytes(fromBucket, toBucket, /* includeMemtables= */ false);
+    }
+
+    private long estimateBytes(int fromBucket, int toBucket, boolean includeMemtables) {
+        return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket, includeMemtables)
                 + ((state.engine().getBlobBytes() * (toBucket - fromBucket)) >> options.bucketBits());
     }
 

@@ -146,12 +146,13 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
         return Bytes.wrap(value);
     }
 
-    long estimateDiskBytes(int fromBucket, int toBucket) {
+    long estimateDiskBytes(int fromBucket, int toBucket, boolean includeMemtables) {
         return Arrays.stream(KeySpace.values())
                 .mapToLong(keySpace -> engine.estimateBytes(
                         keySpace.getColumn(),
                         encodeBucketKey(keySpace, fromBucket),
-                        encodeBucketKey(keySpace, toBucket)))
+                        encodeBucketKey(keySpace, toBucket),
+                        includeMemtables))
                 .sum();
     }
 }

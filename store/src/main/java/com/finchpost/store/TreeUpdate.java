@@ -136,7 +136,8 @@ final class TreeUpdate {
 
     long estimateClearedBytes() {
         return clearedRanges.stream()
-                .mapToLong(range -> base.estimateDiskBytes(range.fromBucket(), range.toBucket()))
+                .mapToLong(range ->
+                        base.estimateDiskBytes(range.fromBucket(), range.toBucket(), /* includeMemtables= */ true))
                 .sum();
     }
 

@@ -110,7 +110,7 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout) implemen
     public long estimateLargestShardBytes(TreeLayout layout) {
         return IntStream.range(0, layout.shardCount())
                 .mapToLong(shard ->
-                        records.estimateDiskBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)))
+                        records.estimateFlushedBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)))
                 .max()
                 .orElseThrow();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.Sharding;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.DirectoryEntry.Status;
 import com.google.common.collect.Maps;
@@ -36,6 +37,24 @@ class ShardBudgetTest {
         assertThat(budget.planChanges(state, Duration.ofMinutes(29).toMillis())).isEmpty();
         assertThat(budget.planChanges(state, Duration.ofMinutes(31).toMillis()))
                 .isEqualTo(Map.of("b-enrolled", List.of(1)));
+    }
+
+    @Test
+    void splitAssignsNoFurtherShardAlthoughOneWouldFit() {
+        ControlState state = createState(createMirror("mirror", Status.ONLINE, true, List.of(3)))
+                .withSharding(new Sharding(32, null));
+        ShardBudget budget = new ShardBudget(32, 160);
+
+        assertThat(budget.computeCapacity(QUOTA_BYTES, 2)).isEqualTo(3);
+        assertThat(budget.planChanges(state, 0)).isEmpty();
+    }
+
+    @Test
+    void outgrownMirrorsLoseTheirLastShardOneAtATime() {
+        ControlState state = createState(
+                createMirror("a", Status.ONLINE, true, List.of(0)), createMirror("b", Status.ONLINE, true, List.of(1)));
+
+        assertThat(new ShardBudget(16, 800).planChanges(state, 0)).isEqualTo(Map.of("a", List.of()));
     }
 
     private static MirrorRecord createMirror(String id, Status status, boolean enrolled, List<Integer> shards) {

@@ -13,6 +13,7 @@ import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.control.RegisterMirror;
+import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
@@ -102,6 +103,35 @@ class OriginStateMachineTest {
                     .isEqualTo(Lists.transform(expected, SealedVersion::manifest));
             assertThat(Lists.transform(actual, SealedVersion::root))
                     .isEqualTo(Lists.transform(expected, SealedVersion::root));
+        }
+    }
+
+    @Test
+    void splitWithinAVersionKeepsItsMutationsAndReplaysFromAnyRestartPoint() throws IOException {
+        List<LogEntry> log = new ArrayList<>(createLog());
+        // The later enrolment and assignment were planned for 16 shards.
+        log.addAll(
+                1,
+                List.of(
+                        new LogEntry.Control(null, new SplitCommand.RequestSplit(32, START_MILLIS)),
+                        new LogEntry.Control(null, new SplitCommand.ExecuteSplit(32))));
+
+        List<SealedVersion> versions = applyLog("reference", log, 6);
+
+        List<EncodedDelta> deltas = versions.getFirst().deltas();
+        assertThat(deltas)
+                .hasSize(32)
+                .flatMap(EncodedDelta::decodeMutations)
+                .hasSize(3)
+                .allMatch(mutation -> deltas.get(mutation.partitionHash().getBucketIndex(5))
+                        .decodeMutations()
+                        .contains(mutation));
+        assertThat(versions.getLast().control().listMirrorEntries().getFirst().shards())
+                .containsExactly(6, 7);
+        for (int restartIndex = 1; restartIndex <= 6; restartIndex++) {
+            applyLog("restart-" + restartIndex, log.subList(0, restartIndex), 6);
+            assertThat(applyLog("restart-" + restartIndex, log, 6).getLast().manifest())
+                    .isEqualTo(versions.getLast().manifest());
         }
     }
 

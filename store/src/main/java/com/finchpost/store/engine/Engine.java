@@ -146,8 +146,8 @@ public final class Engine implements AutoCloseable {
         return writer;
     }
 
-    /** Approximate bytes in table files and memtables from {@code fromKey} up to, but excluding, {@code toKey}. */
-    public long estimateBytes(Column column, byte[] fromKey, byte[] toKey) {
+    /** Approximate bytes in table files, and optionally memtables, from {@code fromKey} up to but excluding {@code toKey}. */
+    public long estimateBytes(Column column, byte[] fromKey, byte[] toKey, boolean includeMemtables) {
         return call(database -> {
             try (Slice from = new Slice(fromKey);
                     Slice to = new Slice(toKey)) {
@@ -155,7 +155,9 @@ public final class Engine implements AutoCloseable {
                                 getHandle(column),
                                 List.of(new Range(from, to)),
                                 SizeApproximationFlag.INCLUDE_FILES,
-                                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+                                includeMemtables
+                                        ? SizeApproximationFlag.INCLUDE_MEMTABLES
+                                        : SizeApproximationFlag.NONE)[0];
             }
         });
     }

@@ -1,0 +1,62 @@
+package com.finchpost.origin.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.control.Sharding;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.google.common.collect.Maps;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SplitPolicyTest {
+    private static final long DEADLINE_MILLIS = SplitPolicy.GRACE_PERIOD.toMillis();
+    /** A mirror's operator is the first letter of its id. */
+    private static final ControlState FLEET = ControlState.EMPTY.withMirrors(Maps.toMap(
+            List.of("a1", "a2", "a3", "b1", "c1"),
+            id -> MirrorRecord.ofListed(
+                    new DirectoryEntry(
+                            id,
+                            "europe",
+                            "https://" + id + ".example",
+                            40,
+                            DirectoryEntry.Status.ONLINE,
+                            "",
+                            id.substring(0, 1),
+                            16,
+                            List.of(0)),
+                    0)));
+
+    @Test
+    void splitIsDueAboveTheSizeLimitWhileTheTreeAllowsIt() {
+        assertThat(new SplitPolicy(new TreeLayout(20, 16), 100, 100).isSplitDue())
+                .isFalse();
+        assertThat(new SplitPolicy(new TreeLayout(20, 16), 101, 100).isSplitDue())
+                .isTrue();
+        assertThat(new SplitPolicy(new TreeLayout(20, 128), 101, 100).isSplitDue())
+                .isFalse();
+        assertThat(new SplitPolicy(new TreeLayout(4, 16), 101, 100).isSplitDue())
+                .isFalse();
+    }
+
+    @Test
+    void oneOperatorDelaysASplitOnlyForTheGracePeriod() {
+        assertThat(findWaitReason(101, 0)).isNull();
+        assertThat(findWaitReason(101, DEADLINE_MILLIS - 1, "a1", "a2", "a3")).contains("1 of 3 operators");
+        assertThat(findWaitReason(101, DEADLINE_MILLIS, "a1", "a2", "a3")).isNull();
+    }
+
+    @Test
+    void manyOperatorsDelayASplitUntilSmallMirrorsWouldLoseTheirShard() {
+        assertThat(findWaitReason(139, 10 * DEADLINE_MILLIS, "a1", "b1")).contains("the limit is 1");
+        assertThat(findWaitReason(140, 0, "a1", "b1")).isNull();
+        assertThat(new ShardBudget(16, 140).computeCapacity(200, 1)).isOne();
+    }
+
+    private static String findWaitReason(long shardBytes, long nowMillis, String... outdatedIds) {
+        return new SplitPolicy(new TreeLayout(20, 16), shardBytes, 100)
+                .findWaitReason(FLEET, new Sharding.PendingSplit(32, 0, List.of(outdatedIds)), nowMillis);
+    }
+}
