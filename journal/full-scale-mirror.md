@@ -1,0 +1,47 @@
+# One small mirror at 60M records
+
+## Problem
+
+The [page file's](page-file.md) local share was a projection, and so was the holders' CPU time. The
+[manual](../docs/performance/small-mirror.md) has the method and the current figures. This entry has the two earlier passes, one run per row, at load
+averages of 30 to 50 on 32 cores.
+
+Fifteen real holders would have needed another 50 GB of disk. So a patch lets the origin answer batches in their place, and `HolderLoad`
+sends the mirror what they would ask. Its sections came to 1.87 Mbit/s, against 1.61 that the mirror fetched, so it overstates the uplink a little.
+
+## Passes
+
+| Pass | Shares of peak | Local | Sent, Mbit/s | CPU | p99, ms | `RssAnon`, MiB |
+|---|---|---|---|---|---|---|
+| 1: `efbc9284`, directly after the warm-up, link not limited | 1 | 73.5% | 14.7 | 45% | 14 | 501 |
+| The same, with the profiler | 2.8 | 72.9% | 39.0 | 76% | 66 | 543 |
+| 2: `4ac834f6`, restarted, link of 40 Mbit/s; the first minute | 1 | 69.8% | 14.7 | 59% | 22 | 480 |
+| The next three minutes | 1 | 71.4% | 14.6 | 40% | 21 | 502 |
+| | 2.5 | 71.1% | 35.2 | 54% | 323 | 514 |
+| With the profiler | 2.6 | 71.7% | 36.8 | 67% | 422 | 540 |
+| 10% of the requests for sections failed | 2.8 | 70.7% | 38.4 | 60% | 1,024 | 499 |
+
+The local share was above 65% from 500,000 lookups at the latest, so the alternative of a stream of all edits was not built.
+
+| Share of the Java threads' CPU samples | Pass 1, 2.8 shares | Pass 2, 2.6 shares |
+|---|---|---|
+| Storing refreshed sections | 28.9% | 16.5% |
+| Compression, wherever it is called | 26.4% | 16.5% |
+| Sections of its own shard | 14.0% | 16.0% |
+| Loading forwarded sections from the file, mostly by applying differences and compressing | 10.1% | 14.0% |
+| **Computing 195 differences a second for other mirrors** | 3.2% | 4.2% |
+
+## Decisions
+
+- **A holder computes each difference for each requester.** That takes under 3% of the core, or about 135 µs each. It follows the edit rate and not the fleet's size,
+  since a mirror serves as many as it requests. The section is built once and cached anyway. Sharing the rest would need unsalted fingerprints, for
+  which an author could search a collision, or old versions on the holder.
+- **A rebuilt section is compressed only for a client.** A refresh compressed it, and decompressed it twice to verify and store it. That is the first row's gain.
+- **After a restart, every stored key counts as read once.** Read counts are not stored, so only keys that had been read again were refreshed.
+  The mirror now refreshes 178 sections a second in its first minute, against 176 before the restart. The local share was still two points lower for nine minutes; we did not isolate why.
+- **Batches are shed before lookups**, at a load level of 0.4 instead of 1. A shed batch costs a later round trip at most. No run above reached that level, so only a test shows it.
+
+## Wrong guesses
+
+- Pass 1 seemed to meet 2.8 shares, at 39 Mbit/s. Like the model, that count omits packet headers. With them the link is full at 38.4 Mbit/s, and its queue sets the p99 well before that.
+- For the same reason, `uplink_mbps` at the line rate never sheds: the link queues first.
