@@ -27,3 +27,5 @@ a fixed k / n. `experiments/page-file/RegionSimulation.java` projects this for o
 
 So less data understates the local share, and a coverage above 1/16 overstates it. We did not enlarge the file to compensate: a size that is
 fitted to the target would measure nothing. The target is judged [at full scale](full-scale-mirror.md).
+
+In one real run, 40 mirrors with a quarter of 30,000 records each, at 400 lookups/s, answered 68% locally. That is 61% at a coverage of 1/16.

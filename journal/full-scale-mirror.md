@@ -45,3 +45,10 @@ The local share was above 65% from 500,000 lookups at the latest, so the alterna
 
 - Pass 1 seemed to meet 2.8 shares, at 39 Mbit/s. Like the model, that count omits packet headers. With them the link is full at 38.4 Mbit/s, and its queue sets the p99 well before that.
 - For the same reason, `uplink_mbps` at the line rate never sheds: the link queues first.
+- We expected the local share to survive restarts. It was 73.5%, 71.4% after the first, and 70.0% after the second (65.1% in its first minute). Edits had continued without reads
+  before each stop, which leaves entries outdated, and lost read counts delay admission to a full file. A file that is past its first filling may also simply hit less. A run of hours would separate these.
+
+## Not tried
+
+- At one share, the limit of two refreshes per repeated read allows 178 a second, of about 200 that are due. A higher limit also raises the CPU time in an edit burst.
+- The heap grows to all its 256 MiB, for 115 MiB of live objects. A smaller one would meet the memory target, with more full collections. They take 250 ms, and come about once a minute already.
