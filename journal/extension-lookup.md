@@ -58,3 +58,8 @@ The Java column is `bench network --regions 1 --mirrors 20 --mirror-coverage 0.2
 **The late probe was worse than none** for the Java client, whose kernel retransmits after about 90 ms. Probably the probe restarts that timer
 just before it expires; we did not trace the packets. The early probe costs one small request for each forwarded lookup.
 We first blamed delayed acknowledgements, but limiting them to 8 ms (`experiments/http3/short-ack-delay.patch`) left the warm p99 at 214 ms, against 211.
+
+## Result
+
+At commit `ab06fdac`, which has the credentialless frame and still the late probe, three runs gave a warm p50 of 52 ms and a lossy p99 of 179, 199 and 200 ms.
+The first badge after a browser restart rose from 108 ms (one run) to 164 to 171 ms. We suspect the frame, which must load before the first request, but did not isolate it.
