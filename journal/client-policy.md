@@ -94,8 +94,7 @@ A client that raced 8 regions started 16 time requests, and relied on cancelling
 | On the first 2, 3 or 4 | 189 to 192 | 165 to 174 | 280 | 0.181 to 0.195 | 499 |
 | **None, until a mirror has answered** | 188 | 170 | 280 | 0.153 | 625 |
 
-**The bound costs a new client one round trip, and the steady p99 33 ms.** Not built: a nonce in the lookup itself, with the proof following the answer in the same response. That needs no time request
-and would return the round trip, but it changes the protocol, and every mirror that a race reaches would relay a nonce.
+**The bound costs a new client one round trip, and the steady p99 33 ms.** The lookup now [carries the nonce](policy-revision.md#the-nonce-in-the-lookup), which returns that round trip.
 
 A test of the bound once saw 11 requests, from two searches. A probe had read the test's clock between the updates of its two offsets, which looked like a clock step and ended the remembered outage.
 Widening that gap to 50 ms failed 80 of 100 runs. A thread paused between its two reads has the same effect, so the Java client now reads again.
@@ -137,3 +136,4 @@ quarter of a percent for every lost packet. Half of the fleet lost sends 3.3 to 
 
 `SimulatedPolicyTest` forwards 28% of the lookups, where the tests of 0.4.0 forwarded 60%, so its workload is easier. With 60%, one of its 40 cases fails: mirrors near their
 capacity send 0.65% to the origin, against a limit of 0.5%. Before tail probes it was another: 1.001 connections per lookup far above the capacity, against 1.
+[policy-revision.md](policy-revision.md) has the cause, and an unfinished fix.
