@@ -55,7 +55,7 @@ public sealed interface Event {
     record Import(String company, String key, Value value) implements Event {}
 
     /**
-     * New records of the origin's outcome journal, which no write determines, but the data root covers. Together, these
+     * New records of the origin's journals, which no write determines, but the data root covers. Together, these
      * events have every such record up to {@code completeVersion}.
      */
     record JournalRead(long completeVersion, List<JournalRecord> records) implements Event {}

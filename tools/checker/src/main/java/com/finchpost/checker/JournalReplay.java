@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The changes of the outcome journal's partitions. The first record of a minute replaces those of an earlier one. */
+/** The changes of the journals' partitions. A minute's first outcome replaces earlier ones; removals stay. */
 final class JournalReplay {
     private final List<Replay.Change> changes = new ArrayList<>();
     private final long completeVersion;
@@ -38,7 +38,9 @@ final class JournalReplay {
     private void addRecord(Event.JournalRecord record, List<Event.JournalRecord> partition) {
         long version = ByteBuffer.wrap(record.key().getBytes(StandardCharsets.ISO_8859_1))
                 .getLong();
-        if (!partition.isEmpty() && partition.getFirst().minute() != record.minute()) {
+        if (!record.partition().startsWith("finchpost removals ")
+                && !partition.isEmpty()
+                && partition.getFirst().minute() != record.minute()) {
             partition.forEach(old -> changes.add(new Replay.Change(version, old.partition(), old.key(), null, null)));
             partition.clear();
         }

@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 
-/** Records the origin's outcome journal (docs/origin.md), without which the checker cannot recompute a data root. */
+/** Records the origin's outcome and removal journals (docs/origin.md), without which the checker cannot recompute a data root. */
 final class JournalReader {
+    private static final List<String> PARTITION_PREFIXES = List.of("finchpost outcomes ", "finchpost removals ");
     private static final int PARTITION_COUNT = 1_500;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -35,26 +36,29 @@ final class JournalReader {
         var clock = new SimulatedClock(context.sleepMillis()::get);
         try (var client = new JavaDriver(
                 new ClientDriver.Setup(context.network(), null, context.createTransport(), false, clock, 0, _ -> {}))) {
-            VersionHeader header = lookupPage(client, nextMinute, "").parseHeader();
+            VersionHeader header = lookupPage(client, PARTITION_PREFIXES.getFirst(), nextMinute, "")
+                    .parseHeader();
             if (header.version() >= StolenKey.FIRST_FORGED_VERSION) {
                 return 0;
             }
             long lastMinute = Duration.ofMillis(header.timestampMillis()).toMinutes();
             List<Event.JournalRecord> records = new ArrayList<>();
             for (long minute = nextMinute; minute <= lastMinute; minute++) {
-                for (String low = ""; low != null; ) {
-                    ClientDriver.AcceptedAnswer answer = lookupPage(client, minute, low);
-                    if (answer.parseVersion() >= StolenKey.FIRST_FORGED_VERSION) {
-                        return 0;
+                for (String prefix : PARTITION_PREFIXES) {
+                    for (String low = ""; low != null; ) {
+                        ClientDriver.AcceptedAnswer answer = lookupPage(client, prefix, minute, low);
+                        if (answer.parseVersion() >= StolenKey.FIRST_FORGED_VERSION) {
+                            return 0;
+                        }
+                        Event.Range page = answer.ranges().getFirst();
+                        for (Event.Row row : page.rows()) {
+                            records.add(new Event.JournalRecord(page.company(), minute, row.key(), row.value()));
+                        }
+                        low = page.cursor();
                     }
-                    Event.Range page = answer.ranges().getFirst();
-                    for (Event.Row row : page.rows()) {
-                        records.add(new Event.JournalRecord(page.company(), minute, row.key(), row.value()));
-                    }
-                    low = page.cursor();
                 }
             }
-            records.removeIf(record -> !recordedKeys.add(record.key()));
+            records.removeIf(record -> !recordedKeys.add(record.partition() + "/" + record.key()));
             context.history().appendEvent(new Event.JournalRead(header.version(), records));
             nextMinute = Math.max(nextMinute, lastMinute);
             return header.version();
@@ -63,9 +67,9 @@ final class JournalReader {
         }
     }
 
-    private static ClientDriver.AcceptedAnswer lookupPage(ClientDriver client, long minute, String low)
+    private static ClientDriver.AcceptedAnswer lookupPage(ClientDriver client, String prefix, long minute, String low)
             throws ExecutionException, InterruptedException {
-        Event.Range range = Companies.createAuditRange("finchpost outcomes " + minute % PARTITION_COUNT, low);
+        Event.Range range = Companies.createAuditRange(prefix + minute % PARTITION_COUNT, low);
         return client.lookupRanges(TreeId.DATA, List.of(range), TIMEOUT).get();
     }
 }
