@@ -1,0 +1,39 @@
+# Shard splits
+
+## Problem
+
+Capacity is computed from the largest shard, so at 6.4 GB per shard every 8 GiB mirror would have lost its only shard at once.
+And a small first import fixed `bucket_bits` for ever; it now follows `expected_record_count`.
+
+## Crossing a split in the feed
+
+Only the last option was built.
+
+| Option | Cost |
+|---|---|
+| Restart the chain at the split | Every node discards its retained payloads at once, so whoever is one version behind needs repair |
+| New topic numbers for each shard count | A second wire format, and translation for mirrors of 0.4.0 |
+| A topic means the shard of the payload's own version | No wire change. A mirror tracks which versions of each topic it needs |
+
+## When to split
+
+The trigger is an origin setting, not the smallest declared quota, because a mirror could then force an irreversible step.
+Outdated mirrors are counted by operator, so that one volunteer with many mirrors cannot block a split.
+
+Halves fill a quota better: a mirror with room for 1.9 shards has room for 3 halves. Filling it would have started a download on
+most mirrors, so a running mirror now gains shards only if twice as many fit.
+
+## Measurements
+
+Wrong guess: that the store's size estimate would do. It included memtables, which hold every overwritten page uncompressed.
+In the first run (4,000 records, 24 mirrors, 25 s) the origin went from 2 to 128 shards and left some without a holder. All 1,285
+lookups succeeded and no byte was repaired. The origin now counts flushed files only. Uncompacted files still count, so a large
+burst of overwrites can bring a split forward.
+
+A company is never divided, so the largest one bounds how small the largest shard can become.
+
+**Fourfold growth with coverage is not shown.** One run of `bench growth --records 20000 --duration 180` (32 mirrors on loopback, quotas
+declared but not enforced, and 20 purges added to force flushes) went from 2 to 64 shards, where 8 or 16 were expected. All 36,372 lookups
+were right (p99 70 ms), and no client asked the origin. The origin sent 2.8 copies of the feed and no repair data; mirrors sent each other
+3.1 MB of it. But at some time a shard had no holder, and a mirror no shard. The cause is not known: the largest company and uncompacted
+files are candidates. With 1,500 records and 20 s, no split happened at all.
