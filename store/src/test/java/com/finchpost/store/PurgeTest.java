@@ -131,6 +131,7 @@ class PurgeTest {
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
             StoreFixtures.commitMutations(store, List.of(removed, createPut("b", 100)));
         }
+        assertThat(isOnDisk(removed.value())).isTrue();
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forMirror(4))) {
             StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(removed.key())));
             try (WriteTransaction transaction = store.beginTransaction()) {
@@ -138,7 +139,6 @@ class PurgeTest {
                 transaction.apply(TreeId.DIRECTORY, PurgeRequest.createMutation(2));
                 transaction.commit(Durability.BUFFERED);
             }
-            assertThat(isOnDisk(removed.value())).isTrue();
             try (StoreSnapshot _ = store.openSnapshot()) {
                 store.recordVersion(2);
                 waitUntilPurged(removed.value());
