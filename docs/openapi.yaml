@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Finchpost node API
-  version: 0.5.0
+  version: 0.6.0
   license: {name: Apache-2.0, identifier: Apache-2.0}
   description: |
     Every route of origin nodes and mirrors. An operation's tags name the node types that serve it.

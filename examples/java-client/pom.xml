@@ -24,7 +24,7 @@
     <dependency>
       <groupId>com.finchpost</groupId>
       <artifactId>finchpost-client</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
     </dependency>
   </dependencies>
 
