@@ -14,6 +14,11 @@ import { SAMPLE_RECORDS } from '../support/sample-shops.js';
 
 const SHOP = 'alpine-outfitters';
 const MEGABYTE = 1 << 20;
+/**
+ * Chromium evicts for a full disk at most once in this interval, and counts the first interval from
+ * the zero of the monotonic clock. Without this offset it evicts nothing on a newly booted machine.
+ */
+const EVICTION_INTERVAL_SECONDS = 900;
 
 const cluster = await TestCluster.start(SAMPLE_RECORDS, '--origins=1', '--mirrors=1');
 const mirrorUrl = cluster.getMirror('honest').url;
@@ -80,7 +85,8 @@ describe('the version floor survives the eviction of a more recently used site',
     const profileDirectory = createTemporaryDirectory();
     const chromiumPath = join(createTemporaryDirectory(), 'chromium');
     const script = `#!/bin/sh
-      exec unshare --map-root-user --mount sh -c 'mount -t tmpfs -o size=100m tmpfs "$0" && exec "$@"' \\
+      exec unshare --map-root-user --mount --time --monotonic ${EVICTION_INTERVAL_SECONDS} --fork \\
+        sh -c 'mount -t tmpfs -o size=100m tmpfs "$0" && exec "$@"' \\
         '${profileDirectory}' '${findChromium()}' --no-sandbox "$@"`;
     await writeFile(chromiumPath, script, { mode: 0o755 });
     const proxy = new MirrorProxy(mirrorUrl);
@@ -107,7 +113,9 @@ describe('the version floor survives the eviction of a more recently used site',
         await (await file.createWritable()).write(new Uint8Array(size));
       }, 8 * MEGABYTE),
     );
-    await waitUntil(() => isSiteEvicted(session, 'control'));
+    // Opening the site during the round would exempt it, and there is no second round.
+    await waitUntil(async () => (await statfs(mountPath)).bavail * bsize > 8 * MEGABYTE);
+    assert.ok(await isSiteEvicted(session, 'control'));
     await writeFile(join(mountPath, 'filler'), '');
 
     await assertReplayIsRejected(session);
