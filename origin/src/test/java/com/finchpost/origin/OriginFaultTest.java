@@ -12,6 +12,7 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.transport.HttpResponse;
@@ -69,9 +70,9 @@ class OriginFaultTest {
 
             Transaction refused = Transaction.of(Operation.ofPut(COMPANY, "review/2", "refused"))
                     .withId("refused");
-            assertThat(cluster.sendWrite(survivor, cluster.adminConfig.token(), refused)
-                            .status())
-                    .isEqualTo(503);
+            HttpResponse refusal = cluster.sendWrite(survivor, cluster.adminConfig.token(), refused);
+            assertThat(refusal.status()).isEqualTo(503);
+            assertThat(refusal.getHeader(WriteResponse.NOT_PROPOSED_HEADER)).isEqualTo("true");
             assertThat(cluster.sendGet(survivor, "/readyz").status()).isEqualTo(503);
             assertThat(cluster.readCompany(survivor, version)).containsOnlyKeys("score");
 

@@ -48,7 +48,6 @@ public final class WriteClient implements AutoCloseable {
     /** The statuses by which an origin node says that it did not propose the request. */
     private static final Set<Integer> PERMANENT_STATUSES = Set.of(400, 401, 403, 413);
 
-    private static final Set<Integer> TRANSIENT_STATUSES = Set.of(429, 503);
     private static final Set<TransportException.Reason> UNSENT_REASONS = Set.of(
             TransportException.Reason.ADDRESS_REFUSED,
             TransportException.Reason.CONNECT_FAILED,
@@ -201,7 +200,8 @@ public final class WriteClient implements AutoCloseable {
         }
         String reason = origin + ": HTTP " + response.status() + ": "
                 + Ascii.truncate(response.getBodyText().strip(), MAX_QUOTED_LENGTH, "...");
-        if (PERMANENT_STATUSES.contains(response.status()) || TRANSIENT_STATUSES.contains(response.status())) {
+        if (PERMANENT_STATUSES.contains(response.status())
+                || response.getHeader(WriteResponse.NOT_PROPOSED_HEADER) != null) {
             batch.recordNotProposed(reason);
         } else {
             batch.recordUnknown(reason);

@@ -27,6 +27,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WriteClientTest {
     private static final Transaction PUT = Transaction.of(Operation.ofPut("shop.example", "score", "4"));
@@ -67,6 +69,14 @@ class WriteClientTest {
                 writeTo(List.of(PUT, PUT.withId("chosen")), replyWithStatus(503), failWith(Reason.CONNECT_FAILED));
         assertThat(results).extracting(WriteResult::outcome).containsExactly(REFUSED, UNKNOWN);
         assertThat(results.getFirst().reason()).contains("HTTP 503: cause");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503})
+    void statusOfAReverseProxyIsUnknown(int status) throws InterruptedException {
+        assertThat(writeTo(List.of(PUT), replyWithStatus(status, Map.of("retry-after", "1")), replyWithStatus(status)))
+                .extracting(WriteResult::outcome)
+                .containsExactly(UNKNOWN);
     }
 
     @Test
@@ -127,7 +137,12 @@ class WriteClientTest {
     }
 
     private static Reply replyWithStatus(int status) {
-        return _ -> CompletableFuture.completedFuture(new HttpResponse(status, Map.of(), "cause".getBytes(UTF_8)));
+        return replyWithStatus(
+                status, status == 429 || status == 503 ? Map.of(WriteResponse.NOT_PROPOSED_HEADER, "true") : Map.of());
+    }
+
+    private static Reply replyWithStatus(int status, Map<String, String> headers) {
+        return _ -> CompletableFuture.completedFuture(new HttpResponse(status, headers, "cause".getBytes(UTF_8)));
     }
 
     private static Reply failWith(Reason reason) {

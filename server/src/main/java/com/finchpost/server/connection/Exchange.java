@@ -2,6 +2,7 @@ package com.finchpost.server.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.server.BodyStream;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
@@ -347,6 +348,9 @@ final class Exchange {
         // recovered.
         Response response =
                 original.getStatus() == 503 && trafficClass.isUsedByBrowsers() ? original.withStatus(429) : original;
+        if (trafficClass == TrafficClass.WRITE && (response.getStatus() == 429 || response.getStatus() == 503)) {
+            response = response.withHeader(WriteResponse.NOT_PROPOSED_HEADER, "true");
+        }
         if (altSvcValue != null) {
             response = response.withHeader("alt-svc", altSvcValue);
         }
