@@ -295,6 +295,7 @@ paths:
       tags: [origin]
       summary: Request a split; idempotent
       security: [token: [operator]]
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
       requestBody:
         required: true
         content:
@@ -317,6 +318,7 @@ paths:
       tags: [origin]
       summary: Withdraw the pending split
       security: [token: [operator]]
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
       requestBody:
         content: {application/json: {schema: {type: object}}}
       responses:
@@ -331,6 +333,7 @@ paths:
       tags: [origin]
       summary: Change a credential, an invitation or a mirror
       security: [token: [operator]]
+      parameters: [$ref: '#/components/parameters/IdempotencyKey']
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/OperatorCommand'}}}
@@ -614,6 +617,7 @@ components:
     MinVersion: {name: min_version, in: query, description: The client's version floor, schema: {$ref: '#/components/schemas/Count'}}
     FloorRoot: {name: root, in: query, description: The floor's signed root, schema: {$ref: '#/components/schemas/Base64Url'}}
     Nonce: {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
+    IdempotencyKey: {name: Idempotency-Key, in: header, description: A random text. A request that repeats it with the same body changes nothing and gets the first outcome, schema: {type: string}}
   requestBodies:
     QueryString: {required: true, description: The query string of the GET form, content: {text/plain: {}}}
     Repair: {required: true, description: At most 256 KiB, content: {application/octet-stream: {}}}
@@ -625,11 +629,15 @@ components:
       description: >-
         The request changed nothing, and the body names the cause: invalid (400), no valid credential (401),
         insufficient role (403), not on this node (404), a conflict (409), too large (413) or overload (429).
-      headers: {Retry-After: {description: Seconds; with 429, schema: {type: integer}}}
+      headers:
+        Retry-After: {description: Seconds; with 429, schema: {type: integer}}
+        Finchpost-Not-Proposed: {description: With 429 to a write. Without it the status may be a proxy's and the outcome is unknown, schema: {type: boolean}}
       content: {text/plain: {}}
     Unavailable:
       description: Try another node. After status 500, the outcome of a write is unknown.
-      headers: {Retry-After: {description: Seconds; with 503, schema: {type: integer}}}
+      headers:
+        Retry-After: {description: Seconds; with 503, schema: {type: integer}}
+        Finchpost-Not-Proposed: {description: With 503 to a write. Without it the status may be a proxy's and the outcome is unknown, schema: {type: boolean}}
       content: {text/plain: {}}
   schemas:
     Count: {type: integer, format: int64, minimum: 0}

@@ -28,8 +28,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -49,6 +51,9 @@ public final class AdminClient implements AutoCloseable {
     private final AdminConfig config;
     private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
     private final HttpTransport transport;
+
+    /** The next request starts at this origin node, so a silent node costs one timeout and not one per request. */
+    private volatile String lastRespondingUrl = "";
 
     record Reply(String baseUrl, Bytes body) {}
 
@@ -171,7 +176,23 @@ public final class AdminClient implements AutoCloseable {
     }
 
     <T> T fetchJson(String target, Class<T> type) throws IOException, InterruptedException {
-        Reply reply = sendWithFailover(config.origins(), url -> HttpRequest.get(url + target), FAILOVER_TIMEOUT);
+        return sendQuery(url -> HttpRequest.get(url + target), type);
+    }
+
+    /** Posts {@code body} to a route that changes nothing. */
+    <T> T queryJson(String path, Object body, Class<T> type) throws IOException, InterruptedException {
+        return sendQuery(url -> HttpRequest.post(url + path, Json.encode(body)), type);
+    }
+
+    /** A query can be abandoned and repeated, so the first round passes over a silent node sooner. */
+    private <T> T sendQuery(Function<String, HttpRequest> requestFactory, Class<T> type)
+            throws IOException, InterruptedException {
+        Reply reply;
+        try {
+            reply = sendWithFailover(config.origins(), requestFactory, Duration.ZERO, STATUS_TIMEOUT);
+        } catch (IOException _) {
+            reply = sendWithFailover(config.origins(), requestFactory, FAILOVER_TIMEOUT);
+        }
         return Json.decode(reply.body().array(), type);
     }
 
@@ -197,17 +218,33 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private Reply postJson(String path, Object body, Duration timeout) throws IOException, InterruptedException {
-        return sendWithFailover(config.origins(), url -> HttpRequest.post(url + path, Json.encode(body)), timeout);
+        String idempotencyKey = UUID.randomUUID().toString();
+        return sendWithFailover(
+                config.origins(),
+                url -> HttpRequest.post(url + path, Json.encode(body)).withHeader(CommandIds.HEADER, idempotencyKey),
+                timeout);
     }
 
     private Reply sendWithFailover(List<String> urls, Function<String, HttpRequest> requestFactory, Duration timeout)
             throws IOException, InterruptedException {
+        return sendWithFailover(urls, requestFactory, timeout, REQUEST_TIMEOUT);
+    }
+
+    private Reply sendWithFailover(
+            List<String> urls, Function<String, HttpRequest> requestFactory, Duration timeout, Duration requestTimeout)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        List<String> orderedUrls = new ArrayList<>(urls);
+        Collections.rotate(orderedUrls, -Math.max(0, urls.indexOf(lastRespondingUrl)));
         while (true) {
             List<String> failures = new ArrayList<>();
-            for (String url : urls) {
+            for (String url : orderedUrls) {
                 try {
-                    return new Reply(url, Bytes.wrap(sendRequest(requestFactory.apply(url), REQUEST_TIMEOUT)));
+                    Reply reply = new Reply(url, Bytes.wrap(sendRequest(requestFactory.apply(url), requestTimeout)));
+                    if (config.origins().contains(url)) {
+                        lastRespondingUrl = url;
+                    }
+                    return reply;
                 } catch (IOException e) {
                     failures.add(url + ": " + e.getMessage());
                 }

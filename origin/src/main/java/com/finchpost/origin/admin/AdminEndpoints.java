@@ -75,7 +75,7 @@ public final class AdminEndpoints {
                 && added.role() == Credential.Role.VIEWER) {
             state.requireLogFormat(LogFormat.MODERATION);
         }
-        state.commitCommand(command, operator);
+        state.commitCommand(command, operator, CommandIds.deriveId(request, command));
         return Response.ofNoContent();
     }
 

@@ -39,15 +39,15 @@ public final class RecordClient implements AutoCloseable {
     /** Returns those of {@code keys} that a transaction has deleted. */
     public List<RecordApi.CompanyKey> selectRemovedKeys(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
-        AdminClient.Reply reply = client.postJson(RecordApi.REMOVED_KEYS_PATH, new RecordApi.KeyList(keys));
-        return Json.decode(reply.body().array(), RecordApi.KeyList.class).keys();
+        return client.queryJson(RecordApi.REMOVED_KEYS_PATH, new RecordApi.KeyList(keys), RecordApi.KeyList.class)
+                .keys();
     }
 
     /** Returns those of {@code keys} that are not stored, if their company's median review has an integer id. */
     public List<RecordApi.NewReview> selectNewReviews(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
-        AdminClient.Reply reply = client.postJson(RecordApi.NEW_REVIEWS_PATH, new RecordApi.KeyList(keys));
-        return Json.decode(reply.body().array(), RecordApi.NewReviewList.class).reviews();
+        return client.queryJson(RecordApi.NEW_REVIEWS_PATH, new RecordApi.KeyList(keys), RecordApi.NewReviewList.class)
+                .reviews();
     }
 
     public void recordNames(List<String> names) throws IOException, InterruptedException {

@@ -1,5 +1,6 @@
 package com.finchpost.origin.admin;
 
+import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.SplitCommand;
@@ -41,16 +42,16 @@ public record ShardEndpoints(ReplicatedState state, ShardSplitter splitter) {
         Credential operator = authorizeChange(request);
         SplitRequest split = JsonBodies.decodeRequest(request, SplitRequest.class);
         if (split.shardCount() != state.requireLayout(state.requireControl()).shardCount()) {
-            state.commitCommand(splitter.createRequest(split.shardCount()), operator);
+            commitCommand(splitter.createRequest(split.shardCount()), operator, request);
             if (split.force()) {
-                state.commitCommand(new SplitCommand.ExecuteSplit(split.shardCount()), operator);
+                commitCommand(new SplitCommand.ExecuteSplit(split.shardCount()), operator, request);
             }
         }
         return getStatus(request);
     }
 
     private Response cancelSplit(Request request) throws InterruptedException {
-        state.commitCommand(new SplitCommand.CancelSplit(), authorizeChange(request));
+        commitCommand(new SplitCommand.CancelSplit(), authorizeChange(request), request);
         return getStatus(request);
     }
 
@@ -59,5 +60,10 @@ public record ShardEndpoints(ReplicatedState state, ShardSplitter splitter) {
         state.awaitCurrentState();
         state.requireLogFormat(LogFormat.SPLITS);
         return operator;
+    }
+
+    private void commitCommand(ControlCommand command, Credential operator, Request request)
+            throws InterruptedException {
+        state.commitCommand(command, operator, CommandIds.deriveId(request, command));
     }
 }

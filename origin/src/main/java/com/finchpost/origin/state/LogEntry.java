@@ -152,12 +152,28 @@ public sealed interface LogEntry {
 
         @Override
         public byte[] encode() {
-            return new ByteWriter()
-                    .writeU8(FORMAT)
-                    .writeU8(TAG)
-                    .writeU8Prefixed(Bytes.ofUtf8(Strings.nullToEmpty(tokenHash)))
+            return writeFields(new ByteWriter().writeU8(FORMAT).writeU8(TAG));
+        }
+
+        private byte[] writeFields(ByteWriter writer) {
+            return writer.writeU8Prefixed(Bytes.ofUtf8(Strings.nullToEmpty(tokenHash)))
                     .writeBytes(Json.encode(command))
                     .toByteArray();
+        }
+
+        private static Control read(ByteReader reader) throws VerificationException {
+            return new Control(Strings.emptyToNull(reader.readU8Prefixed().toUtf8()), readCommand(reader));
+        }
+    }
+
+    /** A command that applies at most once: a repeated {@code id} gets the first reply. Needs {@link LogFormat} 4. */
+    record IdentifiedControl(Hash id, Control control) implements LogEntry {
+        private static final int TAG = 9;
+
+        @Override
+        public byte[] encode() {
+            return control.writeFields(
+                    new ByteWriter().writeU8(FORMAT).writeU8(TAG).writeHash(id));
         }
     }
 
@@ -175,8 +191,8 @@ public sealed interface LogEntry {
             case AnnotatedBatch.TAG -> AnnotatedBatch.read(reader);
             case Names.TAG -> new Names(Annotation.readNames(reader));
             case Purge.TAG -> Purge.read(reader);
-            case Control.TAG ->
-                new Control(Strings.emptyToNull(reader.readU8Prefixed().toUtf8()), readCommand(reader));
+            case Control.TAG -> Control.read(reader);
+            case IdentifiedControl.TAG -> new IdentifiedControl(reader.readHash(), Control.read(reader));
             default -> throw VerificationException.malformed("log entry has the unknown tag " + tag);
         };
         reader.expectEnd();

@@ -22,8 +22,11 @@ public final class LogFormat {
     /** The same format adds the {@link RemovalJournal}, and records each key of a deleted company as removed. */
     public static final int REMOVAL_JOURNAL = SPLITS;
 
+    /** Adds transaction guards, the {@link CommandLedger}, and bounds on the records that company deletions remove. */
+    public static final int GUARDS = 4;
+
     /** The format of a new or restored network. */
-    public static final int LATEST = SPLITS;
+    public static final int LATEST = GUARDS;
 
     private static final Bytes KEY = Bytes.ofUtf8("log-format");
 

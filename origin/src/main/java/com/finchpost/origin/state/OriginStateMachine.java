@@ -125,6 +125,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
             return switch (decoded.entry()) {
                 case LogEntry.Batch batch -> applyTransactions(position, batch, decoded.idsUnusedThrough());
                 case LogEntry.Control wrapper -> applyCommand(wrapper);
+                case LogEntry.IdentifiedControl identified -> applyCommandOnce(identified);
                 case LogEntry.FormatUpgrade upgrade -> {
                     getBuilder().upgradeLogFormat(upgrade.logFormat());
                     logFormat = getBuilder().getLogFormat();
@@ -240,6 +241,18 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
             sealVersion(position, getBuilder().getHead().timestampMillis(), /* full= */ true);
         }
         return reply.toByteArray();
+    }
+
+    @GuardedBy("this")
+    private byte[] applyCommandOnce(LogEntry.IdentifiedControl entry) {
+        CommandLedger ledger = getBuilder().getCommandLedger();
+        Optional<byte[]> earlierReply = ledger.findReply(entry.id());
+        if (earlierReply.isPresent()) {
+            return earlierReply.get();
+        }
+        byte[] reply = applyCommand(entry.control());
+        ledger.recordReply(entry.id(), reply);
+        return reply;
     }
 
     @GuardedBy("this")

@@ -8,6 +8,7 @@ import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Credential;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
@@ -82,7 +83,17 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
 
     /** Commits {@code command} unless the {@code requester}'s credential is revoked first. */
     public void commitCommand(ControlCommand command, @Nullable Credential requester) throws InterruptedException {
-        byte[] refusal = commitEntry(new LogEntry.Control(requester == null ? null : requester.tokenHash(), command));
+        commitCommand(command, requester, null);
+    }
+
+    /** Also applies {@code command} at most once for a non-null {@code id}, as soon as the log format allows that. */
+    public void commitCommand(ControlCommand command, @Nullable Credential requester, @Nullable Hash id)
+            throws InterruptedException {
+        var entry = new LogEntry.Control(requester == null ? null : requester.tokenHash(), command);
+        byte[] refusal = commitEntry(
+                id == null || machine.getLogFormat() < LogFormat.GUARDS
+                        ? entry
+                        : new LogEntry.IdentifiedControl(id, entry));
         if (refusal.length > 0) {
             throw new HttpException(409, new String(refusal, UTF_8));
         }

@@ -43,6 +43,7 @@ final class VersionBuilder {
     private final RecentIdFilter recentIds;
     private final VersionCommitter committer;
     private final ClusterSecret secret;
+    private final CommandLedger commandLedger;
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
     private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
@@ -69,6 +70,7 @@ final class VersionBuilder {
         this.committer = committer;
         this.store = store;
         this.secret = secret;
+        commandLedger = new CommandLedger(committer);
         sealedControl = store.readControlState();
         control = sealedControl;
         layout = control.sharding().getLayout(store.initialLayout());
@@ -94,6 +96,10 @@ final class VersionBuilder {
 
     ModerationTables getModerationTables() {
         return moderationTables;
+    }
+
+    CommandLedger getCommandLedger() {
+        return commandLedger;
     }
 
     int getLogFormat() {
@@ -148,6 +154,9 @@ final class VersionBuilder {
     void applyCommand(ControlCommand command) {
         ControlState next = command.applyTo(control);
         TreeLayout nextLayout = next.sharding().getLayout(store.initialLayout());
+        if (logFormat >= LogFormat.GUARDS) {
+            commandLedger.recordTokenChanges(control, next);
+        }
         control = next;
         if (!nextLayout.equals(layout)) {
             // A version's deltas and its directory have the same shards.
@@ -188,6 +197,7 @@ final class VersionBuilder {
         CompletableFuture<Void> outcomesWritten = CompletableFuture.runAsync(() -> {
             head.outcomes().putEntries(transaction, pendingOutcomes);
             moderationTables.writeVersion(transaction, head, timestampMillis);
+            commandLedger.writeVersion(transaction);
             recentIds.addVersion(head.version() + 1, pendingOutcomes.keySet());
         });
         CompletableFuture<List<PayloadDigest>> deltaDigests = CompletableFuture.supplyAsync(

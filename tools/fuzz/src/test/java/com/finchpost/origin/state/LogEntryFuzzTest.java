@@ -51,6 +51,8 @@ class LogEntryFuzzTest {
                         Stream.of(
                                 new LogEntry.Transactions(
                                         tokenHash, List.of(EncodedTransaction.of("id-1", Seeds.TRANSACTION))),
+                                new LogEntry.IdentifiedControl(
+                                        Seeds.HASH, new LogEntry.Control(tokenHash, new SplitCommand.CancelSplit())),
                                 new LogEntry.Seal(1, 2, Seeds.HASH)),
                         commands.map(command -> new LogEntry.Control(tokenHash, command)))
                 .flatMap(entry -> entry instanceof LogEntry.Transactions batch
