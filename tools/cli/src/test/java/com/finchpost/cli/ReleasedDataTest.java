@@ -12,6 +12,7 @@ import com.finchpost.origin.OriginNode;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.state.JournalPartitions;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -55,7 +57,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Opens the files that src/test/releases/create-fixture made with each release, and compares with its output. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
 class ReleasedDataTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Pattern FIXTURE_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)174[56]\\d");
@@ -141,10 +143,11 @@ class ReleasedDataTest {
             runSuccessfully("review", "add", "--config", adminFile, "shop-0.example", "--value=New.");
             return !runSuccessfully("audit", "--config", adminFile).isEmpty();
         });
-        assertThat(runSuccessfully("export", "--config", adminFile))
-                .contains(
-                        "\"company\":\"shop-0.example\",\"key\":\"review/101\",\"value\":\"corrected\"",
-                        "company_hash");
+        String export = runSuccessfully("export", "--config", adminFile);
+        assertThat(export).contains("\"company\":\"shop-0.example\",\"key\":\"review/101\",\"value\":\"corrected\"");
+        assertThat(export.contains("company_hash"))
+                .as("companies without a name")
+                .isEqualTo(!hasJournalsAndNames());
         assertThat(runSuccessfully("admin", "invitations", "--config", adminFile))
                 .contains("volunteer");
         assertThat(runSuccessfully("keys", "rotate", "--config", adminFile, formatKeyOption(1), formatKeyOption(3)))
@@ -165,12 +168,15 @@ class ReleasedDataTest {
         try (MerkleStore store =
                         MerkleStore.open(resolvePath("mirror/data/store"), StoreOptions.forMirror(BUCKET_BITS));
                 StoreSnapshot snapshot = store.openSnapshot()) {
-            assertThat(IntStream.range(0, 1 << BUCKET_BITS)
-                            .boxed()
-                            .flatMap(bucket -> snapshot.readRecords(TreeId.DATA, bucket).values().stream())
-                            .map(value -> value.toUtf8()))
-                    .hasSize(192)
-                    .containsExactlyInAnyOrderElementsOf(expected);
+            Map<Boolean, List<String>> valuesByIsJournal = IntStream.range(0, 1 << BUCKET_BITS)
+                    .boxed()
+                    .flatMap(bucket -> snapshot.readRecords(TreeId.DATA, bucket).entrySet().stream())
+                    .collect(Collectors.partitioningBy(
+                            record -> JournalPartitions.isJournalPartition(
+                                    record.getKey().partitionHash()),
+                            Collectors.mapping(record -> record.getValue().toUtf8(), Collectors.toList())));
+            assertThat(valuesByIsJournal.get(false)).hasSize(192).containsExactlyInAnyOrderElementsOf(expected);
+            assertThat(valuesByIsJournal.get(true)).hasSize(hasJournalsAndNames() ? 5 : 0);
         }
     }
 
@@ -203,6 +209,10 @@ class ReleasedDataTest {
         }
         OriginNode origin = startOrigin(resolvePath("network/origin-1"), pastRuntime);
         await().atMost(TIMEOUT).until(() -> origin.getStatus().version() >= version);
+    }
+
+    private boolean hasJournalsAndNames() {
+        return release.compareTo("0.5.0") >= 0;
     }
 
     private MirrorNode startMirror(NodeRuntime nodeRuntime) throws IOException {
