@@ -9,6 +9,7 @@ import com.finchpost.consensus.gate.GatedHandler;
 import com.finchpost.consensus.gate.LogReport;
 import com.finchpost.consensus.gate.VoteGate;
 import com.finchpost.consensus.gate.Watermark;
+import com.finchpost.consensus.peer.Futures;
 import com.finchpost.consensus.peer.RaftHandler;
 import com.finchpost.consensus.peer.RaftSender;
 import com.finchpost.consensus.peer.RatisTypes;
@@ -121,8 +122,8 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
 
     /** Returns the handler to expose to peers. The term is rechecked after the wait for the disk. */
     public RaftHandler createGuardedHandler(VoteGate gate) {
-        return new GatedHandler(
-                new TermRecheck(new DurableReplies(this, division, directorySync, fatalErrorHandler), division), gate);
+        RaftHandler durable = new DurableReplies(new AtomicAppends(this), division, directorySync, fatalErrorHandler);
+        return new GatedHandler(new TermRecheck(durable, division), gate);
     }
 
     @Override
@@ -132,11 +133,17 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
 
     @Override
     public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
-        AppendEntriesReplyProto reply = server.appendEntries(request);
-        if (reply.getResult() != AppendResult.NOT_LEADER) {
-            leaderContactNanos = System.nanoTime();
-        }
-        return reply;
+        return Futures.awaitResult(startAppend(request));
+    }
+
+    /** Checks the request and changes the log on the calling thread. The future completes after the write. */
+    CompletableFuture<AppendEntriesReplyProto> startAppend(AppendEntriesRequestProto request) throws IOException {
+        return server.appendEntriesAsync(request).thenApply(reply -> {
+            if (reply.getResult() != AppendResult.NOT_LEADER) {
+                leaderContactNanos = System.nanoTime();
+            }
+            return reply;
+        });
     }
 
     /** A failure says nothing about the outcome: Ratis reports "not leader" for appended entries too. */

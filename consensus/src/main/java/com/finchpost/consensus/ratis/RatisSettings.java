@@ -38,7 +38,7 @@ public final class RatisSettings {
     private static void configureDurability(RaftProperties properties) {
         Log.setUnsafeFlushEnabled(properties, false);
         Log.setAsyncFlushEnabled(properties, false);
-        // Narrows the race that TermRecheck closes.
+        // AtomicAppends needs the log to change on the calling thread.
         Log.setAppendEntriesComposeEnabled(properties, false);
         // Accepts a torn tail; see LogRecovery.
         Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);

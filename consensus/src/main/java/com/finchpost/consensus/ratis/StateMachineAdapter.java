@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.RaftServer.Division;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -99,7 +100,11 @@ public final class StateMachineAdapter extends BaseStateMachine {
     }
 
     private RaftLog getRaftLog() throws IOException {
-        return getServer().join().getDivision(getGroupId()).getRaftLog();
+        return getDivision().getRaftLog();
+    }
+
+    private Division getDivision() throws IOException {
+        return getServer().join().getDivision(getGroupId());
     }
 
     private byte[] applyEntry(LogPosition position, ByteString data) {
@@ -141,8 +146,22 @@ public final class StateMachineAdapter extends BaseStateMachine {
         }
     }
 
+    /** Called under the log's lock, before the files change. An exception keeps Ratis from changing them. */
     @Override
     public CompletableFuture<Void> truncate(long index) {
+        try {
+            Division division = getDivision();
+            long commitIndex = division.getRaftLog().getLastCommittedIndex();
+            checkState(
+                    index > commitIndex && !division.getInfo().isLeader(),
+                    "refusing to truncate the log from index %s as %s with commit index %s",
+                    index,
+                    division.getInfo().getCurrentRole(),
+                    commitIndex);
+        } catch (IOException | IllegalStateException e) {
+            fatalErrorHandler.accept(e);
+            throw new IllegalStateException(e.getMessage(), e);
+        }
         directorySync.noteTruncation();
         return CompletableFuture.completedFuture(null);
     }

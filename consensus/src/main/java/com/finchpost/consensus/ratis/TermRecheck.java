@@ -10,8 +10,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.RaftServer.Division;
 
 /**
- * Closes the vote/append race (RATIS-2644). Ratis checks the leader's term under its lock but appends outside it, so a
- * follower can vote for a candidate that lacks an entry and then acknowledge that entry to the old leader.
+ * Acknowledges an append only if its term is still the current one after the wait for the disk. Ratis's reply has the
+ * term from before the write (RATIS-2644), and its election thread raises the term outside the division's lock.
  */
 record TermRecheck(RaftHandler delegate, Division division) implements RaftHandler {
     @Override

@@ -43,6 +43,8 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     public final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     /** Requests that it rejects are lost. */
     volatile Predicate<AppendEntriesRequestProto> appendFilter = _ -> true;
+    /** Vote requests wait for it. */
+    volatile CompletableFuture<Void> votesReleased = CompletableFuture.completedFuture(null);
 
     private final UUID historyId = UUID.randomUUID();
     private final Path root;
@@ -141,6 +143,7 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        votesReleased.join();
         return getReceiver(request.getServerRequest()).requestVote(request);
     }
 

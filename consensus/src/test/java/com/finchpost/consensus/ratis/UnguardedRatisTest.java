@@ -44,7 +44,7 @@ class UnguardedRatisTest {
     @TempDir
     Path root;
 
-    private static RaftHandler createHandler(RatisServer server, boolean guarded) throws IOException {
+    static RaftHandler createHandler(RatisServer server, boolean guarded) throws IOException {
         VoteGate gate = new VoteGate(null);
         gate.setWatermark(Watermark.INITIAL);
         return guarded ? server.createGuardedHandler(gate) : server;
@@ -83,7 +83,8 @@ class UnguardedRatisTest {
             throws Exception {
         try (UnguardedGroup group = new UnguardedGroup(root, "leader", "candidate", "follower")) {
             RatisServer follower = group.startServer("follower");
-            RaftHandler handler = createHandler(follower, guarded);
+            // With all guards the vote cannot overtake; see AtomicAppendsTest.
+            RaftHandler handler = guarded ? new TermRecheck(follower, follower.getDivision()) : follower;
             handler.appendEntries(group.createAppend(1, LogPosition.INITIAL));
 
             FutureTask<AppendEntriesReplyProto> append =
