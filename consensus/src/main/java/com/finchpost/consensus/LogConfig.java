@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param members all voting nodes, this one included; a membership stored in the log takes precedence
  * @param listenAddress {@code host:port} to bind
  * @param dialOverrides member id to the {@code host:port} that this node dials instead of the advertised address
- * @param directory holds the log and temporary checkpoints; on the same file system as the state machine
+ * @param directory holds the log; its parent holds temporary checkpoints, and must be on the state machine's file system
  * @param runtimeDirectory a directory on tmpfs for the restart marker; when it is null or on another file system, every
  *     start waits for peers
  * @param tls required unless every address is a loopback address

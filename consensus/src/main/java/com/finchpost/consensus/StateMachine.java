@@ -37,11 +37,26 @@ public interface StateMachine {
         return makeDurable();
     }
 
-    /** Creates {@code directory} with a copy of the state that is no older than the last {@link #makeDurable}. */
+    /**
+     * Creates {@code directory} with a copy of the state that is no older than the last {@link #makeDurable}.
+     *
+     * @throws IOException also if the state is known to be damaged
+     */
     void createCheckpoint(Path directory) throws IOException;
 
     /**
-     * Replaces the state, atomically and durably, with a peer's checkpoint. The files are already fsynced, and the
+     * Reads all of a peer's checkpoint, and returns the position of its last entry. The state is not affected.
+     *
+     * @param progressListener must run at least once a minute, because the peer keeps its log only that long
+     * @throws IOException if the checkpoint is damaged
+     */
+    LogPosition verifyCheckpoint(Path directory, Runnable progressListener) throws IOException;
+
+    /** Reports that a peer rejected this node's checkpoint. The peer's own disk can be the cause. Must not block. */
+    default void handleRejectedCheckpoint() {}
+
+    /**
+     * Replaces the state, atomically and durably, with a verified checkpoint. The files are already fsynced, and the
      * implementation may move them or the whole directory.
      */
     void installCheckpoint(Path directory) throws IOException;

@@ -25,7 +25,9 @@ public final class ListStateMachine implements StateMachine {
 
     public final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
     final AtomicInteger installCount = new AtomicInteger();
+    final AtomicInteger rejectionCount = new AtomicInteger();
     volatile long checkpointPaddingBytes;
+    volatile boolean damagesCheckpoints;
     private final Path file;
     private final List<String> entries = new ArrayList<>();
     private LogPosition position;
@@ -81,6 +83,25 @@ public final class ListStateMachine implements StateMachine {
                 new RandomAccessFile(directory.resolve("padding").toFile(), "rw")) {
             padding.setLength(checkpointPaddingBytes);
         }
+        if (damagesCheckpoints) {
+            Files.writeString(directory.resolve("nested/state.json"), "damaged");
+        }
+    }
+
+    @Override
+    public LogPosition verifyCheckpoint(Path directory, Runnable progressListener) throws IOException {
+        progressListener.run();
+        try {
+            return Json.decode(Files.readAllBytes(directory.resolve("nested/state.json")), State.class)
+                    .position();
+        } catch (IllegalArgumentException e) {
+            throw new IOException("state.json is malformed", e);
+        }
+    }
+
+    @Override
+    public void handleRejectedCheckpoint() {
+        rejectionCount.incrementAndGet();
     }
 
     @Override

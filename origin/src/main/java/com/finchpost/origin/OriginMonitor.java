@@ -174,6 +174,10 @@ final class OriginMonitor {
         if (log.waitReason() != null) {
             return log.waitReason();
         }
+        Optional<String> storeProblem = state.machine().getStoreHealth().findProblem();
+        if (storeProblem.isPresent()) {
+            return storeProblem.get();
+        }
         if (!state.log().hasQuorum()) {
             return "no leader is in contact with a majority of the origin nodes";
         }

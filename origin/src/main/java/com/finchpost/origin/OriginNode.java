@@ -179,6 +179,7 @@ public final class OriginNode implements AutoCloseable {
                         .commitThrough(dueVersion.getAndSet(
                                 publisher.getSignedVersions().getVersion())));
         tasks.startTask("members", MEMBERS_SAVE_INTERVAL, () -> new KnownMembers(config).saveMembers(state.log()));
+        tasks.startTask("store", StoreSupervisor.INTERVAL, new StoreSupervisor(state)::superviseStore);
         tasks.startTask("log-format", LogFormatUpgrader.INTERVAL, new LogFormatUpgrader(state)::upgradeIfSupported);
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
         tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);

@@ -7,6 +7,7 @@ import com.finchpost.store.engine.Engine;
 import com.finchpost.store.engine.EngineBatch;
 import com.finchpost.store.engine.EngineSnapshot;
 import com.finchpost.store.engine.SystemEntries;
+import com.finchpost.store.engine.TableFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -160,6 +161,21 @@ public final class MerkleStore implements AutoCloseable {
     private long estimateBytes(int fromBucket, int toBucket, boolean includeMemtables) {
         return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket, includeMemtables)
                 + ((state.engine().getBlobBytes() * (toBucket - fromBucket)) >> options.bucketBits());
+    }
+
+    /**
+     * Reads every table file, including the blocks that only a compaction would read. Blob files are not covered.
+     *
+     * @param progressListener runs after each file
+     * @throws StoreCorruptionException if a checksum differs
+     */
+    public void verifyTableFiles(Runnable progressListener) {
+        TableFile.verifyFiles(state.engine(), progressListener);
+    }
+
+    /** Whether an operation has thrown {@link StoreCorruptionException} since the store was last opened. */
+    public boolean isCorruptionDetected() {
+        return state.engine().isCorruptionDetected();
     }
 
     /**

@@ -3,6 +3,7 @@ package com.finchpost.cli.operator;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.admin.BackupDownload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "backup",
-        description = "Download a consistent copy of the origin's state while it runs.",
+        description = "Download and verify a consistent copy of the origin's state while it runs.",
         subcommands = BackupVerifyCommand.class)
 public final class BackupCommand extends PrintingCommand implements Callable<Integer> {
     private static final int BYTES_PER_MEGABYTE = 1_000_000;
@@ -45,12 +46,25 @@ public final class BackupCommand extends PrintingCommand implements Callable<Int
         Path outputDirectory = download.outputDirectory;
         try (AdminClient client = download.options.openClient();
                 ProgressDisplay progress = new ProgressDisplay()) {
-            client.downloadBackup(
-                    outputDirectory,
-                    (completedBytes, totalBytes) -> progress.showProgress(
+            client.downloadBackup(outputDirectory, new BackupDownload.Listener() {
+                @Override
+                public void handleDownloadProgress(long completedBytes, long totalBytes) {
+                    progress.showProgress(
                             "Downloading (MB)",
                             Math.ceilDiv(completedBytes, BYTES_PER_MEGABYTE),
-                            Math.ceilDiv(totalBytes, BYTES_PER_MEGABYTE)));
+                            Math.ceilDiv(totalBytes, BYTES_PER_MEGABYTE));
+                }
+
+                @Override
+                public void handleVerificationProgress(int completedBucketCount, int totalBucketCount) {
+                    progress.showProgress("Reading buckets", completedBucketCount, totalBucketCount);
+                }
+
+                @Override
+                public void handleDamage(String message) {
+                    printNotice(message + ". Repair that node. Trying another one");
+                }
+            });
         }
         getOutput().println("Wrote the backup to " + outputDirectory);
         return 0;

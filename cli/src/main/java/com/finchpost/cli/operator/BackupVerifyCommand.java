@@ -8,8 +8,10 @@ import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.BackupVerifier;
+import com.finchpost.origin.state.StoreVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -51,7 +53,7 @@ final class BackupVerifyCommand extends PrintingCommand implements Callable<Inte
         NetworkSpec network = specFile == null ? null : JsonFiles.readFile(specFile, NetworkSpec.class);
         try (BackupVerifier verifier =
                 new BackupVerifier(backupDirectory, requireNonNullElse(workDirectory, backupDirectory.resolve("..")))) {
-            BackupVerifier.Contents contents;
+            StoreVerifier.Contents contents;
             try (ProgressDisplay progress = new ProgressDisplay()) {
                 contents = verifier.verifyContents(
                         (completed, total) -> progress.showProgress("Reading buckets", completed, total));
@@ -60,8 +62,8 @@ final class BackupVerifyCommand extends PrintingCommand implements Callable<Inte
                     .printf(
                             "The backup is intact: %d records at version %d of %s. %s%n",
                             contents.recordCount(),
-                            contents.version(),
-                            contents.signingTime(),
+                            contents.head().version(),
+                            Instant.ofEpochMilli(contents.head().timestampMillis()),
                             contents.signed() ? "They match its signed root." : "It stores no signed root to compare.");
             if (network != null) {
                 getOutput().println("A restore would now recover version " + verifier.rollForward(network, mirrorUrls));

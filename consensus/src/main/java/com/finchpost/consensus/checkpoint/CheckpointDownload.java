@@ -26,6 +26,7 @@ public final class CheckpointDownload {
     private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
     private static final int MAX_RETRY_COUNT = 6;
     private static final int MAX_CHUNKS_IN_FLIGHT = 32;
 
@@ -34,6 +35,7 @@ public final class CheckpointDownload {
     private final PeerClient peers;
     private final String sourceId;
     private final Manifest manifest;
+    private long nextRenewalNanos = System.nanoTime();
 
     /** Makes {@code sourceId} create a checkpoint. */
     public CheckpointDownload(PeerClient peers, String nodeId, String sourceId) throws IOException {
@@ -98,6 +100,22 @@ public final class CheckpointDownload {
         byte[] content = Futures.awaitResult(chunk.content());
         Files.write(chunk.file(), content, StandardOpenOption.APPEND);
         return content.length;
+    }
+
+    /** Keeps the export from expiring while the copy is verified, by reading an empty chunk. Best effort. */
+    void renewExport() {
+        if (System.nanoTime() - nextRenewalNanos >= 0 && !manifest.files().isEmpty()) {
+            nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
+            var _ = fetchChunk(
+                    new ChunkRequest(
+                            manifest.exportId(), 0, manifest.files().getFirst().size()),
+                    0);
+        }
+    }
+
+    /** Makes the source check its state. Best effort: release 0.5.0 lacks the method. */
+    void reportRejection() {
+        var _ = peers.call(sourceId, PeerMethod.REJECT_CHECKPOINT, new byte[0], CHUNK_TIMEOUT);
     }
 
     /** Lets the source delete its copy and compact its log again. Best effort: an idle export expires. */

@@ -42,6 +42,10 @@ public final class ExclusiveState {
         stateMachine.createCheckpoint(directory);
     }
 
+    LogPosition verifyCheckpoint(Path directory, Runnable progressListener) throws IOException {
+        return stateMachine.verifyCheckpoint(directory, progressListener);
+    }
+
     public synchronized void installCheckpoint(Path directory) throws IOException {
         stateMachine.installCheckpoint(directory);
     }

@@ -7,6 +7,7 @@ import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.LogStatus.GateState;
 import com.finchpost.consensus.checkpoint.CheckpointDownload;
 import com.finchpost.consensus.checkpoint.CheckpointExports;
+import com.finchpost.consensus.checkpoint.CheckpointFetcher;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
 import com.finchpost.consensus.gate.GatedSender;
 import com.finchpost.consensus.gate.LogReport;
@@ -26,14 +27,15 @@ import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ final class NodeLifecycle {
     private final ExclusiveState state;
     private final PeerClient peers;
     private final ReportCollector reportCollector;
+    private final CheckpointFetcher checkpointFetcher;
     private final Consumer<Throwable> fatalErrorHandler;
     private final long startNanos = System.nanoTime();
 
@@ -83,6 +86,8 @@ final class NodeLifecycle {
         this.peers = peers;
         this.fatalErrorHandler = fatalErrorHandler;
         reportCollector = new ReportCollector(config, peers);
+        checkpointFetcher = new CheckpointFetcher(
+                config.nodeId(), peers, state, text -> progress = new Progress(GateState.AWAITING_CHECKPOINT, text));
         empty = directory.getHistoryId() == null || state.getLastApplied().isEmpty();
     }
 
@@ -106,7 +111,7 @@ final class NodeLifecycle {
         } else if (current.gate().getWatermark() == null || overrideRequested) {
             collectWatermark(current);
         } else if (offered != null && current.server().getCommitIndex() < offered.firstLogIndex()) {
-            fetchCheckpoint(offered.leaderId());
+            fetchOfferedCheckpoint(offered);
         } else if (progress.gateState() != GateState.OPEN) {
             checkCatchUp(current, proposer);
         }
@@ -118,45 +123,56 @@ final class NodeLifecycle {
     }
 
     private void fetchFirstCheckpoint() throws IOException {
-        Optional<String> sourceId =
-                reportCollector.collectReports(LogReport.EMPTY, directory.getHistoryId()).entrySet().stream()
-                        .filter(report -> report.getValue().historyId() != null)
-                        .max(Comparator.comparing(
-                                report -> report.getValue().log().position()))
-                        .map(Map.Entry::getKey);
-        if (sourceId.isPresent()) {
-            fetchCheckpoint(sourceId.get());
-        } else {
+        List<String> candidateIds = listCheckpointSources(0);
+        if (candidateIds.isEmpty()) {
             setProgress(
                     GateState.AWAITING_CHECKPOINT,
                     "this node is empty and no reachable peer has data; a new cluster needs one formatted node");
+        } else {
+            fetchCheckpoint(candidateIds);
         }
     }
 
-    private void fetchCheckpoint(String sourceId) throws IOException {
-        setProgress(GateState.AWAITING_CHECKPOINT, "copying a checkpoint from " + sourceId);
-        barrier = null;
-        Path root = directory.getTransferDirectory().resolve("download");
-        CheckpointDownload download = null;
-        try {
-            download = new CheckpointDownload(peers, config.nodeId(), sourceId);
-            download.copyFiles(root, text -> progress = new Progress(GateState.AWAITING_CHECKPOINT, text));
-        } catch (IOException e) {
-            if (download != null) {
-                download.releaseSource();
-            }
-            DurableFiles.deleteRecursively(root);
-            if (!(e.getCause() instanceof ExecutionException)) {
-                // Not a failed call: the local disk has failed or is full.
-                throw e;
-            }
-            LOG.warn("Copying a checkpoint from {} failed and will be retried: {}", sourceId, e.getMessage());
-            return;
+    /** Prefers the leader, because only the source suspends its log compaction during the copy. */
+    private void fetchOfferedCheckpoint(CheckpointOffer offered) throws IOException {
+        List<String> candidateIds = new ArrayList<>(List.of(offered.leaderId()));
+        if (checkpointFetcher.hasFailed(offered.leaderId())) {
+            candidateIds.addAll(listCheckpointSources(offered.firstLogIndex()));
         }
-        installCheckpoint(download.getManifest(), root);
+        if (!fetchCheckpoint(candidateIds) && offer == null) {
+            offer = offered;
+        }
+    }
+
+    /** Returns the reachable peers whose logs reach {@code minIndex}, the most recent log first. */
+    private List<String> listCheckpointSources(long minIndex) throws IOException {
+        return reportCollector.collectReports(LogReport.EMPTY, directory.getHistoryId()).entrySet().stream()
+                .filter(report -> report.getValue().historyId() != null
+                        && report.getValue().log().position().index() >= minIndex)
+                .sorted(Comparator.comparing(report -> report.getValue().log().position(), Comparator.reverseOrder()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether it installed the checkpoint of one of {@code candidateIds}. */
+    private boolean fetchCheckpoint(List<String> candidateIds) throws IOException {
+        barrier = null;
+        Optional<String> sourceId = checkpointFetcher.selectSource(candidateIds);
+        if (sourceId.isEmpty()) {
+            setProgress(GateState.AWAITING_CHECKPOINT, checkpointFetcher.describeFailures());
+            return false;
+        }
+        setProgress(GateState.AWAITING_CHECKPOINT, "copying a checkpoint from " + sourceId.get());
+        Path root = directory.getTransferDirectory().resolve("download");
+        Optional<CheckpointDownload> download = checkpointFetcher.fetchCheckpoint(sourceId.get(), root);
+        if (download.isEmpty()) {
+            return false;
+        }
+        installCheckpoint(download.get().getManifest(), root);
         DurableFiles.deleteRecursively(root);
         releaseCheckpointSource();
-        installedDownload = download;
+        installedDownload = download.get();
+        return true;
     }
 
     /** After a crash at any point the node has either its previous state or the checkpoint, and a usable membership. */

@@ -190,6 +190,10 @@ public final class RaftNode implements ReplicatedLog {
                 exports.releaseExport(Json.decode(request, UUID.class));
                 yield NO_CONTENT;
             }
+            case REJECT_CHECKPOINT -> {
+                stateMachine.handleRejectedCheckpoint();
+                yield NO_CONTENT;
+            }
             case CALL_STATE_MACHINE -> stateMachine.handlePeerRequest(request);
         };
     }

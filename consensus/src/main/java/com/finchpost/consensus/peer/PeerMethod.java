@@ -22,6 +22,7 @@ public enum PeerMethod {
     OPEN_CHECKPOINT,
     READ_CHECKPOINT,
     RELEASE_CHECKPOINT,
+    REJECT_CHECKPOINT,
     CALL_STATE_MACHINE;
 
     static final int MAX_MESSAGE_BYTES = ReplicatedLog.MAX_ENTRY_BYTES + (1 << 20);

@@ -43,6 +43,8 @@ public final class LogDirectory implements AutoCloseable {
                 identity = readIdentity(identityFile, config);
             }
             DurableFiles.deleteRecursively(getTransferDirectory());
+            // The transfer directory of release 0.5.0 and earlier.
+            DurableFiles.deleteRecursively(config.directory().resolve("transfer"));
         } catch (IOException | RuntimeException e) {
             lockFile.close();
             throw e;
@@ -97,9 +99,9 @@ public final class LogDirectory implements AutoCloseable {
         return current == null || current.refilling();
     }
 
-    /** Holds checkpoints in transit; emptied at start-up. */
+    /** Holds checkpoints in transit; emptied at start-up. It is a sibling, because the log can be on its own volume. */
     public Path getTransferDirectory() {
-        return config.directory().resolve("transfer");
+        return config.directory().resolveSibling(config.directory().getFileName() + ".transfer");
     }
 
     /** Returns the index before the first segment, or 0 without a segment or with a checkpoint in transit. */

@@ -1,9 +1,5 @@
 package com.finchpost.origin.admin;
 
-import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
-
-import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.InvitationRecord;
@@ -22,8 +18,6 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,10 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.LongConsumer;
 
 /** Calls the admin API. A refused request throws {@link IllegalArgumentException} with the node's reason. */
 public final class AdminClient implements AutoCloseable {
@@ -131,27 +122,10 @@ public final class AdminClient implements AutoCloseable {
         sendRequest(HttpRequest.post(baseUrl + AdminApi.GATE_OVERRIDE_PATH, new byte[0]), REQUEST_TIMEOUT);
     }
 
-    /** Downloads a checkpoint into the new {@code directory}, reporting the completed and total bytes. */
-    public void downloadBackup(Path directory, BiConsumer<Long, Long> progressListener)
+    /** Downloads and verifies a checkpoint, and makes it the new {@code directory}. */
+    public void downloadBackup(Path directory, BackupDownload.Listener listener)
             throws IOException, InterruptedException {
-        checkArgument(!Files.exists(directory), "%s already exists", directory);
-        Reply reply = sendWithFailover(
-                config.origins(), url -> HttpRequest.post(url + AdminApi.BACKUPS_PATH, new byte[0]), FAILOVER_TIMEOUT);
-        AdminApi.Backup backup = Json.decode(reply.body().array(), AdminApi.Backup.class);
-        long totalBytes =
-                backup.fileSizes().values().stream().mapToLong(Long::longValue).sum();
-        AtomicLong completedBytes = new AtomicLong();
-        try (StagingDirectory staging =
-                new StagingDirectory(requireNonNull(directory.toAbsolutePath().getParent()))) {
-            for (Map.Entry<String, Long> file : backup.fileSizes().entrySet()) {
-                downloadFile(
-                        reply.baseUrl() + AdminApi.BACKUPS_PATH + "/" + backup.id() + "/" + file.getKey(),
-                        file.getValue(),
-                        staging.getPath().resolve(file.getKey()),
-                        chunkBytes -> progressListener.accept(completedBytes.addAndGet(chunkBytes), totalBytes));
-            }
-            staging.moveTo(directory);
-        }
+        new BackupDownload(this, listener).downloadBackup(config.origins(), directory);
     }
 
     @Override
@@ -160,19 +134,10 @@ public final class AdminClient implements AutoCloseable {
         runtime.close();
     }
 
-    private void downloadFile(String fileUrl, long size, Path file, LongConsumer chunkListener)
-            throws IOException, InterruptedException {
-        try (OutputStream output = Files.newOutputStream(file)) {
-            for (long offset = 0; offset < size; offset += AdminApi.BACKUP_CHUNK_BYTES) {
-                Bytes chunk = fetchFromNode(fileUrl + "?offset=" + offset);
-                if (chunk.length() != Math.min(size - offset, AdminApi.BACKUP_CHUNK_BYTES)) {
-                    throw new IOException(
-                            fileUrl + " returned " + chunk.length() + " bytes at offset " + offset + " of " + size);
-                }
-                output.write(chunk.array());
-                chunkListener.accept(chunk.length());
-            }
-        }
+    /** Makes the first of {@code urls} that can do so create a checkpoint. */
+    Reply createBackup(List<String> urls) throws IOException, InterruptedException {
+        return sendWithFailover(
+                urls, url -> HttpRequest.post(url + AdminApi.BACKUPS_PATH, new byte[0]), FAILOVER_TIMEOUT);
     }
 
     <T> T fetchJson(String target, Class<T> type) throws IOException, InterruptedException {

@@ -63,6 +63,9 @@ public final class BackupEndpoints {
 
     private Response createBackup(Request request) throws IOException, InterruptedException {
         state.authenticate(request, Credential.Role.OPERATOR);
+        state.machine().getStoreHealth().findProblem().ifPresent(problem -> {
+            throw new HttpException(503, problem);
+        });
         state.awaitCurrentState();
         String id = UUID.randomUUID().toString();
         state.machine().commitThrough(Long.MAX_VALUE);

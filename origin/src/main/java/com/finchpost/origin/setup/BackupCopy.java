@@ -7,6 +7,7 @@ import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.state.RemovalJournal;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
+import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A temporary copy of a backup, which can be rolled forward from mirrors. The backup itself is only read. */
@@ -59,6 +61,15 @@ final class BackupCopy implements AutoCloseable {
 
     Instant getSigningTime() {
         return Instant.ofEpochMilli(recovered == null ? backupHead.timestampMillis() : recovered.timestampMillis());
+    }
+
+    /** Call it before the roll-forward, which reads only the buckets that have changed. */
+    StoreVerifier.Contents verifyContents(BiConsumer<Integer, Integer> progressListener) throws IOException {
+        try {
+            return StoreVerifier.verifyStore(store, progressListener);
+        } catch (IOException e) {
+            throw new IOException("the backup is damaged: " + e.getMessage(), e);
+        }
     }
 
     void checkNetwork(NetworkSpec spec) {

@@ -70,6 +70,7 @@ public record NetworkRestorer(
                 // Reports unusable keys before the long steps. Rolling forward can reveal a later epoch.
                 createNextEpoch(sources.getTrustRoots(), nextEpochFactory);
                 checkOriginStopped(sources);
+                copy.verifyContents((_, _) -> {});
                 if (rollForward) {
                     copy.rollForward(sources, minVersion);
                 } else {
@@ -128,7 +129,7 @@ public record NetworkRestorer(
         StateStore store = copy.getStore();
         long recoveredMillis = copy.getSigningTime().toEpochMilli();
         long nowMillis = Math.max(System.currentTimeMillis(), recoveredMillis);
-        long version = Math.max(nowMillis + VERSION_MARGIN, copy.getVersion());
+        long version = Math.max(nowMillis + VERSION_MARGIN, copy.getVersion() + 1);
         NetworkCreator creator = new NetworkCreator(
                 spec,
                 directory,

@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.StateMachine;
-import com.finchpost.files.DurableFiles;
 import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlState;
@@ -15,7 +14,6 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.SignedRoot;
-import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreSnapshot;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
@@ -41,6 +39,8 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private final Path directory;
     private final ClusterSecret secret;
     private final Listener listener;
+    private final StoreReplacement replacement;
+    private final StoreHealth storeHealth;
     private final EntryPrefetcher prefetcher = new EntryPrefetcher();
 
     @GuardedBy("this")
@@ -78,6 +78,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         this.directory = directory;
         this.secret = secret;
         this.listener = listener;
+        replacement = new StoreReplacement(directory);
+        replacement.checkReplaceable();
+        replacement.completeReplacement();
+        storeHealth = new StoreHealth(directory, this::getStore);
         if (Files.exists(directory)) {
             openStore();
         }
@@ -95,6 +99,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     public Optional<StateStore> getStore() {
         return Optional.ofNullable(store);
+    }
+
+    public StoreHealth getStoreHealth() {
+        return storeHealth;
     }
 
     /** Returns the layout of the next version. */
@@ -176,16 +184,31 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public void createCheckpoint(Path checkpointDirectory) throws IOException {
+        Optional<String> problem = storeHealth.findProblem();
+        if (problem.isPresent()) {
+            throw new IOException(problem.get());
+        }
         requireNonNull(store).createCheckpoint(checkpointDirectory);
     }
 
-    /** A crash between the two steps leaves no state, so the node fetches a checkpoint again. */
+    @Override
+    public LogPosition verifyCheckpoint(Path checkpointDirectory, Runnable progressListener) throws IOException {
+        return StoreVerifier.verifyDirectory(checkpointDirectory, (_, _) -> progressListener.run())
+                .head()
+                .position();
+    }
+
+    @Override
+    public void handleRejectedCheckpoint() {
+        storeHealth.requestVerification();
+    }
+
     @Override
     public synchronized void installCheckpoint(Path checkpointDirectory) throws IOException {
-
+        replacement.beginReplacement(checkpointDirectory);
         close();
-        MerkleStore.destroy(directory);
-        DurableFiles.renamePath(checkpointDirectory, directory);
+        replacement.completeReplacement();
+        storeHealth.clearProblem();
         openStore();
     }
 
@@ -202,8 +225,9 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     @Override
     public synchronized void close() {
         closeBuilder();
-        getStore().ifPresent(StateStore::close);
+        Optional<StateStore> closing = getStore();
         store = null;
+        closing.ifPresent(StateStore::close);
     }
 
     @GuardedBy("this")

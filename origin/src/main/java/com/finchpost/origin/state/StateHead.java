@@ -1,12 +1,11 @@
 package com.finchpost.origin.state;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 
@@ -27,10 +26,11 @@ public record StateHead(
     }
 
     public static StateHead read(StoreReader store) {
-        return Json.decode(
-                requireNonNull(store.getMetadata(KEY), "the store has no origin state")
-                        .array(),
-                StateHead.class);
+        Bytes encoded = store.getMetadata(KEY);
+        if (encoded == null) {
+            throw new StoreCorruptionException("the store has no origin state");
+        }
+        return Json.decode(encoded.array(), StateHead.class);
     }
 
     void write(WriteTransaction store) {

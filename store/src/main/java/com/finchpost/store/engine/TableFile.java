@@ -35,6 +35,19 @@ public final class TableFile {
         return files;
     }
 
+    /** Verifies the block checksums of every table file. The engine may be in use, and deletes no file meanwhile. */
+    public static void verifyFiles(Engine engine, Runnable progressListener) {
+        engine.run(RocksDB::disableFileDeletions);
+        try {
+            for (TableFile file : listFiles(engine)) {
+                file.verifyChecksums();
+                progressListener.run();
+            }
+        } finally {
+            engine.run(RocksDB::enableFileDeletions);
+        }
+    }
+
     public Column getColumn() {
         return column;
     }
@@ -53,6 +66,15 @@ public final class TableFile {
 
     /** Reads the whole file and verifies its block checksums. */
     public boolean isCorrupt() {
+        try {
+            verifyChecksums();
+            return false;
+        } catch (StoreCorruptionException e) {
+            return true;
+        }
+    }
+
+    private void verifyChecksums() {
         try (Options options =
                         new Options(engine.options.getDatabaseOptions(), engine.options.getColumnOptions(column));
                 SstFileReader reader = new SstFileReader(options)) {
@@ -60,9 +82,6 @@ public final class TableFile {
                 reader.open(getPath().toString());
                 reader.verifyChecksum();
             });
-            return false;
-        } catch (StoreCorruptionException e) {
-            return true;
         }
     }
 

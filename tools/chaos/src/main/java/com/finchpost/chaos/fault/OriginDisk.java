@@ -103,7 +103,8 @@ public record OriginDisk(NodeDirectory files) {
     }
 
     public boolean isTransferringCheckpoint() {
-        String[] names = getLogDirectory().resolve("transfer").toFile().list();
+        String[] names =
+                getLogDirectory().resolveSibling("log.transfer").toFile().list();
         return names != null && names.length > 0;
     }
 

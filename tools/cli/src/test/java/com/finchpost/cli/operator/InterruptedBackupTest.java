@@ -2,7 +2,6 @@ package com.finchpost.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.finchpost.cli.CommandResult;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.JvmCommand;
 import com.finchpost.protocol.config.AdminConfig;
@@ -70,7 +69,10 @@ class InterruptedBackupTest {
             }
             assertThat(MoreFiles.listFiles(backups)).hasSize(killed ? 1 : 0);
 
-            CommandResult.runSuccessfully("backup", "--config=" + config, "--output=" + backups.resolve("tuesday"));
+            try (OriginFixture network = new OriginFixture(directory)
+                    .startNetwork(OriginFixture.formatRecord("shop.example", "score", "4"))) {
+                network.runSuccessfully("backup", "--output=" + backups.resolve("tuesday"));
+            }
             assertThat(MoreFiles.listFiles(backups)).containsExactly(backups.resolve("tuesday"));
         }
     }
