@@ -6,12 +6,21 @@ it('a value of an unexpected form is shown whole, as text', () => {
   for (const value of [
     'Great shop',
     'null',
-    '4.5',
+    '',
+    '5.1',
+    '0x4',
     '[1]',
     '{"rating": 99}',
     '{"rating": "5", "text": {}}',
   ]) {
     assert.deepEqual(parseScore(value), { text: value });
+    assert.deepEqual(parseReview(value), { text: value });
+  }
+});
+
+it('a score that is a number is a rating, and such a review is text', () => {
+  for (const value of ['4.5', '04.50', ' 4.5\r\n']) {
+    assert.deepEqual(parseScore(value), { name: undefined, rating: 4.5, reviewCount: undefined });
     assert.deepEqual(parseReview(value), { text: value });
   }
 });

@@ -17,10 +17,12 @@ export interface Review {
 }
 
 export const MAX_RATING = 5;
+/** A score may be a rating alone. */
+const DECIMAL_PATTERN = /^\s*\d+(\.\d+)?\s*$/;
 
 export function parseScore(value: string | null): Score {
   if (value === null) return {};
-  const json = parseObject(value);
+  const json = DECIMAL_PATTERN.test(value) ? { rating: Number(value) } : parseObject(value);
   const rating = toRating(json.rating);
   if (rating === undefined) return { text: value };
   const count = json.review_count;
