@@ -31,7 +31,7 @@ apart; a second one narrows site access to do so.
 
 ## Isolation
 
-The badge is a closed shadow root, not an extension iframe: an iframe needs a web-accessible resource and
+In Chromium the badge is a closed shadow root, not an extension iframe (Firefox [needs one](bug-firefox-page-reaches-into-badge.md)): an iframe needs a web-accessible resource and
 a second document on every shop page. A `<style>` element worked in Chromium, but Firefox applied the page's
 content security policy to it and drew an unstyled badge 463 px high. Adopted style sheets work in both. They
 were tested only in Firefox 153, which is therefore the declared minimum.

@@ -5,6 +5,7 @@ import { parseClientConfig } from '@finchpost/client';
 import { build } from 'esbuild';
 import { zipSync } from 'fflate';
 import { createManifest, ICON_PATHS, type TargetBrowser } from './manifest.js';
+import { STYLE_PLUGIN } from './style-plugin.js';
 
 const EXTENSION_DIRECTORY = join(import.meta.dirname, '..');
 /** A fixed modification time makes the zip files reproducible. */
@@ -32,6 +33,8 @@ export async function buildExtension(
   for (const name of PAGE_NAMES[browser]) {
     files[`${name}.html`] = await readFile(join(EXTENSION_DIRECTORY, 'src', name, `${name}.html`));
   }
+  if (browser === 'firefox')
+    files['badge.html'] = await readFile(join(EXTENSION_DIRECTORY, 'src/content/badge.html'));
   for (const path of Object.values(ICON_PATHS)) {
     files[path] = await readFile(join(EXTENSION_DIRECTORY, path));
   }
@@ -69,7 +72,7 @@ async function bundleScripts(
     bundle: true,
     minify: options.isRelease,
     target: 'es2023',
-    loader: { '.css': 'text' },
+    plugins: [STYLE_PLUGIN],
     define: {
       CLIENT_CONFIG_JSON: JSON.stringify(JSON.stringify(config)),
       STATE_DATABASE_NAME: JSON.stringify(`finchpost/${stateId}`),

@@ -15,6 +15,8 @@ const CHROMIUM_ID_KEY =
   'qa1J2dgeeqMsjzilYOAjKJDQnai4RJi0VlVp4ViiV8bpvKbboQ/fjHoUEpd2LTVFdwwtr+C9vAM/SzVkqfiZLVCT' +
   'zhGTv7kovmn6hCkPUNf46KIpP38cYGA4SwIDAQAB';
 
+const PAGE_PATTERNS = ['http://*/*', 'https://*/*'];
+
 export const ICON_PATHS = Object.fromEntries(
   [16, 32, 48, 128].map((size) => [size, `icons/icon-${size}.png`]),
 );
@@ -36,9 +38,7 @@ export function createManifest(browser: TargetBrowser, isForWebStore: boolean): 
     // Without unlimitedStorage, a browser that is short of disk space may evict the version floor.
     permissions: ['activeTab', 'storage', 'unlimitedStorage', 'webNavigation'],
     incognito: 'not_allowed',
-    content_scripts: [
-      { matches: ['http://*/*', 'https://*/*'], js: ['content.js'], run_at: 'document_start' },
-    ],
+    content_scripts: [{ matches: PAGE_PATTERNS, js: ['content.js'], run_at: 'document_start' }],
     content_security_policy: {
       extension_pages: "script-src 'self' 'wasm-unsafe-eval'; object-src 'none'",
     },
@@ -56,6 +56,8 @@ export function createManifest(browser: TargetBrowser, isForWebStore: boolean): 
   return {
     ...common,
     background: { scripts: ['background.js'] },
+    // The badge's frame. It has no script, and a page does not know its URL.
+    web_accessible_resources: [{ resources: ['badge.html'], matches: PAGE_PATTERNS }],
     browser_specific_settings: {
       gecko: {
         id: '@finchpost',

@@ -1,5 +1,10 @@
 /** Messages to the background worker. They travel as JSON, so they hold no bigint or Uint8Array. */
 import type { AttemptFailure, CompanyRecords, TimeSource } from '@finchpost/client';
+import type { LookupMode } from './settings.js';
+import { waitForTimeout } from './timers.js';
+
+/** Ends a search through a large directory. The next one resumes it. */
+export const LOOKUP_TIMEOUT_MS = 60_000;
 
 /** The start of a page of one company's reviews, after the first. */
 export interface PageCursor {
@@ -7,11 +12,15 @@ export interface PageCursor {
   readonly sortKey: readonly number[];
 }
 
+export interface AnswerVersion {
+  readonly keyEpoch: string;
+  readonly version: string;
+}
+
 /** A score and a page of reviews from one verified answer, and so from one version. */
-export interface SiteAnswer extends Omit<CompanyRecords, 'cursor'> {
+export interface SiteAnswer extends Omit<CompanyRecords, 'cursor'>, AnswerVersion {
   readonly kind: 'verified';
   readonly nextPage?: PageCursor;
-  readonly version: string;
   readonly ageMs: number;
 }
 
@@ -41,25 +50,104 @@ export interface Diagnostics {
   readonly failures: readonly (AttemptFailure & { readonly count: number })[];
 }
 
+/** Identifies the badge or popup panel that requests a lookup. */
+export interface LookupSource {
+  readonly viewId: string;
+  /** The mode in which the badge was created. The popup has none. */
+  readonly badgeMode?: LookupMode;
+  /** Whether an `AnswerNotification` caused the lookup. Its answer then causes no further one. */
+  readonly isFollowUp?: boolean;
+}
+
+export interface LookupRequest extends LookupSource {
+  readonly type: 'lookup';
+  readonly host: string;
+  readonly page?: PageCursor;
+}
+
 export type WorkerRequest =
-  | { readonly type: 'lookup'; readonly host: string; readonly page?: PageCursor }
+  | LookupRequest
+  | { readonly type: 'cancel'; readonly viewId: string }
+  | ({ readonly type: 'revalidate' } & AnswerVersion)
   | { readonly type: 'diagnostics' };
 
-const MAX_SEND_COUNT = 3;
+/** Tells the visible views that the view `viewId` has received an answer. */
+export interface AnswerNotification extends AnswerVersion {
+  readonly type: 'answer';
+  readonly viewId: string;
+  readonly company: string;
+}
 
-/** The browser may stop the worker mid-lookup. Sending again starts a new one. */
+const MAX_SEND_COUNT = 3;
+/** For the worker's start and its reply, apart from any search. */
+const REPLY_TIMEOUT_MS = 5000;
+
+/**
+ * Returns undefined if no reply arrives. The call throws in a content script that an update has
+ * orphaned, and never settles if the browser has dropped the reply.
+ */
+async function sendRequest<Reply>(
+  request: WorkerRequest,
+  timeoutMs = REPLY_TIMEOUT_MS,
+): Promise<Reply | undefined> {
+  try {
+    const reply = chrome.runtime.sendMessage<WorkerRequest, Reply>(request);
+    return await Promise.race([reply, waitForTimeout(timeoutMs)]);
+  } catch {
+    return undefined;
+  }
+}
+
+/**
+ * The browser may stop the worker mid-lookup. Sending again starts a new one.
+ *
+ * @param signal ends the worker's search
+ */
 export async function requestLookup(
   host: string,
-  page?: PageCursor,
+  page: PageCursor | undefined,
+  source: LookupSource,
+  signal: AbortSignal,
 ): Promise<SiteAnswer | SiteFailure> {
-  for (let sendCount = 1; sendCount <= MAX_SEND_COUNT; sendCount++) {
-    const response = await chrome.runtime
-      .sendMessage<WorkerRequest, SiteAnswer | SiteFailure>({ type: 'lookup', host, page })
-      .catch(() => undefined);
+  const cancelSearch = () => void sendRequest({ type: 'cancel', viewId: source.viewId });
+  for (let sendCount = 1; sendCount <= MAX_SEND_COUNT && !signal.aborted; sendCount++) {
+    signal.addEventListener('abort', cancelSearch);
+    const response = await sendRequest<SiteAnswer | SiteFailure>(
+      { type: 'lookup', host, page, ...source },
+      LOOKUP_TIMEOUT_MS + REPLY_TIMEOUT_MS,
+    );
+    signal.removeEventListener('abort', cancelSearch);
     if (response) return response;
-    await new Promise((resolve) => setTimeout(resolve, 100 * sendCount));
+    await waitForTimeout(100 * sendCount);
   }
   return { kind: 'unavailable', cause: 'extension' };
+}
+
+/** Whether the worker confirms that it has accepted no later version or key epoch. Uses no network. */
+export async function requestRevalidation({ keyEpoch, version }: AnswerVersion): Promise<boolean> {
+  return (await sendRequest<boolean>({ type: 'revalidate', keyEpoch, version })) ?? false;
+}
+
+/** For the worker. A hidden tab needs no notification, because it revalidates when it returns. */
+export async function broadcastAnswer(notification: AnswerNotification): Promise<void> {
+  const tabs = await chrome.tabs.query({ active: true });
+  // A call rejects if its destination has no view.
+  await Promise.allSettled([
+    chrome.runtime.sendMessage(notification),
+    ...tabs.flatMap(({ id }) => id ?? []).map((id) => chrome.tabs.sendMessage(id, notification)),
+  ]);
+}
+
+export function addAnswerListener(
+  listener: (notification: AnswerNotification) => void,
+  signal: AbortSignal,
+): void {
+  const { onMessage } = chrome.runtime;
+  const handleMessage = (message: AnswerNotification | WorkerRequest) => {
+    if (message.type === 'answer') listener(message);
+  };
+  onMessage.addListener(handleMessage);
+  signal.addEventListener('abort', () => onMessage.removeListener(handleMessage));
 }
 
 export function requestDiagnostics(): Promise<Diagnostics> {

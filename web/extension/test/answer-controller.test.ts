@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { afterEach, beforeEach, it, mock } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
-import type { PageCursor, SiteAnswer, SiteFailure } from '../src/messages.js';
+import type { AnswerNotification, PageCursor, SiteAnswer, SiteFailure } from '../src/messages.js';
 import { AnswerController, type ViewState } from '../src/ui/answer-controller.js';
 
 const ANSWER: SiteAnswer = {
@@ -10,6 +10,7 @@ const ANSWER: SiteAnswer = {
   score: '5',
   reviews: [],
   nextPage: { company: 'shop.example', sortKey: [1] },
+  keyEpoch: '1',
   version: '1',
   ageMs: 3000,
 };
@@ -26,16 +27,30 @@ class TestView {
     {
       requestLookup: (_host, page) =>
         new Promise((resolve) => this.requests.push({ page, resolve })),
+      requestRevalidation: ({ version }) => Promise.resolve(Number(version) >= this.floorVersion),
+      addAnswerListener: (listener) => (this.#answerListener = listener),
+      startInterval: (callback, intervalMs) => setInterval(callback, intervalMs),
       clock: () => ({ wallMs: Date.now(), monotonicMs: Date.now() }),
       document: this.document,
     },
   );
   isPaused = false;
+  floorVersion = 1;
+  #answerListener: ((notification: AnswerNotification) => void) | undefined;
   #state: ViewState | undefined;
 
   /** The version on screen, or else the kind of state. */
   readDisplay(): string | undefined {
     return this.#state?.kind === 'verified' ? this.#state.answer.version : this.#state?.kind;
+  }
+
+  setHidden(hidden: boolean): void {
+    this.document.hidden = hidden;
+    this.document.dispatchEvent(new Event('visibilitychange'));
+  }
+
+  notifyAnswer(changes: Partial<AnswerNotification>): void {
+    this.#answerListener?.({ ...ANSWER, type: 'answer', viewId: 'other', ...changes });
   }
 
   async sendResponse(index: number, response: SiteAnswer | SiteFailure): Promise<void> {
@@ -51,22 +66,27 @@ async function showAnswer(): Promise<TestView> {
   return view;
 }
 
+/** A single long tick would show each timer the final time, as after a suspension. */
+function advanceTime(durationMs: number): void {
+  for (let elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 1000) mock.timers.tick(1000);
+}
+
 beforeEach(() => mock.timers.enable({ apis: ['setInterval', 'Date'] }));
 afterEach(() => mock.timers.reset());
 
 it('an answer whose refresh fails stays until just before it expires', async () => {
   const view = await showAnswer();
-  mock.timers.tick(290_000);
+  advanceTime(290_000);
   await view.sendResponse(1, { kind: 'unavailable', cause: 'network' });
   assert.equal(view.readDisplay(), '1');
-  mock.timers.tick(6000);
+  advanceTime(6000);
   assert.equal(view.readDisplay(), 'unavailable');
 });
 
 it('a hidden tab withdraws its answer, and sends no request until it is visible', async () => {
   const view = await showAnswer();
   view.document.hidden = true;
-  mock.timers.tick(600_000);
+  advanceTime(600_000);
   assert.deepEqual([view.readDisplay(), view.requests.length], ['loading', 1]);
   view.document.hidden = false;
   view.document.dispatchEvent(new Event('visibilitychange'));
@@ -76,7 +96,7 @@ it('a hidden tab withdraws its answer, and sends no request until it is visible'
 it('an answer that expired on its way from the worker is not shown', async () => {
   const view = new TestView();
   view.controller.start();
-  mock.timers.tick(300_000);
+  advanceTime(300_000);
   await view.sendResponse(0, ANSWER);
   assert.equal(view.readDisplay(), 'loading');
 });
@@ -84,7 +104,7 @@ it('an answer that expired on its way from the worker is not shown', async () =>
 it('a long search is shown as failing, and its answer still counts', async () => {
   const view = new TestView();
   view.controller.start();
-  mock.timers.tick(11_000);
+  advanceTime(10_000);
   assert.equal(view.readDisplay(), 'unavailable');
   await view.sendResponse(0, ANSWER);
   assert.deepEqual([view.readDisplay(), view.requests.length], ['1', 1]);
@@ -93,7 +113,7 @@ it('a long search is shown as failing, and its answer still counts', async () =>
 it('a paused view withdraws its answer without asking again', async () => {
   const view = await showAnswer();
   view.isPaused = true;
-  mock.timers.tick(600_000);
+  advanceTime(600_000);
   assert.deepEqual([view.readDisplay(), view.requests.length], ['idle', 1]);
 });
 
@@ -115,4 +135,40 @@ it('an empty later page leads to the first page, not to "No reviews"', async () 
     view.requests.map(({ page }) => page),
     [undefined, ANSWER.nextPage, undefined],
   );
+});
+
+it('a request for another page is shown as failing within 10 s', async () => {
+  const view = await showAnswer();
+  view.controller.showNextPage();
+  advanceTime(10_000);
+  assert.equal(view.readDisplay(), 'unavailable');
+});
+
+for (const [floorVersion, expected] of [
+  [1, ['1', 1]],
+  [2, ['loading', 2]],
+] as const) {
+  it(`a tab that returns compares version 1 with floor ${floorVersion} before it shows it`, async () => {
+    const view = await showAnswer();
+    view.setHidden(true);
+    view.floorVersion = floorVersion;
+    view.setHidden(false);
+    assert.equal(view.readDisplay(), 'loading');
+    await setImmediate();
+    assert.deepEqual([view.readDisplay(), view.requests.length], expected);
+  });
+}
+
+it("another view's answer withdraws an older one of its company, or of an older key epoch", async () => {
+  const cases: [Partial<AnswerNotification>, string][] = [
+    [{}, '1'],
+    [{ company: 'other.example', version: '2' }, '1'],
+    [{ version: '2' }, 'loading'],
+    [{ company: 'other.example', keyEpoch: '2' }, 'loading'],
+  ];
+  for (const [changes, expected] of cases) {
+    const view = await showAnswer();
+    view.notifyAnswer(changes);
+    assert.equal(view.readDisplay(), expected);
+  }
 });

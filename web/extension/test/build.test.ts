@@ -32,7 +32,9 @@ for (const browser of TARGET_BROWSERS) {
           ...(browser === 'chromium' ? ['offscreen'] : []),
         ],
         undefined,
-        undefined,
+        browser === 'firefox'
+          ? [{ resources: ['badge.html'], matches: ['http://*/*', 'https://*/*'] }]
+          : undefined,
       ],
     );
   });

@@ -11,6 +11,8 @@ it('candidate hosts end at the registrable domain', () => {
   assert.deepEqual(listCandidateHosts('eu.www.shop.co.uk'), ['eu.www.shop.co.uk', 'shop.co.uk']);
   assert.deepEqual(listCandidateHosts('potter.myshopify.com'), ['potter.myshopify.com']);
   assert.deepEqual(listCandidateHosts('co.uk'), ['co.uk']);
+  assert.deepEqual(listCandidateHosts('shop.www.uk.com'), ['shop.www.uk.com']);
+  assert.deepEqual(listCandidateHosts('shop.www.com'), ['shop.www.com', 'www.com']);
 });
 
 it('the most specific company wins, in one request even for a host with many labels', async () => {

@@ -13,35 +13,60 @@ interface Entry extends SiteResult {
   readonly acceptedAt: ClockReading;
 }
 
+interface PendingLookup {
+  readonly result: Promise<SiteResult>;
+  readonly controller: AbortController;
+  waiterCount: number;
+}
+
 /**
  * Lets the pages of one shop share a lookup of its first page of reviews. Entries live in the
  * worker's memory only, and each reuse repeats the checks of the age, clocks, key epoch and floor.
  */
 export class AnswerCache {
   readonly #entriesByHost = new Map<string, Entry>();
-  readonly #pendingLookupsByHost = new Map<string, Promise<SiteResult>>();
+  readonly #pendingLookupsByHost = new Map<string, PendingLookup>();
 
   constructor(private readonly clock: DeviceClock = readSystemClock) {}
 
-  async getAnswer(client: FinchpostClient, host: string): Promise<SiteResult> {
+  /** A shared lookup ends once the `signal` of each caller has aborted. */
+  async getAnswer(
+    client: FinchpostClient,
+    host: string,
+    signal?: AbortSignal,
+  ): Promise<SiteResult> {
     const entry = this.#entriesByHost.get(host);
     if (entry && getElapsedMs(entry.acceptedAt, this.clock()) < REUSE_DURATION_MS) {
       const metadata = await client.revalidateAnswer(entry.metadata);
       if (metadata) return { answer: { ...entry.answer, ageMs: metadata.ageMs }, metadata };
     }
-    let lookup = this.#pendingLookupsByHost.get(host);
-    if (!lookup) {
-      lookup = this.#lookupAndStore(client, host).finally(() =>
-        this.#pendingLookupsByHost.delete(host),
-      );
-      this.#pendingLookupsByHost.set(host, lookup);
-    }
+    signal?.throwIfAborted();
+    const pending = this.#pendingLookupsByHost.get(host);
+    const lookup = pending?.waiterCount ? pending : this.#startLookup(client, host);
+    lookup.waiterCount++;
+    signal?.addEventListener('abort', () => {
+      if (--lookup.waiterCount === 0) lookup.controller.abort();
+    });
+    return lookup.result;
+  }
+
+  #startLookup(client: FinchpostClient, host: string): PendingLookup {
+    const controller = new AbortController();
+    const result = this.#lookupAndStore(client, host, controller.signal).finally(() => {
+      if (this.#pendingLookupsByHost.get(host) === lookup) this.#pendingLookupsByHost.delete(host);
+    });
+    const lookup: PendingLookup = { result, controller, waiterCount: 0 };
+    this.#pendingLookupsByHost.set(host, lookup);
     return lookup;
   }
 
-  async #lookupAndStore(client: FinchpostClient, host: string): Promise<SiteResult> {
+  async #lookupAndStore(
+    client: FinchpostClient,
+    host: string,
+    signal: AbortSignal,
+  ): Promise<SiteResult> {
     this.#entriesByHost.delete(host);
-    const result = await lookupSite(client, host);
+    const result = await lookupSite(client, host, undefined, signal);
     const entry = { ...result, acceptedAt: this.clock() };
     this.#entriesByHost.set(host, entry);
     AbortSignal.timeout(REUSE_DURATION_MS).onabort = () => {

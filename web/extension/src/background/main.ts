@@ -9,17 +9,20 @@ import {
   StorageError,
 } from '@finchpost/client';
 import { createFrameFetch } from '../frame-fetch.js';
-import type {
-  Diagnostics,
-  PageCursor,
-  SiteAnswer,
-  SiteFailure,
-  WorkerRequest,
+import {
+  type AnswerVersion,
+  broadcastAnswer,
+  type Diagnostics,
+  type LookupRequest,
+  type SiteAnswer,
+  type SiteFailure,
+  type WorkerRequest,
 } from '../messages.js';
-import { lookupMode } from '../settings.js';
+import { getSiteHiddenSetting, lookupMode } from '../settings.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
 import { openClockDocument, readExternalClocks } from './external-clocks.js';
+import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch } from './private-fetch.js';
 import { sessionStore } from './session-store.js';
 import { lookupSite } from './site-lookup.js';
@@ -35,6 +38,7 @@ const browserFetch =
   TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(openClockDocument);
 
 const answerCache = new AnswerCache();
+const lookups = new LookupRegistry(isLookupAllowed);
 const log = new DiagnosticsLog();
 let currentMode = lookupMode.readValue();
 let lastClockFailureMs = -Infinity;
@@ -42,6 +46,12 @@ let pendingClient: Promise<FinchpostClient> | undefined;
 
 async function hasConsent(): Promise<boolean> {
   return (await currentMode) !== 'off';
+}
+
+/** A badge may have missed a change of the settings, so the worker checks them too. */
+async function isLookupAllowed({ host, badgeMode }: LookupRequest): Promise<boolean> {
+  if (badgeMode === undefined) return hasConsent();
+  return !(await getSiteHiddenSetting(host).readValue()) && badgeMode === (await currentMode);
 }
 
 function openClient(): Promise<FinchpostClient> {
@@ -69,20 +79,33 @@ function getClient(): Promise<FinchpostClient> {
   return pendingClient;
 }
 
-async function handleLookup(host: string, page?: PageCursor): Promise<SiteAnswer | SiteFailure> {
+async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFailure> {
+  const { host, page, viewId } = request;
   const startMs = performance.now();
+  prepareLookup();
   try {
-    const [client, isAllowed] = await Promise.all([getClient(), hasConsent()]);
-    if (!isAllowed) return { kind: 'unavailable', cause: 'consent' };
-    const { answer, metadata } = await (page
-      ? lookupSite(client, host, page)
-      : answerCache.getAnswer(client, host));
+    const result = await lookups.runLookup(request, async (signal) =>
+      page
+        ? lookupSite(await getClient(), host, page, signal)
+        : answerCache.getAnswer(await getClient(), host, signal),
+    );
+    if (!result) return { kind: 'unavailable', cause: 'consent' };
+    const { answer, metadata } = result;
     log.recordAnswer(metadata);
+    if (!request.isFollowUp) {
+      const { company, keyEpoch, version } = answer;
+      void broadcastAnswer({ type: 'answer', viewId, company, keyEpoch, version });
+    }
     return answer;
   } catch (error) {
     log.recordError(getErrorMessage(error));
     return { kind: 'unavailable', cause: await getFailureCause(error, startMs) };
   }
+}
+
+async function handleRevalidation({ keyEpoch, version }: AnswerVersion): Promise<boolean> {
+  const status = (await getClient().catch(() => undefined))?.getStatus();
+  return BigInt(keyEpoch) === status?.keyEpoch && BigInt(version) >= (status.floorVersion ?? 0n);
 }
 
 async function getFailureCause(error: unknown, startMs: number): Promise<SiteFailure['cause']> {
@@ -135,10 +158,22 @@ async function handleDiagnostics(): Promise<Diagnostics> {
   }
 }
 
+async function handleRequest(request: WorkerRequest): Promise<unknown> {
+  switch (request.type) {
+    case 'lookup':
+      return handleLookup(request);
+    case 'cancel':
+      lookups.cancelLookups(request.viewId);
+      return undefined;
+    case 'revalidate':
+      return handleRevalidation(request);
+    case 'diagnostics':
+      return handleDiagnostics();
+  }
+}
+
 chrome.runtime.onMessage.addListener((request: WorkerRequest, _sender, sendResponse) => {
-  const response =
-    request.type === 'lookup' ? handleLookup(request.host, request.page) : handleDiagnostics();
-  void response.then(sendResponse);
+  void handleRequest(request).then(sendResponse);
   return true; // Keeps the channel open for the asynchronous response.
 });
 
@@ -151,6 +186,8 @@ lookupMode.addChangeListener((mode) => {
   currentMode = Promise.resolve(mode);
   if (mode !== 'off') void obtainFirstProof();
 });
+
+chrome.storage.local.onChanged.addListener(() => lookups.cancelForbiddenLookups());
 
 // Also after an update from a release that did not ask.
 chrome.runtime.onInstalled.addListener(() => {

@@ -6,11 +6,9 @@ import {
   normalizeCompanyHost,
 } from '@finchpost/client';
 import { getDomain } from 'tldts';
-import type { PageCursor, SiteAnswer } from '../messages.js';
+import { LOOKUP_TIMEOUT_MS, type PageCursor, type SiteAnswer } from '../messages.js';
 import { coversSubdomains } from '../ui/record-format.js';
 
-/** Ends a search through a large directory, whose tab may be closed by now. The next one resumes it. */
-const LOOKUP_TIMEOUT_MS = 60_000;
 /** Each candidate needs a score and at least one review. */
 const MAX_CANDIDATE_COUNT = MAX_RECORD_COUNT / 2;
 
@@ -27,8 +25,9 @@ export function listCandidateHosts(host: string): string[] {
   const candidates = host
     .split('.')
     .map((_label, index, labels) => labels.slice(index).join('.'))
-    .filter((candidate) => candidate.length >= domain.length)
-    .flatMap((candidate) => normalizeCompanyHost(candidate) ?? []);
+    .flatMap((candidate) => normalizeCompanyHost(candidate) ?? [])
+    // Normalisation shortens a registrable domain whose first label is `www` to its public suffix.
+    .filter((candidate) => candidate.length >= domain.length);
   return [...new Set(candidates)].slice(-MAX_CANDIDATE_COUNT);
 }
 
@@ -41,6 +40,7 @@ export async function lookupSite(
   client: FinchpostClient,
   host: string,
   page?: PageCursor,
+  signal?: AbortSignal,
 ): Promise<SiteResult> {
   const candidates = listCandidateHosts(host);
   const { companies, ...metadata } = await client.lookupCompanies(candidates, {
@@ -48,7 +48,7 @@ export async function lookupSite(
       DEFAULT_REVIEW_LIMIT,
       Math.floor(MAX_RECORD_COUNT / candidates.length) - 1,
     ),
-    signal: AbortSignal.timeout(LOOKUP_TIMEOUT_MS),
+    signal: AbortSignal.any([AbortSignal.timeout(LOOKUP_TIMEOUT_MS), ...(signal ? [signal] : [])]),
     cursor: page && Uint8Array.from(page.sortKey),
   });
   const nearest = companies.find(({ score, reviews }) => score !== null || reviews.length > 0);
@@ -63,6 +63,7 @@ export async function lookupSite(
     score: match?.score ?? null,
     reviews: match?.reviews ?? [],
     nextPage: match?.cursor && { company: match.company, sortKey: [...match.cursor] },
+    keyEpoch: String(metadata.keyEpoch),
     version: String(metadata.version),
     ageMs: metadata.ageMs,
   };

@@ -6,6 +6,7 @@ const GAP_PX = 8;
 const SAMPLE_SPACING_PX = 40;
 /** Anything taller is the page's own frame or a backdrop, which the badge cannot avoid. */
 const MAX_OBSTACLE_HEIGHT_RATIO = 2 / 3;
+const MAX_DIALOG_HEIGHT_PX = 580;
 const MIN_DRAG_DISTANCE_PX = 8;
 
 export function getNextCorner(corner: BadgeCorner): BadgeCorner {
@@ -31,7 +32,8 @@ export function placeOverlay(overlay: HTMLElement, corner: BadgeCorner): void {
     if (clearOffsetPx <= offsetPx || clearOffsetPx + height > innerHeight) break;
     offsetPx = clearOffsetPx;
   }
-  overlay.style.setProperty('--offset', `${offsetPx}px`);
+  overlay.style.marginBlock = `${offsetPx}px`;
+  overlay.style.maxHeight = `min(${MAX_DIALOG_HEIGHT_PX}px, 100vh - ${offsetPx + height + 2 * MARGIN_PX}px)`;
 }
 
 function listObstacles({ left, width, top, bottom }: DOMRect): DOMRect[] {

@@ -1,7 +1,18 @@
-import { type BadgeCorner, badgeCorner, getSiteHiddenSetting } from '../settings.js';
-import { AnswerController, isAbsence, type ViewState } from '../ui/answer-controller.js';
+import { MAX_ROOT_AGE_MS } from '@finchpost/client';
 import {
-  adoptStyles,
+  type BadgeCorner,
+  badgeCorner,
+  getSiteHiddenSetting,
+  type LookupMode,
+} from '../settings.js';
+import { startInterval } from '../timers.js';
+import {
+  AnswerController,
+  isAbsence,
+  MAX_UPDATE_INTERVAL_MS,
+  type ViewState,
+} from '../ui/answer-controller.js';
+import {
   type Child,
   createButton,
   createElement,
@@ -12,41 +23,76 @@ import {
 } from '../ui/dom.js';
 import { formatCompactCount, parseScore } from '../ui/record-format.js';
 import { ReviewPanel } from '../ui/review-panel.js';
+import { attachHost } from './badge-host.js';
 import { enableDragging, getNextCorner, placeOverlay } from './badge-placement.js';
 import { waitForBody } from './shop-detection.js';
 
 /** A banner may appear or disappear at any time. */
 const PLACEMENT_INTERVAL_MS = 500;
 
-/**
- * The badge and its dialog. A closed shadow root keeps the page's scripts and styles out. A popover
- * is in the top layer, so it takes no space in the layout and ignores transforms and z-index.
- */
+/** The lookups for one page, and the overlay that shows their state once the page can hold it. */
 export class Badge {
-  readonly #shadowHost = createElement('div', { 'data-finchpost': '' });
+  readonly #removalController = new AbortController();
   readonly #controller: AnswerController;
-  readonly #button: HTMLButtonElement;
-  readonly #overlay: HTMLElement;
-  readonly #placementTimer = setInterval(() => this.#updatePlacement(), PLACEMENT_INTERVAL_MS);
-  /** Built when the user first opens it. */
-  #dialog: { readonly element: HTMLElement; readonly panel: ReviewPanel } | undefined;
-  #buttonKey = '';
-  #isRemoved = false;
-  #state: ViewState = { kind: 'idle' };
+  #overlay: BadgeOverlay | undefined;
 
-  /** @param isOnClick whether lookups run only while the user has the dialog open */
+  /** @param mode if `on-click`, lookups run only while the user has the dialog open */
   constructor(
     private readonly host: string,
-    isOnClick: boolean,
+    mode: LookupMode,
     private corner: BadgeCorner,
   ) {
     this.#controller = new AnswerController(host, {
-      renderState: (state) => this.#renderState(state),
-      isPaused: () => isOnClick && this.#button.ariaExpanded === 'false',
+      badgeMode: mode,
+      renderState: (state) => this.#overlay?.renderState(state),
+      isPaused: () => mode === 'on-click' && !this.#overlay?.isOpen,
     });
+    this.#controller.start();
+    this.#attachOverlay().catch(() => this.remove());
+  }
+
+  moveToCorner(corner: BadgeCorner): void {
+    this.corner = corner;
+    this.#overlay?.moveToCorner(corner);
+  }
+
+  remove(): void {
+    this.#controller.stop();
+    this.#removalController.abort();
+  }
+
+  async #attachOverlay(): Promise<void> {
+    const { signal } = this.#removalController;
+    // The lookup runs meanwhile. Pages expect their body directly after their head.
+    await waitForBody();
+    const parent = await attachHost(signal);
+    this.#overlay = new BadgeOverlay(this.host, this.#controller, this.corner);
+    this.#overlay.showInParent(parent, signal);
+    this.#controller.updateView();
+  }
+}
+
+/**
+ * The badge's button and dialog. A popover is in the top layer, so it takes no space in the layout
+ * and ignores transforms and z-index.
+ */
+class BadgeOverlay {
+  readonly #button: HTMLButtonElement;
+  readonly #overlay: HTMLElement;
+  /** Built when the user first opens it. */
+  #dialog: { readonly element: HTMLElement; readonly panel: ReviewPanel } | undefined;
+  #buttonKey = '';
+  #expiryAnimation: Animation | undefined;
+  #state: ViewState = { kind: 'idle' };
+
+  constructor(
+    private readonly host: string,
+    private readonly controller: AnswerController,
+    private corner: BadgeCorner,
+  ) {
     this.#button = createButton(
       { class: 'badge', 'aria-haspopup': 'dialog', 'aria-expanded': 'false' },
-      () => this.#setOpen(this.#button.ariaExpanded === 'false'),
+      () => this.#setOpen(!this.isOpen),
     );
     const overlay = (this.#overlay = createElement(
       'div',
@@ -61,18 +107,10 @@ export class Badge {
       this.moveToCorner(newCorner);
       void badgeCorner.writeValue(newCorner);
     });
+  }
 
-    const root = this.#shadowHost.attachShadow({ mode: 'closed' });
-    adoptStyles(root);
-    root.append(overlay);
-    this.#controller.start();
-    // The lookup runs meanwhile. Pages expect their body directly after their head.
-    void waitForBody().then(() => {
-      if (this.#isRemoved) return;
-      document.documentElement.append(this.#shadowHost);
-      overlay.showPopover();
-      requestAnimationFrame(() => this.#updatePlacement());
-    });
+  get isOpen(): boolean {
+    return this.#button.ariaExpanded === 'true';
   }
 
   moveToCorner(corner: BadgeCorner): void {
@@ -80,11 +118,24 @@ export class Badge {
     placeOverlay(this.#overlay, corner);
   }
 
-  remove(): void {
-    this.#isRemoved = true;
-    clearInterval(this.#placementTimer);
-    this.#controller.stop();
-    this.#shadowHost.remove();
+  showInParent(parent: ParentNode, signal: AbortSignal): void {
+    parent.append(this.#overlay);
+    this.#overlay.showPopover();
+    startInterval(() => this.#updatePlacement(), PLACEMENT_INTERVAL_MS, signal);
+    requestAnimationFrame(() => this.#updatePlacement());
+  }
+
+  /**
+   * Hides the badge unless it is rendered again in time. The animation also runs after the browser
+   * has ended this script, as Firefox does when the extension is disabled or removed.
+   */
+  #scheduleExpiry(): void {
+    const ageMs = this.#state.kind === 'verified' ? this.#state.ageMs : 0;
+    this.#expiryAnimation?.cancel();
+    this.#expiryAnimation = this.#overlay.animate(
+      { visibility: 'hidden' },
+      { delay: Math.min(MAX_UPDATE_INTERVAL_MS, MAX_ROOT_AGE_MS - ageMs), fill: 'forwards' },
+    );
   }
 
   /** The badge does not move away from under the user's pointer. */
@@ -95,7 +146,7 @@ export class Badge {
 
   #createDialog() {
     const panel = new ReviewPanel(
-      this.#controller,
+      this.controller,
       createButton(
         { class: 'hide-site muted' },
         () => void getSiteHiddenSetting(this.host).writeValue(true),
@@ -135,13 +186,14 @@ export class Badge {
       this.#button.focus();
       return;
     }
-    if (this.#state.kind === 'idle') this.#controller.retryLookup();
-    panel.renderState(this.#state);
+    if (this.#state.kind === 'idle') this.controller.retryLookup();
+    else this.controller.updateView();
     panel.focusContent();
   }
 
-  #renderState(state: ViewState): void {
+  renderState(state: ViewState): void {
     this.#state = state;
+    this.#scheduleExpiry();
     // Also while it is closed, so that it never holds a withdrawn answer.
     this.#dialog?.panel.renderState(state);
     const answer = state.kind === 'verified' ? state.answer : undefined;

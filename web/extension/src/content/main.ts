@@ -2,28 +2,52 @@
 import { normalizeCompanyHost } from '@finchpost/client';
 import { serveClockReadings } from '../external-clock.js';
 import { badgeCorner, getSiteHiddenSetting, lookupMode } from '../settings.js';
+import { removeOrphanedHosts } from './badge-host.js';
 import { Badge } from './badge.js';
-import { waitForShoppingPage } from './shop-detection.js';
+import { waitForNonShoppingPage, waitForShoppingPage } from './shop-detection.js';
 
 async function showBadgeOnShop(host: string): Promise<void> {
-  await waitForShoppingPage();
   const siteHidden = getSiteHiddenSetting(host);
   let badge: Badge | undefined;
+  let isShop = false;
+  let isPageShown = true;
+  let replacementCount = 0;
   const replaceBadge = async () => {
+    const replacementId = ++replacementCount;
+    badge?.remove();
+    badge = undefined;
+    if (!isShop || !isPageShown) return;
     const [mode, isHidden, corner] = await Promise.all([
       lookupMode.readValue(),
       siteHidden.readValue(),
       badgeCorner.readValue(),
     ]);
-    badge?.remove();
-    badge = isHidden || mode === 'off' ? undefined : new Badge(host, mode === 'on-click', corner);
+    if (replacementId === replacementCount && !isHidden && mode !== 'off')
+      badge = new Badge(host, mode, corner);
   };
+
+  // A page in the back/forward cache misses replies, newer answers and changes of the settings.
+  // These listeners precede all of the page's, which therefore cannot stop the events.
+  for (const type of ['pagehide', 'pageshow'] as const) {
+    const handleTransition = ({ persisted }: PageTransitionEvent) => {
+      isPageShown = type === 'pageshow';
+      if (persisted || !isPageShown) void replaceBadge();
+    };
+    window.addEventListener(type, handleTransition, { capture: true });
+  }
+
+  await waitForShoppingPage();
   lookupMode.addChangeListener(() => void replaceBadge());
   siteHidden.addChangeListener(() => void replaceBadge());
   badgeCorner.addChangeListener((corner) => badge?.moveToCorner(corner));
-  await replaceBadge();
+  for (;;) {
+    isShop = !isShop;
+    void replaceBadge();
+    await (isShop ? waitForNonShoppingPage() : waitForShoppingPage());
+  }
 }
 
+removeOrphanedHosts();
 if (TARGET_BROWSER === 'firefox') serveClockReadings();
 const pageHost = normalizeCompanyHost(location.hostname);
 // A single label is an intranet name.

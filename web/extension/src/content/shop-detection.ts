@@ -2,6 +2,8 @@
  * Recognises shopping pages from their own markup, with no request. A page qualifies by selling:
  * the software that it runs on, or an offer of something other than a product, is not evidence.
  */
+import { normalizeCompanyHost } from '@finchpost/client';
+import { waitForTimeout } from '../timers.js';
 import { classifyStructuredData } from './structured-data.js';
 
 const PURCHASE_CONTROL_SELECTOR = [
@@ -29,9 +31,16 @@ const PRODUCT_SELECTOR = [
 const PARSING_RECHECK_DELAY_MS = 50;
 const RECHECK_DELAY_MS = 500;
 
+/** A mail or an article may link to another site's cart. */
+function targetsPageHost(control: Element): boolean {
+  const target = control.getAttribute('href') ?? control.closest('form')?.getAttribute('action');
+  const url = URL.parse(target ?? location.href, document.baseURI);
+  return !url?.hostname || normalizeCompanyHost(url.href) === normalizeCompanyHost(location.href);
+}
+
 function hasCart(): boolean {
   return (
-    document.querySelector(PURCHASE_CONTROL_SELECTOR) !== null ||
+    [...document.querySelectorAll(PURCHASE_CONTROL_SELECTOR)].some(targetsPageHost) ||
     [...document.querySelectorAll<HTMLAnchorElement>(CART_LINK_SELECTOR)].some(
       (link) => link.hostname === location.hostname && CART_PATH_PATTERN.test(link.pathname),
     )
@@ -44,7 +53,7 @@ function isProductPage(): boolean {
   if (/^product/i.test(pageType ?? '')) return true;
   if (/^article/i.test(pageType ?? '')) return false;
   // The markup that makes it an article may not have been parsed yet.
-  if (pageType === undefined && document.readyState === 'loading') return false;
+  if (document.readyState === 'loading') return false;
   const kinds = [...document.querySelectorAll('script[type="application/ld+json"]')].map((script) =>
     classifyStructuredData(script.textContent),
   );
@@ -70,7 +79,11 @@ async function waitForNextCheck(): Promise<void> {
   await waitForMutation();
   if (!hasBody()) return;
   const delayMs = document.readyState === 'loading' ? PARSING_RECHECK_DELAY_MS : RECHECK_DELAY_MS;
-  await new Promise((resolve) => setTimeout(resolve, delayMs));
+  await waitForTimeout(delayMs);
+}
+
+function isShoppingPage(): boolean {
+  return isProductPage() || hasCart();
 }
 
 function hasBody(): boolean {
@@ -86,8 +99,16 @@ export async function waitForShoppingPage(): Promise<void> {
   const parsingEnd = new Promise((resolve) => {
     document.addEventListener('readystatechange', resolve, { once: true });
   });
-  while (!isProductPage() && !hasCart()) {
+  while (!isShoppingPage()) {
     const isParsing = document.readyState === 'loading';
     await Promise.race([waitForNextCheck(), ...(isParsing ? [parsingEnd] : [])]);
   }
+}
+
+/** Resolves once a shop's page has stopped looking like one, for longer than it takes to redraw. */
+export async function waitForNonShoppingPage(): Promise<void> {
+  do {
+    await waitForMutation();
+    await waitForTimeout(RECHECK_DELAY_MS);
+  } while (isShoppingPage() || (await waitForTimeout(RECHECK_DELAY_MS).then(isShoppingPage)));
 }

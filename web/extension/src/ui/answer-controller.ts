@@ -6,14 +6,26 @@ import {
   MAX_ROOT_AGE_MS,
   readSystemClock,
 } from '@finchpost/client';
-import { type PageCursor, requestLookup, type SiteAnswer, type SiteFailure } from '../messages.js';
+import {
+  addAnswerListener,
+  type AnswerNotification,
+  type PageCursor,
+  requestLookup,
+  requestRevalidation,
+  type SiteAnswer,
+  type SiteFailure,
+} from '../messages.js';
+import type { LookupMode } from '../settings.js';
+import { startInterval } from '../timers.js';
 
 const TICK_MS = 1000;
 /** Two ticks early, so that a late tick still withdraws the answer in time. */
 const WITHDRAWAL_AGE_MS = MAX_ROOT_AGE_MS - 2 * TICK_MS;
 const REFRESH_AGE_MS = 240_000;
 /** A search may last a minute. After this long the view says that it is failing, and keeps waiting. */
-const OVERDUE_MS = 10_000;
+const OVERDUE_MS = 10_000 - 2 * TICK_MS;
+/** A longer interval between two updates means that the page was suspended. */
+export const MAX_UPDATE_INTERVAL_MS = 10_000;
 const INITIAL_RETRY_MS = 15_000;
 const MAX_RETRY_MS = 300_000;
 
@@ -30,6 +42,7 @@ export type ViewState =
     };
 
 export interface AnswerView {
+  readonly badgeMode?: LookupMode;
   renderState(state: ViewState): void;
   /** While true, only the user's actions cause lookups. */
   isPaused?(): boolean;
@@ -37,8 +50,20 @@ export interface AnswerView {
 
 export interface ControllerEnvironment {
   readonly requestLookup: typeof requestLookup;
+  readonly requestRevalidation: typeof requestRevalidation;
+  readonly addAnswerListener: typeof addAnswerListener;
+  readonly startInterval: typeof startInterval;
   readonly clock: DeviceClock;
   readonly document: EventTarget & { readonly hidden: boolean };
+}
+
+/** `follow-up` is a timer's request that another view's newer answer has made due. */
+type Trigger = 'user' | 'timer' | 'follow-up';
+
+/** When a request left. That precedes acceptance, so an age counted from `sentAt` is an upper bound. */
+interface RequestStart {
+  readonly sentAt: ClockReading;
+  readonly interruptionCount: number;
 }
 
 export function isAbsence({ score, reviews }: SiteAnswer): boolean {
@@ -47,41 +72,50 @@ export function isAbsence({ score, reviews }: SiteAnswer): boolean {
 
 /**
  * Decides what a view shows for one site. It holds one answer at a time and replaces it whole,
- * refreshes it while the tab is visible, and withdraws it before it expires.
+ * refreshes it while the tab is visible, and withdraws it before it expires. An answer that has been
+ * off the screen returns only if the worker confirms that it is not below the floor.
  */
 export class AnswerController {
-  /** `sentAt` precedes acceptance, so an age counted from it is an upper bound. */
-  #current: { answer: SiteAnswer; sentAt: ClockReading } | undefined;
+  readonly #viewId = crypto.getRandomValues(new Uint32Array(4)).join('-');
+  readonly #stopController = new AbortController();
+  #current: (RequestStart & { readonly answer: SiteAnswer }) | undefined;
   #failure: SiteFailure | undefined;
   /** The cursors that lead to the current page; empty on the first page. */
   #pages: readonly PageCursor[] = [];
   /** The one request whose response counts. */
-  #pendingRequest: { readonly sentAt: ClockReading } | undefined;
+  #pendingRequest: (RequestStart & { readonly trigger: Trigger }) | undefined;
+  /** Counts the updates that found the view hidden or suspended, where it misses notifications. */
+  #interruptionCount = 0;
+  #lastUpdateMs = Infinity;
+  #isRevalidating = false;
+  #isSuperseded = false;
   #nextRequestMs = -Infinity;
   #retryDelayMs = INITIAL_RETRY_MS;
-  #timer: ReturnType<typeof setInterval> | undefined;
 
   constructor(
     private readonly host: string,
     private readonly view: AnswerView,
     private readonly environment: ControllerEnvironment = {
       requestLookup,
+      requestRevalidation,
+      addAnswerListener,
+      startInterval,
       clock: readSystemClock,
       document,
     },
   ) {}
 
   start(): void {
-    this.#timer = setInterval(this.#updateView, TICK_MS);
-    // Timers are throttled in a hidden tab and stopped in the back-forward cache.
-    this.environment.document.addEventListener('visibilitychange', this.#updateView);
-    this.#updateView();
+    const { signal } = this.#stopController;
+    this.environment.startInterval(this.updateView, TICK_MS, signal);
+    this.environment.addAnswerListener((notification) => this.#handleAnswer(notification), signal);
+    // Timers are throttled in a hidden tab.
+    this.environment.document.addEventListener('visibilitychange', this.updateView, { signal });
+    this.updateView();
   }
 
   stop(): void {
-    clearInterval(this.#timer);
-    this.environment.document.removeEventListener('visibilitychange', this.#updateView);
-    this.#pendingRequest = undefined;
+    this.#stopController.abort();
   }
 
   showNextPage(): void {
@@ -100,29 +134,40 @@ export class AnswerController {
   #showPage(pages: readonly PageCursor[]): void {
     this.#failure = undefined;
     void this.#requestPage(pages, 'user');
-    this.#updateView();
+    this.updateView();
   }
 
-  readonly #updateView = (): void => {
+  /** Repeats every check on the current answer, and renders the result. */
+  readonly updateView = (): void => {
+    if (this.#stopController.signal.aborted) return;
     const now = this.environment.clock();
+    const { hidden } = this.environment.document;
+    if (hidden || now.monotonicMs - this.#lastUpdateMs > MAX_UPDATE_INTERVAL_MS)
+      this.#interruptionCount++;
+    this.#lastUpdateMs = now.monotonicMs;
+
     const current = this.#current;
     const ageMs = current ? current.answer.ageMs + getElapsedMs(current.sentAt, now) : Infinity;
     if (current && haveClocksDiverged(current.sentAt, now)) {
       // After sleep or a clock step, the answer's age is unknown.
-      this.#current = undefined;
-      this.#nextRequestMs = -Infinity;
-    } else if (ageMs > WITHDRAWAL_AGE_MS) {
+      this.#discardAnswer();
+    } else if (
+      ageMs > WITHDRAWAL_AGE_MS ||
+      (this.#pendingRequest?.trigger === 'user' && this.#isOverdue(now))
+    ) {
       this.#current = undefined;
     }
+    const isConfirmed = current?.interruptionCount === this.#interruptionCount;
+    if (!isConfirmed && !hidden) void this.#revalidateAnswer();
 
     const isDue =
       (!this.#current || ageMs > REFRESH_AGE_MS) && now.monotonicMs >= this.#nextRequestMs;
     const isPaused = this.view.isPaused?.() ?? false;
-    if (isDue && !isPaused && !this.#pendingRequest && !this.environment.document.hidden) {
-      void this.#requestPage(this.#pages, 'timer');
+    if (isDue && !isPaused && !this.#pendingRequest && !hidden) {
+      void this.#requestPage(this.#pages, this.#isSuperseded ? 'follow-up' : 'timer');
     }
     this.view.renderState(
-      this.#current
+      this.#current && isConfirmed
         ? {
             kind: 'verified',
             answer: this.#current.answer,
@@ -136,15 +181,53 @@ export class AnswerController {
 
   #getWaitingState(now: ClockReading, isPaused: boolean): ViewState {
     if (!this.#pendingRequest) return { kind: isPaused ? 'idle' : 'loading' };
-    return now.monotonicMs - this.#pendingRequest.sentAt.monotonicMs > OVERDUE_MS
-      ? { kind: 'unavailable', cause: 'network' }
-      : { kind: 'loading' };
+    return this.#isOverdue(now) ? { kind: 'unavailable', cause: 'network' } : { kind: 'loading' };
   }
 
-  async #requestPage(pages: readonly PageCursor[], trigger: 'user' | 'timer'): Promise<void> {
-    const sentAt = this.environment.clock();
-    const request = (this.#pendingRequest = { sentAt });
-    const response = await this.environment.requestLookup(this.host, pages.at(-1));
+  #isOverdue(now: ClockReading): boolean {
+    return now.monotonicMs - (this.#pendingRequest?.sentAt.monotonicMs ?? Infinity) > OVERDUE_MS;
+  }
+
+  /** Makes a new request due at once. */
+  #discardAnswer(): void {
+    this.#current = undefined;
+    this.#nextRequestMs = -Infinity;
+  }
+
+  async #revalidateAnswer(): Promise<void> {
+    const current = this.#current;
+    if (!current || this.#isRevalidating) return;
+    const interruptionCount = this.#interruptionCount;
+    this.#isRevalidating = true;
+    const isValid = await this.environment.requestRevalidation(current.answer);
+    this.#isRevalidating = false;
+    if (current === this.#current) {
+      if (isValid) this.#current = { ...current, interruptionCount };
+      else this.#discardAnswer();
+    }
+    this.updateView();
+  }
+
+  #handleAnswer({ viewId, company, keyEpoch, version }: AnswerNotification): void {
+    const answer = this.#current?.answer;
+    if (!answer || viewId === this.#viewId) return;
+    const isNewerVersion = company === answer.company && BigInt(version) > BigInt(answer.version);
+    if (!isNewerVersion && BigInt(keyEpoch) <= BigInt(answer.keyEpoch)) return;
+    this.#isSuperseded = true;
+    this.#discardAnswer();
+    this.updateView();
+  }
+
+  async #requestPage(pages: readonly PageCursor[], trigger: Trigger): Promise<void> {
+    const start = { sentAt: this.environment.clock(), interruptionCount: this.#interruptionCount };
+    const request = (this.#pendingRequest = { ...start, trigger });
+    this.#isSuperseded = false;
+    const response = await this.environment.requestLookup(
+      this.host,
+      pages.at(-1),
+      { viewId: this.#viewId, badgeMode: this.view.badgeMode, isFollowUp: trigger === 'follow-up' },
+      this.#stopController.signal,
+    );
     if (request !== this.#pendingRequest) return;
 
     if (response.kind === 'unavailable') {
@@ -155,7 +238,7 @@ export class AnswerController {
       // An empty later page does not prove that the company has no reviews.
       return this.#requestPage([], trigger);
     } else {
-      this.#current = { answer: response, sentAt };
+      this.#current = { ...start, answer: response };
       this.#pages = pages;
       this.#failure = undefined;
       this.#retryDelayMs = INITIAL_RETRY_MS;
@@ -164,6 +247,6 @@ export class AnswerController {
     this.#nextRequestMs =
       this.environment.clock().monotonicMs + this.#retryDelayMs * (1 + Math.random() / 2);
     if (this.#failure) this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, MAX_RETRY_MS);
-    this.#updateView();
+    this.updateView();
   }
 }

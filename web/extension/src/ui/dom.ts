@@ -20,12 +20,19 @@ const ICON_PATHS = {
 
 export type IconName = keyof typeof ICON_PATHS;
 
+let elementDocument = document;
+
+/** In Firefox, an element's script object keeps the origin of the document that created it. */
+export function setElementDocument(target: Document): void {
+  elementDocument = target;
+}
+
 export function createElement<Tag extends keyof HTMLElementTagNameMap>(
   tag: Tag,
   attributes: Readonly<Record<string, string>>,
   ...children: Child[]
 ): HTMLElementTagNameMap[Tag] {
-  const element = document.createElement(tag);
+  const element = elementDocument.createElement(tag);
   setAttributes(element, attributes);
   setChildren(element, ...children);
   return element;
@@ -47,16 +54,18 @@ export function createButton(
 
 /** Firefox applies the page's content security policy to a style element, but not to this. */
 export function adoptStyles(root: Document | ShadowRoot): void {
-  const sheet = new CSSStyleSheet();
+  // A document adopts only sheets of its own window.
+  const view = (root.ownerDocument ?? root).defaultView ?? window;
+  const sheet = new view.CSSStyleSheet();
   sheet.replaceSync(styles);
   root.adoptedStyleSheets = [sheet];
 }
 
 export function createIcon(name: IconName): SVGElement {
-  const icon = document.createElementNS(SVG_NAMESPACE, 'svg');
+  const icon = elementDocument.createElementNS(SVG_NAMESPACE, 'svg');
   setAttributes(icon, { class: `icon icon-${name}`, viewBox: '0 0 24 24', 'aria-hidden': 'true' });
   icon
-    .appendChild(document.createElementNS(SVG_NAMESPACE, 'path'))
+    .appendChild(elementDocument.createElementNS(SVG_NAMESPACE, 'path'))
     .setAttribute('d', ICON_PATHS[name]);
   return icon;
 }
@@ -69,7 +78,7 @@ export function createHeader(...controls: Node[]): HTMLElement {
 export function createStars(rating: number): HTMLElement {
   const stars = Array.from({ length: MAX_RATING }, (_, index) => {
     const star = createElement('span', { class: 'star' });
-    star.style.setProperty('--fill', `${100 * Math.min(Math.max(rating - index, 0), 1)}%`);
+    star.style.backgroundSize = `${100 * Math.min(Math.max(rating - index, 0), 1)}% 100%`;
     return star;
   });
   const label = `${rating.toFixed(1)} out of ${MAX_RATING} stars`;

@@ -1,4 +1,5 @@
 import type { SiteAnswer, SiteFailure } from '../messages.js';
+import { waitForTimeout } from '../timers.js';
 import { type AnswerController, isAbsence, type ViewState } from './answer-controller.js';
 import {
   createButton,
@@ -42,6 +43,8 @@ export class ReviewPanel {
   readonly #announcement = createElement('span', { class: 'visually-hidden', role: 'status' });
   #contentKey = '';
   #pageIndex = 0;
+  /** The elements of the last answer, with their state. A hidden tab takes them off the screen. */
+  #lastAnswer: { readonly key: string; readonly nodes: Node[]; scrollTop: number } | undefined;
 
   constructor(
     private readonly controller: AnswerController,
@@ -87,6 +90,8 @@ export class ReviewPanel {
         : state,
     );
     if (contentKey === this.#contentKey) return;
+    if (this.#lastAnswer?.key === this.#contentKey)
+      this.#lastAnswer.scrollTop = this.#content.scrollTop;
     this.#contentKey = contentKey;
     if (this.#content.matches(':focus-within')) this.focusContent();
     this.#renderContent(state);
@@ -133,6 +138,19 @@ export class ReviewPanel {
   }
 
   #renderAnswer(answer: SiteAnswer, pageIndex: number): void {
+    const scrollTop = pageIndex === this.#pageIndex ? (this.#lastAnswer?.scrollTop ?? 0) : 0;
+    if (this.#lastAnswer?.key === this.#contentKey) {
+      setChildren(this.#content, ...this.#lastAnswer.nodes);
+    } else {
+      this.#renderPage(answer, pageIndex);
+      this.#lastAnswer = { key: this.#contentKey, nodes: [...this.#content.children], scrollTop };
+    }
+    this.#content.scrollTop = scrollTop;
+    this.#pageIndex = pageIndex;
+    this.#announcement.textContent = `Page ${pageIndex + 1}, ${formatReviewCount(answer.reviews.length)}`;
+  }
+
+  #renderPage(answer: SiteAnswer, pageIndex: number): void {
     const { controller } = this;
     const emptyText = pageIndex > 0 ? 'No older reviews.' : 'No written reviews.';
     setChildren(
@@ -162,9 +180,6 @@ export class ReviewPanel {
           ),
       ),
     );
-    if (pageIndex !== this.#pageIndex) this.#content.scrollTop = 0;
-    this.#pageIndex = pageIndex;
-    this.#announcement.textContent = `Page ${pageIndex + 1}, ${formatReviewCount(answer.reviews.length)}`;
   }
 }
 
@@ -226,7 +241,7 @@ function createReview(value: string): HTMLElement {
     const isCutOff = [heading, paragraph].some(
       (part) => part && part.scrollHeight > part.clientHeight + 1,
     );
-    requestAnimationFrame(() => (toggle.hidden = !isCutOff));
+    void waitForTimeout(0).then(() => (toggle.hidden = !isCutOff));
   });
   observer.observe(item);
   return item;

@@ -72,7 +72,8 @@ describe('the extension', () => {
           '<script type="application/ld+json">{"@type": "Product", "offers": {}}</script>';
         const heads = {
           undecided: product,
-          early: `<meta property="og:type" content="website">${product}`,
+          website: `<meta property="og:type" content="website">${product}`,
+          early: `<meta property="og:type" content="product">${product}`,
         };
         const server = await startServer(({ url = '' }, response) => {
           response.setHeader('Content-Type', 'text/html; charset=utf-8');

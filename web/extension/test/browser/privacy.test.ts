@@ -28,6 +28,8 @@ const OTHER_PAGES = {
   'an article with a subscription': createJsonLd({ '@type': 'NewsArticle', isPartOf: PRODUCT }),
   'an article beside a subscription': createJsonLd({ '@graph': [PRODUCT, { '@type': 'Article' }] }),
   'a product review': `${createJsonLd(PRODUCT)}<meta property="og:type" content="article">`,
+  "a mail with another site's cart link": '<a href="https://other.example/?add-to-cart=7">Buy</a>',
+  'an affiliate form': '<form action="//other.example/cart/add"><button name="add-to-cart">',
   'an event in microdata': '<p itemscope itemtype="https://schema.org/Offer">Free entry</p>',
 };
 const SHOP_PAGES = {

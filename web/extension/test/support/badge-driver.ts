@@ -7,7 +7,7 @@ const HOST_EXPRESSION = `document.querySelector('${SHADOW_HOST_SELECTOR}')`;
 /** Calls a function declaration with the shadow root as its argument, and returns its string result. */
 type ShadowRootCaller = (functionDeclaration: string) => Promise<string>;
 
-/** Reads and operates the badge. Only the debugging protocols can enter its closed shadow root. */
+/** Reads and operates the badge, in its closed shadow root or, in Firefox, its frame's document. */
 export class BadgeDriver {
   private constructor(
     readonly page: Page,
@@ -19,7 +19,7 @@ export class BadgeDriver {
     const isFirefox = /firefox/i.test(await page.browser().version());
     return new BadgeDriver(
       page,
-      await (isFirefox ? connectBidi(page) : connectCdp(await page.createCDPSession())),
+      await (isFirefox ? connectFrame(page) : connectCdp(await page.createCDPSession())),
     );
   }
 
@@ -108,24 +108,14 @@ async function connectCdp(session: CDPSession): Promise<ShadowRootCaller> {
   };
 }
 
-interface BidiConnection {
-  send(method: string, parameters: object): Promise<{ result: { result: { value: unknown } } }>;
-}
-
-/** Puppeteer has no public call for WebDriver BiDi's `includeShadowTree`. */
-async function connectBidi(page: Page): Promise<ShadowRootCaller> {
-  const { connection } = page.browser() as unknown as { connection: BidiConnection };
-  const target = { context: (page.mainFrame() as unknown as { _id: string })._id };
-  const sendScript = async (method: string, parameters: object) =>
-    (await connection.send(method, { target, awaitPromise: false, ...parameters })).result.result
-      .value;
-  const { shadowRoot } = (await sendScript('script.evaluate', {
-    expression: HOST_EXPRESSION,
-    serializationOptions: { includeShadowTree: 'all' },
-  })) as { shadowRoot: { sharedId: string } };
+async function connectFrame(page: Page): Promise<ShadowRootCaller> {
+  const frame = await waitUntil(async () => {
+    for (const candidate of page.mainFrame().childFrames()) {
+      const hasBadge = candidate.evaluate(() => document.querySelector('.badge') !== null);
+      if (await hasBadge.catch(() => false)) return candidate;
+    }
+    return undefined;
+  });
   return async (functionDeclaration) =>
-    (await sendScript('script.callFunction', {
-      functionDeclaration,
-      arguments: [{ sharedId: shadowRoot.sharedId }],
-    })) as string;
+    (await frame.evaluate(`(${functionDeclaration})(document)`)) as string;
 }

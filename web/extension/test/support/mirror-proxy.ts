@@ -5,6 +5,7 @@ import {
   type ServerResponse,
 } from 'node:http';
 import { pipeline } from 'node:stream';
+import { createCompanyRanges, DEFAULT_REVIEW_LIMIT, Query } from '@finchpost/client';
 import { startServer, type TestServer } from '../../../client/test/support/fixtures.js';
 
 /**
@@ -14,7 +15,7 @@ import { startServer, type TestServer } from '../../../client/test/support/fixtu
 export class MirrorProxy {
   readonly requests: IncomingMessage[] = [];
   /** How lookups are treated. A byte array is sent as the answer, whatever the request. */
-  lookupMode: 'forward' | 'refuse' | 'hold' | Uint8Array = 'forward';
+  lookupMode: 'forward' | 'refuse' | 'busy' | 'hold' | Uint8Array = 'forward';
   refusesTime = false;
   redirectsAll = false;
   readonly #heldLookups: (() => void)[] = [];
@@ -38,6 +39,7 @@ export class MirrorProxy {
       else if (mode === 'hold')
         this.#heldLookups.push(() => this.#forwardRequest(request, response));
       else if (mode === 'refuse') response.writeHead(503).end();
+      else if (mode === 'busy') response.writeHead(429, { 'Retry-After': '1' }).end();
       else response.end(mode);
     });
   }
@@ -48,6 +50,13 @@ export class MirrorProxy {
 
   get timeRequests(): IncomingMessage[] {
     return this.requests.filter(isTimeRequest);
+  }
+
+  /** Counts the lookups of the first page of `company`, which must have no parent domain. */
+  countLookups(company: string): number {
+    const query = new Query(createCompanyRanges(company, DEFAULT_REVIEW_LIMIT)).toBytes();
+    const parameter = `q=${Buffer.from(query).toString('base64url')}`;
+    return this.lookups.filter(({ url }) => url?.includes(parameter)).length;
   }
 
   releaseLookups(): void {

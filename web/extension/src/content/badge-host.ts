@@ -1,0 +1,69 @@
+/** The badge's element in the page, and the boundary that keeps the page out of its contents. */
+import { adoptStyles, createElement, setElementDocument } from '../ui/dom.js';
+
+const HOST_ATTRIBUTE = 'data-finchpost';
+/** Includes the focus outline. */
+const CLIP_MARGIN_PX = 4;
+
+/** At an update, Firefox ends the previous content script but leaves its elements in the page. */
+export function removeOrphanedHosts(): void {
+  for (const host of document.querySelectorAll(`[${HOST_ATTRIBUTE}]`)) host.remove();
+}
+
+/**
+ * Adds the host to the page until `signal` aborts, and returns the parent for the badge's overlay.
+ *
+ * In Chromium a closed shadow root keeps the page out. Firefox hands nodes of a closed shadow root
+ * to the page through the selection and mouse events, so there the root holds only a frame.
+ */
+export async function attachHost(signal: AbortSignal): Promise<ParentNode> {
+  signal.throwIfAborted();
+  setElementDocument(document);
+  const host = createElement('div', { [HOST_ATTRIBUTE]: '' });
+  const root = host.attachShadow({ mode: 'closed' });
+  adoptStyles(root);
+  document.documentElement.append(host);
+  signal.addEventListener('abort', () => host.remove());
+  return TARGET_BROWSER === 'firefox' ? attachFrame(root) : root;
+}
+
+/** The frame has the extension's origin. It spans the viewport, and is clipped to its contents. */
+async function attachFrame(root: ShadowRoot): Promise<HTMLElement> {
+  const frame = createElement('iframe', { title: 'Finchpost' });
+  const layer = createElement('div', { class: 'frame-layer', popover: 'manual' }, frame);
+  root.append(layer);
+  layer.showPopover();
+  const frameDocument = await loadFrame(frame, chrome.runtime.getURL('badge.html'));
+  adoptStyles(frameDocument);
+  setElementDocument(frameDocument);
+
+  const updateClip = () =>
+    (frame.style.clipPath = createClipPath([...frameDocument.querySelectorAll('.overlay > *')]));
+  const changes = { attributes: true, childList: true, subtree: true };
+  new MutationObserver(updateClip).observe(frameDocument.body, changes);
+  frameDocument.defaultView?.addEventListener('resize', updateClip);
+  return frameDocument.body;
+}
+
+/** `url` identifies the installation, so it must not be in `src`, which the page could read. */
+function loadFrame(frame: HTMLIFrameElement, url: string): Promise<Document> {
+  return new Promise((resolve, reject) => {
+    frame.addEventListener('load', () => {
+      if (!frame.contentDocument) reject(new Error("the frame has inherited the page's sandbox"));
+      else if (frame.contentDocument.URL === url) resolve(frame.contentDocument);
+    });
+    frame.contentWindow?.location.replace(url);
+  });
+}
+
+function createClipPath(elements: readonly Element[]): string {
+  const rectangles = elements
+    .map((element) => element.getBoundingClientRect())
+    .filter(({ width }) => width > 0)
+    .map(
+      ({ left, top, right, bottom }) =>
+        `M${left - CLIP_MARGIN_PX} ${top - CLIP_MARGIN_PX}H${right + CLIP_MARGIN_PX}` +
+        `V${bottom + CLIP_MARGIN_PX}H${left - CLIP_MARGIN_PX}Z`,
+    );
+  return `path('M0 0${rectangles.join('')}')`;
+}

@@ -1,0 +1,181 @@
+/** The badge across the back/forward cache, tab switches, navigations and updates, in both browsers. */
+import assert from 'node:assert/strict';
+import { after, afterEach, before, describe, it } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
+import type { Page } from 'puppeteer-core';
+import { TestCluster } from '../../../client/test/support/test-cluster.js';
+import { waitUntil } from '../../../client/test/support/wait.js';
+import { TARGET_BROWSERS } from '../../scripts/manifest.js';
+import { BadgeDriver, SHADOW_HOST_SELECTOR } from '../support/badge-driver.js';
+import { ExtensionSession } from '../support/extension-session.js';
+import { MirrorProxy } from '../support/mirror-proxy.js';
+import { createPagePath, SAMPLE_RECORDS } from '../support/sample-shops.js';
+
+const SHOP_PATH = createPagePath('<button name="add-to-cart">Buy</button>');
+/** Longer than the interval between the attempts of a search. */
+const QUIET_PERIOD_MS = 3000;
+
+const cluster = await TestCluster.start(SAMPLE_RECORDS, '--origins=1', '--mirrors=1');
+
+async function setRating(name: string, rating: number): Promise<void> {
+  const value = JSON.stringify({ rating, covers_subdomains: true });
+  const company = `${name}.localhost`;
+  await cluster.waitForVersion(
+    await cluster.writeTransaction({ op: 'put', company, key: 'score', value }),
+  );
+}
+
+/** Polls, because Puppeteer's own waits do not follow a page through the back/forward cache. */
+async function waitForExpression(page: Page, expression: string): Promise<void> {
+  await waitUntil(() => page.evaluate(expression).catch(() => false));
+}
+
+async function followLink(page: Page, url: string): Promise<void> {
+  await page.evaluate(`window.isCached = true; setTimeout(() => location.assign('${url}'))`);
+  await waitForExpression(page, `!window.isCached && document.readyState === 'complete'`);
+}
+
+async function restoreCachedPage(page: Page): Promise<void> {
+  await page.evaluate('setTimeout(() => history.back())');
+  await waitForExpression(page, 'window.isCached');
+}
+
+function waitForBadgeRemoval(page: Page): Promise<void> {
+  return waitForExpression(page, `!document.querySelector('${SHADOW_HOST_SELECTOR}')`);
+}
+
+describe('the badge', () => {
+  after(() => cluster.stop());
+
+  for (const target of TARGET_BROWSERS) {
+    describe(`in ${target}`, () => {
+      const proxy = new MirrorProxy(cluster.getMirror('honest').url);
+      let session: ExtensionSession;
+      before(async () => {
+        session = await ExtensionSession.start(target, cluster.config, { proxies: [proxy] });
+      });
+      afterEach(() => proxy.releaseLookups());
+      after(() => session.close());
+
+      const getTextUrl = () => session.getShopUrl('daily-gazette');
+
+      it('shows no older version after Back', async () => {
+        await setRating('back', 4.5);
+        const { page } = await session.openVerifiedShop('back', SHOP_PATH);
+        await setRating('back', 1.2);
+        await followLink(page, session.getShopUrl('outlet.back', SHOP_PATH));
+        await (await BadgeDriver.attach(page)).waitForText('.rating', /1\.2/);
+        await restoreCachedPage(page);
+        const badge = await BadgeDriver.attach(page);
+        await badge.waitUntilVerified();
+        assert.deepEqual(await badge.readTexts('.rating'), ['1.2']);
+      });
+
+      it('shows no older version after a switch to an earlier tab', async () => {
+        await setRating('tabs', 4.5);
+        const badge = await session.openVerifiedShop('tabs', SHOP_PATH);
+        await setRating('tabs', 1.2);
+        await session.openVerifiedShop('outlet.tabs', SHOP_PATH);
+        await badge.page.bringToFront();
+        await badge.waitUntilVerified();
+        assert.deepEqual(await badge.readTexts('.rating'), ['1.2']);
+      });
+
+      it('gets an answer after Back, if the page was left during its lookup', async () => {
+        proxy.lookupMode = 'hold';
+        const { page } = await session.openShop('pending', SHOP_PATH);
+        await waitUntil(() => proxy.countLookups('pending.localhost'));
+        await followLink(page, getTextUrl());
+        proxy.releaseLookups();
+        await (await session.openVerifiedShop('pending', SHOP_PATH)).page.close();
+        await page.bringToFront();
+        await restoreCachedPage(page);
+        await (await BadgeDriver.attach(page)).waitUntilVerified();
+      });
+
+      it('stays away after Back, if the site was hidden meanwhile', async () => {
+        const { page } = await session.openVerifiedShop('hidden', SHOP_PATH);
+        await followLink(page, session.getShopUrl('hidden', `${SHOP_PATH}&page=2`));
+        const badge = await BadgeDriver.attach(page);
+        await badge.waitUntilVerified();
+        await badge.openPanel();
+        await badge.clickElement('.hide-site');
+        await waitForBadgeRemoval(page);
+        await restoreCachedPage(page);
+        await waitForBadgeRemoval(page);
+      });
+
+      it('sends no lookup for a badge that has missed a change of the settings', async () => {
+        const consentPage = await session.waitForConsentPage();
+        const causes = await consentPage.evaluate(`
+          chrome.storage.local.set({ 'hidden-site:dismissed.localhost': true }).then(() =>
+            Promise.all([['dismissed.localhost', 'automatic'], ['other.localhost', 'on-click']].map(
+              async ([host, badgeMode]) =>
+                (await chrome.runtime.sendMessage({ type: 'lookup', host, badgeMode })).cause)))`);
+        assert.deepEqual(causes, ['consent', 'consent']);
+        assert.equal(proxy.countLookups('dismissed.localhost'), 0);
+        assert.equal(proxy.countLookups('other.localhost'), 0);
+      });
+
+      it('ends its search when the user hides the site or closes the tab', async () => {
+        proxy.lookupMode = 'busy';
+        const countLookups = () =>
+          ['closed', 'busy'].map((name) => proxy.countLookups(`${name}.localhost`));
+        const { page } = await session.openShop('closed', SHOP_PATH);
+        await waitUntil(() => countLookups()[0]);
+        await page.close();
+        const badge = await session.openShop('busy', SHOP_PATH);
+        await waitUntil(() => countLookups()[1]);
+        await badge.openPanel();
+        await badge.clickElement('.hide-site');
+        await waitForBadgeRemoval(badge.page);
+        await setTimeout(QUIET_PERIOD_MS); // Requests that had left arrive.
+        const expectedCounts = countLookups();
+        await setTimeout(2 * QUIET_PERIOD_MS);
+        assert.deepEqual(countLookups(), expectedCounts);
+      });
+
+      it('is removed while a single-page application shows no shop', async () => {
+        const { page } = await session.openVerifiedShop('application', SHOP_PATH);
+        await page.evaluate(`window.button = document.querySelector('button'); button.remove()`);
+        await waitForBadgeRemoval(page);
+        await page.evaluate('document.body.append(button)');
+        await (await BadgeDriver.attach(page)).waitUntilVerified();
+      });
+    });
+  }
+
+  it('in firefox leaves no answer behind after an update or its removal', async (context) => {
+    const session = await ExtensionSession.start('firefox', cluster.config);
+    context.after(() => session.close());
+    const { browser } = session;
+    const html = '<meta property="og:type" content="product"><body>';
+    const blankPage = await session.openPage(session.getShopUrl('blank', createPagePath('<body>')));
+    const expectedImage = await blankPage.screenshot({ encoding: 'base64' });
+    const { page } = await session.openVerifiedShop('alpine-outfitters', createPagePath(html));
+    await page.evaluate(
+      `void (window.oldHost = document.querySelector('${SHADOW_HOST_SELECTOR}'))`,
+    );
+
+    const extensionId = await browser.installExtension(session.extensionDirectory);
+    await waitForExpression(page, '!oldHost.isConnected');
+    await (await BadgeDriver.attach(page)).waitUntilVerified();
+    assert.notEqual(await page.screenshot({ encoding: 'base64' }), expectedImage);
+
+    await browser.uninstallExtension(extensionId);
+    await waitUntil(async () => (await page.screenshot({ encoding: 'base64' })) === expectedImage);
+  });
+
+  it('in chromium names the extension as the cause after an update', async (context) => {
+    const session = await ExtensionSession.start('chromium', cluster.config, {
+      lookupMode: 'on-click',
+    });
+    context.after(() => session.close());
+    const badge = await session.openShop('alpine-outfitters');
+    const consentPage = await session.waitForConsentPage();
+    await consentPage.evaluate('setTimeout(() => chrome.runtime.reload())');
+    await waitUntil(() => consentPage.isClosed() || !consentPage.url().endsWith('/consent.html'));
+    await badge.openPanel();
+    await badge.waitForText('.content', /The extension is not responding/);
+  });
+});
