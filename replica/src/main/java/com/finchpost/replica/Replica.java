@@ -15,6 +15,7 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -26,7 +27,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +39,20 @@ import org.jspecify.annotations.Nullable;
  * bucket must have, and any snapshot in which the bucket has that hash may supply the data. So an incomplete, outdated
  * or damaged store causes misses but no wrong answer.
  *
+ * <p>The window is bounded in versions and, by a {@link WindowBudget}, in heap bytes.
+ *
  * <p>Thread-safe. Reads take no lock and do no I/O; writers replace immutable lists.
  */
 public final class Replica implements AutoCloseable {
     /** Covers the lag of peers that ask by bucket hash, and the duration of a top-tree transfer. */
     public static final int WINDOW_SIZE = 32;
 
+    /** How long a version may replace a newer active one. With the root delay, a removal shows within half a minute. */
+    public static final Duration MAX_FALLBACK_DURATION = Duration.ofSeconds(25);
+
     private final InstantSource clock;
+    private final Ticker ticker;
+    private final WindowBudget budget;
     private final SnapshotWindow snapshots = new SnapshotWindow();
 
     private final ForkDetector forkDetector = new ForkDetector();
@@ -51,6 +61,13 @@ public final class Replica implements AutoCloseable {
     /** Verified roots whose versions are not published yet. */
     @GuardedBy("this")
     private final NavigableMap<Long, SignedRoot> pendingRoots = new TreeMap<>();
+
+    /** The highest version whose root was seen. An earlier version without a root no longer awaits one. */
+    @GuardedBy("this")
+    private long releasedVersion;
+
+    @GuardedBy("this")
+    private int maxVersionCount = WINDOW_SIZE;
 
     @GuardedBy("this")
     private boolean closed;
@@ -81,6 +98,13 @@ public final class Replica implements AutoCloseable {
      * @param clock decides when a root is too old to serve; cluster time on an origin node
      */
     public Replica(List<TrustRoot> trustRoots, InstantSource clock) {
+        this(trustRoots, clock, Ticker.systemTicker(), Runtime.getRuntime().maxMemory());
+    }
+
+    /** Creates a replica with the monotonic clock {@code ticker}, whose window is sized for a heap of {@code heapBytes}. */
+    public Replica(List<TrustRoot> trustRoots, InstantSource clock, Ticker ticker, long heapBytes) {
+        this.ticker = ticker;
+        this.budget = new WindowBudget(heapBytes);
         this.trustHistory = new TrustHistory(trustRoots);
         this.clock = clock;
     }
@@ -113,7 +137,7 @@ public final class Replica implements AutoCloseable {
             pendingRoots.headMap(header.version(), true).clear();
             List<PublishedVersion> window = new ArrayList<>();
             window.add(new PublishedVersion(
-                    header, topTree, root != null && root.header().equals(header) ? root : null, System.nanoTime()));
+                    header, topTree, root != null && root.header().equals(header) ? root : null, ticker.read(), null));
             boolean hasRoot = window.getFirst().root() != null;
             for (PublishedVersion version : versions) {
                 // The active version outlives the window, so that missing roots alone do not stop lookups.
@@ -123,10 +147,33 @@ public final class Replica implements AutoCloseable {
                     hasRoot |= version.root() != null;
                 }
             }
-            snapshots.addSnapshot(snapshot, windowSize);
+            maxVersionCount = windowSize;
+            snapshots.addSnapshot(snapshot, header.version(), windowSize);
             setVersions(window);
+            trimWindow(topTree, snapshot.getTopTree(TreeId.DATA));
         }
         notifyWaiters();
+    }
+
+    /**
+     * Evicts the versions and snapshots that exceed the heap budget beside two trees that the caller holds. The caller
+     * repeats this while it builds a large change, for which even the active version is evicted if nothing else suffices.
+     */
+    public synchronized void trimWindow(TopTree newestTree, TopTree storedTree) {
+        long released = releasedVersion;
+        List<PublishedVersion> required = Stream.of(
+                        Stream.ofNullable(active),
+                        Stream.ofNullable(newestComplete).filter(this::isServable),
+                        versions.reversed().stream().filter(version -> version.getVersion() > released),
+                        versions.stream().limit(1))
+                .flatMap(Function.identity())
+                .toList();
+        Set<TopTree> retained =
+                budget.selectTrees(List.of(newestTree, storedTree), required, versions, snapshots.getEntries());
+        snapshots.retainEntries(entry -> retained.contains(entry.getTopTree()));
+        setVersions(versions.stream()
+                .filter(version -> retained.contains(version.topTree()))
+                .toList());
     }
 
     /**
@@ -134,12 +181,14 @@ public final class Replica implements AutoCloseable {
      * that holds a whole version.
      */
     public synchronized void replaceLatestSnapshot(StoreSnapshot snapshot) {
-        if (versions.stream()
+        if (versions.isEmpty()) {
+            snapshot.close();
+        } else if (versions.stream()
                 .anyMatch(
                         version -> snapshots.hasLatestDataRoot(version.header().dataRoot()))) {
-            snapshots.addSnapshot(snapshot, WINDOW_SIZE);
+            snapshots.addSnapshot(snapshot, getLatestVersion(), maxVersionCount);
         } else {
-            snapshots.replaceLatest(snapshot);
+            snapshots.replaceLatest(snapshot, getLatestVersion(), maxVersionCount);
         }
         setVersions(versions);
     }
@@ -163,6 +212,7 @@ public final class Replica implements AutoCloseable {
             if (verifiedBy.roots().size() != trustHistory.roots().size()) {
                 trustHistory.verifyRoot(root);
             }
+            releasedVersion = Math.max(releasedVersion, root.getVersion());
             if (versions.isEmpty() || root.getVersion() > versions.getFirst().getVersion()) {
                 pendingRoots.put(root.getVersion(), root);
                 if (pendingRoots.size() > WINDOW_SIZE) {
@@ -212,6 +262,7 @@ public final class Replica implements AutoCloseable {
         if (next.policy().recovery()) {
             forkDetector.recordRecovery(next.getKeyEpoch());
             pendingRoots.clear();
+            releasedVersion = 0;
             setVersions(versions.stream()
                     .filter(version -> version.header().keyEpoch() >= next.getKeyEpoch())
                     .toList());
@@ -267,7 +318,7 @@ public final class Replica implements AutoCloseable {
      */
     public @Nullable PublishedVersion selectVersion(long minVersion) {
         PublishedVersion complete = newestComplete;
-        return complete != null && complete.getVersion() >= minVersion && isFresh(complete) ? complete : active;
+        return complete != null && complete.getVersion() >= minVersion && isServable(complete) ? complete : active;
     }
 
     /** Returns the root that a client without a version floor gets. */
@@ -285,8 +336,15 @@ public final class Replica implements AutoCloseable {
     public boolean isFresh(PublishedVersion version) {
         long ageMillis = Math.max(
                 clock.millis() - version.header().timestampMillis(),
-                NANOSECONDS.toMillis(System.nanoTime() - version.publishedNanos()));
+                NANOSECONDS.toMillis(ticker.read() - version.publishedNanos()));
         return ageMillis < Limits.MAX_ROOT_AGE_MILLIS;
+    }
+
+    /** Returns whether {@code version} is fresh, and was not superseded more than {@link #MAX_FALLBACK_DURATION} ago. */
+    public boolean isServable(PublishedVersion version) {
+        Long supersededNanos = version.supersededNanos();
+        return isFresh(version)
+                && (supersededNanos == null || ticker.read() - supersededNanos < MAX_FALLBACK_DURATION.toNanos());
     }
 
     /** Returns the newest hash that a bucket has in the window and that {@code filter} accepts. */
@@ -337,15 +395,24 @@ public final class Replica implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         setVersions(List.of());
-        snapshots.closeAll();
+        snapshots.retainEntries(_ -> false);
     }
 
     @GuardedBy("this")
     private void setVersions(List<PublishedVersion> window) {
-
-        versions = List.copyOf(window);
+        List<PublishedVersion> updated = new ArrayList<>();
+        VersionHeader activeHeader = null;
+        for (PublishedVersion version : window) {
+            if (activeHeader == null) {
+                updated.add(version);
+                activeHeader = version.root() == null ? null : version.header();
+            } else {
+                updated.add(version.withSupersession(updated.getLast().header(), activeHeader, ticker.read()));
+            }
+        }
+        versions = List.copyOf(updated);
         List<PublishedVersion> released =
-                window.stream().filter(version -> version.root() != null).toList();
+                updated.stream().filter(version -> version.root() != null).toList();
         newestComplete = holdsAllShards ? findNewestComplete(released) : null;
         active = released.isEmpty() ? null : released.getFirst();
     }

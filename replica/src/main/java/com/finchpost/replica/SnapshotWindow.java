@@ -3,47 +3,69 @@ package com.finchpost.replica;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreSnapshot;
-import java.util.ArrayList;
+import com.finchpost.store.TopTree;
+import com.google.common.collect.Sets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Owns the recent store snapshots of a {@link Replica}. Reads take no lock; the caller serialises changes. */
 final class SnapshotWindow {
-    /** Ordered from newest to oldest. */
-    private volatile List<StoreSnapshot> snapshots = List.of();
-
-    /** Adds the newest snapshot, and closes the oldest ones beyond {@code windowSize}. */
-    void addSnapshot(StoreSnapshot snapshot, int windowSize) {
-        prependSnapshots(List.of(snapshot), Math.min(snapshots.size(), windowSize - 1), snapshots.size());
-    }
-
-    /** Replaces the newest snapshot, or closes {@code snapshot} if the window is empty. */
-    void replaceLatest(StoreSnapshot snapshot) {
-        if (snapshots.isEmpty()) {
-            snapshot.close();
-        } else {
-            prependSnapshots(List.of(snapshot), 0, 1);
+    /** A snapshot, and the newest published version at the time when it was added. */
+    record Entry(StoreSnapshot snapshot, long version) {
+        TopTree getTopTree() {
+            return snapshot.getTopTree(TreeId.DATA);
         }
     }
 
-    void closeAll() {
-        prependSnapshots(List.of(), 0, snapshots.size());
+    /** Ordered from newest to oldest. */
+    private volatile List<Entry> entries = List.of();
+
+    List<Entry> getEntries() {
+        return entries;
+    }
+
+    /** Adds the newest snapshot, and closes the oldest ones beyond {@code windowSize}. */
+    void addSnapshot(StoreSnapshot snapshot, long version, int windowSize) {
+        replaceEntries(Stream.concat(Stream.of(new Entry(snapshot, version)), entries.stream())
+                .limit(windowSize)
+                .toList());
+    }
+
+    /** Replaces the newest snapshot if it was added at {@code version}. */
+    void replaceLatest(StoreSnapshot snapshot, long version, int windowSize) {
+        List<Entry> current = entries;
+        if (current.isEmpty() || current.getFirst().version() != version) {
+            addSnapshot(snapshot, version, windowSize);
+        } else {
+            replaceEntries(Stream.concat(
+                            Stream.of(new Entry(snapshot, version)),
+                            current.stream().skip(1))
+                    .toList());
+        }
+    }
+
+    /** Closes the snapshots that fail {@code filter}. */
+    void retainEntries(Predicate<Entry> filter) {
+        replaceEntries(entries.stream().filter(filter).toList());
     }
 
     /** Returns whether one snapshot holds every bucket of the tree with {@code dataRoot}. */
     boolean containsDataRoot(Hash dataRoot) {
-        return snapshots.stream().anyMatch(snapshot -> hasDataRoot(snapshot, dataRoot));
+        return entries.stream().anyMatch(entry -> hasDataRoot(entry, dataRoot));
     }
 
     boolean hasLatestDataRoot(Hash dataRoot) {
-        return !snapshots.isEmpty() && hasDataRoot(snapshots.getFirst(), dataRoot);
+        return !entries.isEmpty() && hasDataRoot(entries.getFirst(), dataRoot);
     }
 
     /** Returns the newest snapshot that passes {@code filter}. The caller closes it. */
     @Nullable
     StoreSnapshot acquireFirst(Predicate<StoreSnapshot> filter) {
-        for (StoreSnapshot snapshot : snapshots) {
+        for (Entry entry : entries) {
+            StoreSnapshot snapshot = entry.snapshot();
             if (filter.test(snapshot)) {
                 // A snapshot is closed only after it left the list, so the retry reads a newer list.
                 return snapshot.tryRetain() ? snapshot : acquireFirst(filter);
@@ -52,17 +74,16 @@ final class SnapshotWindow {
         return null;
     }
 
-    private static boolean hasDataRoot(StoreSnapshot snapshot, Hash dataRoot) {
-        return snapshot.getTopTree(TreeId.DATA).getRootHash().equals(dataRoot);
+    private static boolean hasDataRoot(Entry entry, Hash dataRoot) {
+        return entry.getTopTree().getRootHash().equals(dataRoot);
     }
 
-    /** Prepends {@code added} and closes the snapshots at the indexes {@code [fromEvicted, toEvicted)}. */
-    private void prependSnapshots(List<StoreSnapshot> added, int fromEvicted, int toEvicted) {
-        List<StoreSnapshot> retained = new ArrayList<>(snapshots);
-        List<StoreSnapshot> evicted = snapshots.subList(fromEvicted, toEvicted);
-        retained.subList(fromEvicted, toEvicted).clear();
-        retained.addAll(0, added);
-        snapshots = List.copyOf(retained);
-        evicted.forEach(StoreSnapshot::close);
+    /** Each entry owns one reference, and two entries may be equal. */
+    private void replaceEntries(List<Entry> retained) {
+        Set<Entry> evicted = Sets.newIdentityHashSet();
+        evicted.addAll(entries);
+        retained.forEach(evicted::remove);
+        entries = retained;
+        evicted.forEach(entry -> entry.snapshot().close());
     }
 }

@@ -1,5 +1,6 @@
 package com.finchpost.replica;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,13 +15,22 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpResponse;
+import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaTest extends OriginTestBase {
     @Test
@@ -150,8 +160,89 @@ class ReplicaTest extends OriginTestBase {
         assertThat(response.getRetryAfter()).isPresent();
     }
 
+    @Test
+    void windowFitsItsHeapShareAndKeepsTheVersionsThatAwaitRoots() throws Exception {
+        long heapBytes = 12 * TopTree.createEmpty(TestOrigin.BUCKET_BITS).getMaxHeapBytes();
+        Replica replica = createReplica(Ticker.systemTicker(), heapBytes);
+        List<SignedRoot> roots = new ArrayList<>();
+
+        for (int index = 0; index < Replica.WINDOW_SIZE; index++) {
+            roots.add(origin.publishVersion(TreeId.DATA, TestOrigin.createRecords(200, 1, 8, random)));
+            publishLatest(replica);
+            if (index >= 2) {
+                replica.activate(roots.get(index - 2));
+                assertThat(replica.getActiveRoot()).isEqualTo(roots.get(index - 2));
+            }
+        }
+
+        long[] byteCounts =
+                TopTree.measureUnsharedBytes(Lists.transform(replica.getVersions(), PublishedVersion::topTree));
+        assertThat(LongStream.of(byteCounts).sum()).isBetween(1L, heapBytes * 3 / 10);
+
+        for (int index = 0; index < Replica.WINDOW_SIZE; index++) {
+            origin.publishVersion(TreeId.DATA, List.of());
+            publishLatest(replica);
+        }
+        assertThat(replica.getVersions()).hasSize(Replica.WINDOW_SIZE + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void supersededVersionIsServedOnlyForTheFallbackDuration(boolean holdsAllShards) throws Exception {
+        AtomicLong nowNanos = new AtomicLong();
+        Replica replica = createReplica(
+                new Ticker() {
+                    @Override
+                    public long read() {
+                        return nowNanos.get();
+                    }
+                },
+                Long.MAX_VALUE);
+        replica.setHoldsAllShards(holdsAllShards);
+        Path nodeDirectory = directory.resolve("outdated");
+        TestServer server = closeAfterTest(new TestServer(nodeDirectory, runtime));
+        NodeCache cache = closeAfterTest(
+                NodeCache.start(nodeDirectory, NodeCache.Limits.ofFile(8 << 20), replica, runtime.getClock()));
+        ReplicaEndpoints.registerOrigin(
+                server.getHttpServer(), runtime, replica, cache.getEntries(), TestOrigin::signTime);
+        replica.activate(origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4"))));
+        publishLatest(replica);
+        StoreSnapshot outdated = origin.getStore().openSnapshot();
+        // An outage of the origin does not shorten the fallback.
+        nowNanos.addAndGet(SECONDS.toNanos(100));
+        SignedRoot root = origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")));
+        replica.publish(root.header(), origin.getReplica().getLatest().topTree(), outdated);
+        replica.activate(root);
+
+        nowNanos.addAndGet(Replica.MAX_FALLBACK_DURATION.toNanos() - 1);
+        assertThat(server.lookUpValue(SCORE_KEY)).isEqualTo("4@1");
+        nowNanos.incrementAndGet();
+        assertThat(server.sendLookup(SCORE_QUERY, "").join().status()).isEqualTo(429);
+    }
+
+    @Test
+    void versionBeforeALongGapIsNoFallback() throws Exception {
+        Replica replica = origin.getReplica();
+        VersionHeader first = origin.sealVersion(List.of()).header();
+        SignedRoot later = TestOrigin.NETWORK.signRoot(
+                first.version() + 30,
+                first.timestampMillis() + 30_000,
+                new ReferenceTree(TestOrigin.BUCKET_BITS, Map.of()));
+
+        replica.publish(
+                later.header(), replica.getLatest().topTree(), origin.getStore().openSnapshot());
+        replica.activate(later);
+
+        assertThat(replica.isServable(replica.findVersion(first.version()))).isFalse();
+    }
+
     private Replica createReplica(InstantSource clock) {
         return closeAfterTest(new Replica(List.of(TestOrigin.NETWORK.trustRoot()), clock));
+    }
+
+    private Replica createReplica(Ticker ticker, long heapBytes) {
+        return closeAfterTest(
+                new Replica(List.of(TestOrigin.NETWORK.trustRoot()), InstantSource.system(), ticker, heapBytes));
     }
 
     private void publishLatest(Replica replica) {

@@ -49,7 +49,7 @@ public final class MerkleStore implements AutoCloseable {
     private MerkleStore(Path directory, StoreOptions options) {
         this.directory = directory;
         this.options = options;
-        state = loadState();
+        state = loadState(TopTree.createEmpty(options.bucketBits()));
         state.purgeScheduler().startSchedule();
     }
 
@@ -278,7 +278,7 @@ public final class MerkleStore implements AutoCloseable {
 
     private void reopenEngine() {
         state.engine().close();
-        replaceState(loadState());
+        replaceState(loadState(state.snapshot().getTopTree(TreeId.DATA)));
         state.purgeScheduler().startSchedule();
         commitFailed = false;
     }
@@ -289,7 +289,7 @@ public final class MerkleStore implements AutoCloseable {
         previous.close();
     }
 
-    private State loadState() {
+    private State loadState(TopTree previousDataHashes) {
         Engine engine = Engine.open(directory, options);
         try {
             SystemEntries.checkFormat(engine, options.bucketBits());
@@ -297,8 +297,8 @@ public final class MerkleStore implements AutoCloseable {
                 SystemEntries.writeLeafLogFormat(engine, options.bucketBits());
             }
             EngineSnapshot snapshot = engine.openSnapshot();
-            TopTree dataHashes = StoredTree.loadTopTree(snapshot, TreeId.DATA, options.bucketBits());
-            TopTree directoryHashes = StoredTree.loadTopTree(snapshot, TreeId.DIRECTORY, 0);
+            TopTree dataHashes = StoredTree.loadTopTree(snapshot, TreeId.DATA, previousDataHashes);
+            TopTree directoryHashes = StoredTree.loadTopTree(snapshot, TreeId.DIRECTORY, TopTree.createEmpty(0));
             return new State(
                     engine,
                     new PurgeScheduler(engine, options.purgeInterval(), new StorePurge(this, engine)),

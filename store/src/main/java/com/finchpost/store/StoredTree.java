@@ -28,9 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One tree in one engine snapshot. Every page and value read is compared with the hash that refers to it. */
 record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snapshot) {
-    static TopTree loadTopTree(EngineSnapshot snapshot, TreeId id, int bucketBits) {
+    /** Reads the bucket hashes. The result shares its unchanged subtrees with {@code previous}. */
+    static TopTree loadTopTree(EngineSnapshot snapshot, TreeId id, TopTree previous) {
+        int bucketBits = previous.getBucketBits();
         KeySpace keySpace = KeySpace.BUCKET_HASHES;
-        TopTree.Builder builder = new TopTree.Builder(TopTree.createEmpty(bucketBits));
+        TopTree.Builder builder =
+                new TopTree.Builder(TopTree.createEmpty(bucketBits), tree -> tree.shareNodes(previous));
         snapshot.scanRange(
                 keySpace.getColumn(),
                 keySpace.encodeBucketKey(id, bucketBits, 0),

@@ -5,7 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TopTreeView;
 import com.finchpost.protocol.tree.TreeHashes;
+import com.google.common.collect.ImmutableSortedMap;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -13,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +28,10 @@ import java.util.stream.IntStream;
  */
 public final class TopTree implements TopTreeView {
     private static final int GROUP_BITS = 3;
+
+    // Heap sizes with compressed references. A group includes its array and its hash.
+    private static final int INNER_HEAP_BYTES = 56;
+    private static final int GROUP_HEAP_BYTES = 344;
 
     private sealed interface Node {
         Hash hash();
@@ -42,6 +50,11 @@ public final class TopTree implements TopTreeView {
         @Override
         public Hash hash() {
             return new Hash(word0, word1, word2, word3);
+        }
+
+        /** Bucket hashes cover their keys, so only empty siblings are equal. */
+        boolean isEmpty() {
+            return left.hash().equals(right.hash());
         }
     }
 
@@ -146,7 +159,81 @@ public final class TopTree implements TopTreeView {
     /** Returns this tree with the given hashes, by bucket index. */
     public TopTree withBucketHashes(Map<Integer, Hash> changes) {
         changes.keySet().forEach(bucketIndex -> Objects.checkIndex(bucketIndex, getBucketCount()));
-        return new TopTree(bucketBits, updateNode(root, 0, getBucketCount(), new TreeMap<>(changes)));
+        return new TopTree(bucketBits, updateNode(root, 0, getBucketCount(), ImmutableSortedMap.copyOf(changes)));
+    }
+
+    /** Returns an equal tree that uses the nodes of {@code other} for every non-empty subtree that both have. */
+    public TopTree shareNodes(TopTree other) {
+        Node shared = shareNode(root, other.root);
+        return shared.hash().equals(other.getRootHash()) ? other : new TopTree(bucketBits, shared);
+    }
+
+    private static Node shareNode(Node node, Node other) {
+        if (node.hash().equals(other.hash())) {
+            return other;
+        }
+        if (!(node instanceof Inner inner && other instanceof Inner otherInner)
+                || inner.isEmpty()
+                || otherInner.isEmpty()) {
+            return node;
+        }
+        Node left = shareNode(inner.left(), otherInner.left());
+        Node right = shareNode(inner.right(), otherInner.right());
+        return isSameNode(left, inner.left()) && isSameNode(right, inner.right())
+                ? node
+                : new Inner(inner.hash(), left, right);
+    }
+
+    /** Returns the heap size of a tree of this size without empty buckets. */
+    public long getMaxHeapBytes() {
+        return (long) Math.max(1, getBucketCount() >> GROUP_BITS) * (GROUP_HEAP_BYTES + INNER_HEAP_BYTES);
+    }
+
+    /** Returns, for each tree, the heap size of the nodes that no earlier tree has. The first tree counts as 0. */
+    public static long[] measureUnsharedBytes(List<TopTree> trees) {
+        long[] byteCounts = new long[trees.size()];
+        addUnsharedBytes(
+                trees.stream().map(tree -> tree.root).toArray(Node[]::new),
+                IntStream.range(0, trees.size()).toArray(),
+                trees.size(),
+                byteCounts);
+        return byteCounts;
+    }
+
+    /** Visits the first {@code count} of {@code nodes}, which have one position in the trees {@code treeIndexes}. */
+    private static void addUnsharedBytes(Node[] nodes, int[] treeIndexes, int count, long[] byteCounts) {
+        Inner[] parents = new Inner[count];
+        int[] parentTreeIndexes = new int[count];
+        int parentCount = 0;
+        for (int index = 0; index < count; index++) {
+            int firstIndex = 0;
+            while (!isSameNode(nodes[firstIndex], nodes[index])) {
+                firstIndex++;
+            }
+            if (firstIndex < index) {
+                continue;
+            }
+            if (treeIndexes[index] > 0) {
+                byteCounts[treeIndexes[index]] += nodes[index] instanceof Inner ? INNER_HEAP_BYTES : GROUP_HEAP_BYTES;
+            }
+            if (nodes[index] instanceof Inner inner && !inner.isEmpty()) {
+                parents[parentCount] = inner;
+                parentTreeIndexes[parentCount++] = treeIndexes[index];
+            }
+        }
+        if (parentCount == 0 || parentTreeIndexes[parentCount - 1] == 0) {
+            return;
+        }
+        Node[] children = new Node[parentCount];
+        Arrays.setAll(children, index -> parents[index].left());
+        addUnsharedBytes(children, parentTreeIndexes, parentCount, byteCounts);
+        Arrays.setAll(children, index -> parents[index].right());
+        addUnsharedBytes(children, parentTreeIndexes, parentCount, byteCounts);
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private static boolean isSameNode(Node first, Node second) {
+        return first == second;
     }
 
     /** Returns whether every bucket is empty or the same as in {@code other}, which has the same number of buckets. */
@@ -227,9 +314,16 @@ public final class TopTree implements TopTreeView {
         private static final int BATCH_SIZE = 1024;
 
         private final Map<Integer, Hash> batch = new HashMap<>();
+        private final UnaryOperator<TopTree> deduplicator;
         private TopTree tree;
 
         Builder(TopTree initialTree) {
+            this(initialTree, UnaryOperator.identity());
+        }
+
+        /** Creates a builder that passes the tree through {@code deduplicator} after each batch. */
+        Builder(TopTree initialTree, UnaryOperator<TopTree> deduplicator) {
+            this.deduplicator = deduplicator;
             tree = initialTree;
         }
 
@@ -242,7 +336,7 @@ public final class TopTree implements TopTreeView {
         }
 
         TopTree build() {
-            return tree.withBucketHashes(batch);
+            return deduplicator.apply(tree.withBucketHashes(batch));
         }
     }
 }

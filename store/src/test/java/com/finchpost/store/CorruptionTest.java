@@ -121,6 +121,24 @@ class CorruptionTest {
         }
     }
 
+    @Test
+    void reopenedStoreSharesItsTopTreeWithEarlierSnapshots() {
+        writeRecords(records);
+        try (MerkleStore store = MerkleStore.open(getStoreDirectory(), OPTIONS);
+                StoreSnapshot before = store.openSnapshot()) {
+            before.getTree(TreeId.DATA).engine().close();
+
+            store.beginTransaction().close();
+
+            try (StoreSnapshot after = store.openSnapshot()) {
+                assertThat(after).isNotSameAs(before);
+                assertThat(TopTree.measureUnsharedBytes(
+                                List.of(before.getTopTree(TreeId.DATA), after.getTopTree(TreeId.DATA))))
+                        .containsOnly(0);
+            }
+        }
+    }
+
     /** Opens a copy of the store in which {@code damagedFile} has {@code content}, or is missing if that is null. */
     private void assertHarmlessOrCorrupt(Path damagedFile, byte[] content, Map<RecordKey, Bytes> expected)
             throws IOException {

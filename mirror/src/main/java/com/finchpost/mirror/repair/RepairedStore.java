@@ -3,6 +3,7 @@ package com.finchpost.mirror.repair;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.repair.RepairTarget;
 import com.finchpost.store.TopTree;
+import org.jspecify.annotations.Nullable;
 
 /** The store as repair sees it. Thread-safe. */
 public interface RepairedStore {
@@ -14,6 +15,7 @@ public interface RepairedStore {
 
     Difference compareShard(TreeId tree, int shard, int shardCount);
 
-    /** Pins a recent version for one repair step. A version must have been published. */
+    /** Pins a recent version for one repair step. Returns null if the window has none. */
+    @Nullable
     RepairTarget pinVersion();
 }

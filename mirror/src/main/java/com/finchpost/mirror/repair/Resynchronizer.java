@@ -11,8 +11,8 @@ import com.finchpost.store.MerkleStore;
 import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,26 +36,23 @@ public final class Resynchronizer {
     private final RepairSources sources;
     private final double rankFraction = ThreadLocalRandom.current().nextDouble();
 
-    /** Kept from a failed attempt for the next one. */
-    private @Nullable TopTree partialTopTree;
-
     public Resynchronizer(HolderTable holders, RepairRunner runner) {
         this.holders = holders;
         this.runner = runner;
         sources = new RepairSources(holders);
     }
 
-    /** Stores the directory of {@code header}, and returns its top tree. Fetches only what differs from {@code baseTree}. */
-    public TopTree fetchVersion(VersionHeader header, MerkleStore store, Supplier<TopTree> baseTree)
+    /**
+     * Stores the directory of {@code header}, and returns its top tree. Fetches only what differs from {@code baseTree}.
+     *
+     * @param progressListener receives the partly updated tree, which is the cheapest base for another attempt
+     */
+    public TopTree fetchVersion(
+            VersionHeader header, MerkleStore store, Supplier<TopTree> baseTree, Consumer<TopTree> progressListener)
             throws IOException, InterruptedException {
-        TopTreeJob topTreeJob = new TopTreeJob(header, Objects.requireNonNullElseGet(partialTopTree, baseTree));
-        try {
-            completeJob(topTreeJob, header);
-            completeJob(new FixedVersionTarget(store, header, topTreeJob.getTopTree()).createDirectoryJob(), header);
-        } finally {
-            partialTopTree = topTreeJob.getTopTree();
-        }
-        partialTopTree = null;
+        TopTreeJob topTreeJob = new TopTreeJob(header, baseTree.get(), progressListener);
+        completeJob(topTreeJob, header);
+        completeJob(new FixedVersionTarget(store, header, topTreeJob.getTopTree()).createDirectoryJob(), header);
         sources.getFallback().resetWait();
         return topTreeJob.getTopTree();
     }

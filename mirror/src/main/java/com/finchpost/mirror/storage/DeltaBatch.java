@@ -2,12 +2,11 @@ package com.finchpost.mirror.storage;
 
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.ShardSet;
-import java.util.List;
 
 /**
  * The shard deltas of one store commit.
  *
- * @param mutations in version order within each shard
+ * @param mutations in version order within each shard. They may be decoded while they are iterated, to bound the heap
  * @param lateShards the shards that afterwards still await a delta of an applied version
  */
-public record DeltaBatch(List<Mutation> mutations, ShardSet lateShards) {}
+public record DeltaBatch(Iterable<Mutation> mutations, ShardSet lateShards) {}

@@ -1,20 +1,21 @@
 package com.finchpost.mirror.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
-import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.TopTree;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.RandomAccessFile;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,13 +35,13 @@ record ManifestFile(Path file) {
 
     /** Overwrites the file in place, so that most writes never leave the page cache. The content is checked when it is read. */
     void writeManifest(VersionManifest manifest, TopTree topTree, TopTree base) throws IOException {
-        try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
+        try (OutputStream output = new BufferedOutputStream(
+                Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE))) {
             output.write(new ByteWriter()
                     .writeU8(FORMAT)
                     .writeU16Prefixed(manifest.getEncoded())
-                    .writeVarintPrefixed(
-                            Bytes.wrap(new VersionSummary(topTree.findChangesSince(base), List.of()).encode()))
                     .toByteArray());
+            TreeDifference.writeChanges(output, base, topTree);
         }
     }
 
@@ -52,13 +53,11 @@ record ManifestFile(Path file) {
             reader.expectFormat("manifest file", FORMAT);
             VersionManifest manifest =
                     VersionManifest.decode(reader.readU16Prefixed().array());
-            Map<Integer, Hash> changes = VersionSummary.decode(
-                            reader.readVarintPrefixed(reader.getRemaining()).array())
-                    .bucketHashes();
-            if (changes.keySet().stream().anyMatch(bucketIndex -> bucketIndex >= base.getBucketCount())) {
-                return null;
-            }
-            TopTree topTree = base.withBucketHashes(changes);
+            byte[] summary = reader.readVarintPrefixed(reader.getRemaining()).array();
+            TreeDifference.checkChanges(summary, base.getBucketBits());
+            AtomicReference<TopTree> updated = new AtomicReference<>(base);
+            VersionSummary.decodeInParts(summary, part -> updated.updateAndGet(tree -> tree.withBucketHashes(part)));
+            TopTree topTree = requireNonNull(updated.get());
             return topTree.getRootHash().equals(manifest.header().dataRoot())
                     ? new SavedManifest(manifest, topTree)
                     : null;

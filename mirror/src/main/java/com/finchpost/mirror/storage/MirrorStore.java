@@ -7,6 +7,7 @@ import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.mirror.repair.Resynchronizer;
 import com.finchpost.mirror.repair.StoreRepairer;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
@@ -26,6 +27,7 @@ import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -147,11 +149,13 @@ public final class MirrorStore implements AutoCloseable {
      *
      * @throws IOException if no source supplied the version in time; a call with a newer header keeps the progress
      */
+    @CanIgnoreReturnValue
     public TopTree resynchronize(VersionHeader header) throws IOException, InterruptedException {
         StoreWriter opened = openWriter(header.bucketBits());
         TopTree topTree;
         try {
-            topTree = resynchronizer.fetchVersion(header, opened.getStore(), () -> loadBaseTree(opened));
+            topTree = resynchronizer.fetchVersion(
+                    header, opened.getStore(), () -> loadBaseTree(opened), opened::setFetchedTree);
         } catch (StoreException e) {
             opened.reportStoreFailure();
             throw new IOException("cannot store the directory: " + e.getMessage(), e);
@@ -163,14 +167,12 @@ public final class MirrorStore implements AutoCloseable {
         return topTree;
     }
 
-    /**
-     * Stores and publishes the version after the last one. The published top tree may be another instance with the same
-     * contents.
-     */
-    public void applyVersion(
-            VersionHeader header, TopTree topTree, DeltaBatch deltas, List<Mutation> directoryMutations) {
-        requireNonNull(writer, "resynchronize must precede applyVersion")
-                .applyVersion(header, topTree, deltas, directoryMutations);
+    /** Stores and publishes the version after the last one, and returns the directory mutations of its summary. */
+    @CanIgnoreReturnValue
+    public List<Mutation> applyVersion(VersionHeader header, byte[] encodedSummary, DeltaBatch deltas)
+            throws VerificationException {
+        return requireNonNull(writer, "resynchronize must precede applyVersion")
+                .applyVersion(header, encodedSummary, deltas);
     }
 
     /** Stores deltas of versions that are already published. */
@@ -289,9 +291,9 @@ public final class MirrorStore implements AutoCloseable {
     }
 
     private TopTree loadBaseTree(StoreWriter opened) {
-        PublishedVersion latest = replica.getLatest();
-        if (latest != null) {
-            return latest.topTree();
+        TopTree newest = opened.getNewestTree();
+        if (newest != null) {
+            return newest;
         }
         TopTree stored = opened.getStoredTree(TreeId.DATA);
         VersionFile.SavedVersion saved = versionFile.readVersion();

@@ -1,13 +1,17 @@
 package com.finchpost.mirror.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.mirror.repair.RepairedStore;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
-import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.repair.FixedVersionTarget;
 import com.finchpost.replica.repair.RepairTarget;
@@ -20,15 +24,17 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +49,12 @@ import org.slf4j.LoggerFactory;
 final class StoreWriter implements RepairedStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreWriter.class);
 
-    /** Exceeds the versions that pass during the slowest repair step. */
-    private static final int MAX_TRACKED_VERSIONS = 64;
+    // A transaction holds its values and decoded pages, so larger deltas take several commits.
+    private static final long MAX_COMMIT_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 16;
+    private static final int MAX_COMMIT_MUTATIONS = 8192;
+
+    /** Estimating a transaction's size visits each of its buckets. */
+    private static final int MUTATIONS_PER_SIZE_CHECK = 32;
 
     // Sources may not have the newest version yet, so repair pins one that is this old or this far behind.
     private static final Duration MIN_PIN_AGE = Duration.ofMillis(1500);
@@ -54,8 +64,17 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private final MerkleStore store;
     private final DiskMonitor diskMonitor;
 
-    /** The applied versions since the last resynchronisation, oldest first. Replaced under the lock. */
-    private volatile List<AppliedVersion> history = List.of();
+    /** The applied versions since the last resynchronisation. */
+    @GuardedBy("this")
+    private final WriteHistory history = new WriteHistory();
+
+    /** The newest version's tree, or the partly built tree of the next one. It is the only reference outside the replica. */
+    @GuardedBy("this")
+    private @Nullable TopTree newestTree;
+
+    /** Whether {@link #newestTree} belongs to no version, because a resynchronisation is unfinished. */
+    @GuardedBy("this")
+    private boolean resynchronizing;
 
     private final AtomicBoolean corruptionSuspected = new AtomicBoolean();
 
@@ -65,21 +84,6 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
 
     @GuardedBy("this")
     private ShardSet lateShards = ShardSet.EMPTY;
-
-    private record AppliedVersion(
-            FixedVersionTarget target, long appliedNanos, Set<RecordKey> touchedKeys, Set<Hash> deletedPartitions) {
-        void recordMutations(List<Mutation> mutations) {
-            for (Mutation mutation : mutations) {
-                RecordKey key = findKey(mutation);
-                var _ = key == null ? deletedPartitions.add(mutation.partitionHash()) : touchedKeys.add(key);
-            }
-        }
-
-        boolean overrides(Mutation patchMutation) {
-            return deletedPartitions.contains(patchMutation.partitionHash())
-                    || touchedKeys.contains(findKey(patchMutation));
-        }
-    }
 
     /** Opens the store, or replaces it with an empty one if it is too damaged to open. */
     StoreWriter(Replica replica, Path directory, StoreOptions options, DiskMonitor diskMonitor) {
@@ -104,24 +108,36 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
         }
     }
 
+    synchronized @Nullable TopTree getNewestTree() {
+        return newestTree;
+    }
+
+    /** Records the progress of a resynchronisation, and frees the heap that the {@code fetchedTree} needs. */
+    synchronized void setFetchedTree(TopTree fetchedTree) {
+        resynchronizing = true;
+        newestTree = fetchedTree;
+        trimWindow();
+    }
+
     @Override
     public Difference compareShard(TreeId tree, int shard, int shardCount) {
         TopTree stored;
-        FixedVersionTarget newest;
+        TopTree expected;
+        Hash directoryRoot;
         boolean awaitsDelta;
         synchronized (this) {
             stored = getStoredTree(tree);
-            newest = history.getLast().target();
-            awaitsDelta = lateShards.withShardCount(shardCount).indexes().contains(shard);
+            expected = requireNonNull(newestTree);
+            directoryRoot = history.getVersions().getLast().header().directoryRoot();
+            awaitsDelta = resynchronizing
+                    || lateShards.withShardCount(shardCount).indexes().contains(shard);
         }
         if (tree == TreeId.DIRECTORY) {
-            return new Difference(
-                    stored.getRootHash().equals(newest.header().directoryRoot()) ? new int[0] : new int[] {0}, false);
+            return new Difference(stored.getRootHash().equals(directoryRoot) ? new int[0] : new int[] {0}, false);
         }
         TreeLayout layout = new TreeLayout(stored.getBucketBits(), shardCount);
         return new Difference(
-                stored.findDifferingBuckets(
-                        newest.topTree(), layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)),
+                stored.findDifferingBuckets(expected, layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)),
                 awaitsDelta);
     }
 
@@ -142,22 +158,33 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     /** Publishes a version that follows a gap. Patches that were pinned before the gap are refused. */
     synchronized void restartAtVersion(VersionHeader header, TopTree topTree) {
         lateShards = ShardSet.EMPTY;
-        publishVersion(header, topTree, List.of());
+        history.clear();
+        history.addVersion(header);
+        publishVersion(header, topTree);
     }
 
-    /** Commits and publishes a version. If the store fails, the version is still published, and served by forwarding. */
-    synchronized void applyVersion(
-            VersionHeader header, TopTree topTree, DeltaBatch deltas, List<Mutation> directoryMutations) {
+    /**
+     * Commits and publishes a version, and returns its directory mutations. If the store fails, the version is still
+     * published, and served by forwarding.
+     */
+    synchronized List<Mutation> applyVersion(VersionHeader header, byte[] encodedSummary, DeltaBatch deltas)
+            throws VerificationException {
+        List<Mutation> directoryMutations = VersionSummary.decodeInParts(encodedSummary, _ -> {});
+        resynchronizing = true;
+        history.addVersion(header);
         storeDeltas(deltas, directoryMutations);
-        publishVersion(header, topTree, history.subList(history.size() < MAX_TRACKED_VERSIONS ? 0 : 1, history.size()));
-        history.getLast().recordMutations(deltas.mutations());
-        history.getLast().recordMutations(directoryMutations);
+        VersionSummary.decodeInParts(encodedSummary, this::applyBucketHashes);
+        if (!requireNonNull(newestTree).getRootHash().equals(header.dataRoot())) {
+            throw VerificationException.badProof(
+                    "the summary of version " + header.version() + " does not yield its data root");
+        }
+        publishVersion(header, newestTree);
+        return directoryMutations;
     }
 
     /** Commits deltas as a part of the newest version. */
     synchronized void applyLateDeltas(DeltaBatch deltas) {
         storeDeltas(deltas, List.of());
-        history.getLast().recordMutations(deltas.mutations());
         replica.replaceLatestSnapshot(store.openSnapshot());
     }
 
@@ -185,18 +212,26 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     }
 
     @Override
-    public RepairTarget pinVersion() {
-        List<AppliedVersion> applied = history;
-        List<AppliedVersion> candidates =
-                applied.subList(Math.max(0, applied.size() - 1 - MAX_PIN_LAG_VERSIONS), applied.size());
-        AppliedVersion pinned = candidates.reversed().stream()
-                .filter(candidate -> System.nanoTime() - candidate.appliedNanos() >= MIN_PIN_AGE.toNanos())
-                .findFirst()
-                .orElse(candidates.getFirst());
+    public synchronized @Nullable RepairTarget pinVersion() {
+        PublishedVersion selected = null;
+        for (WriteHistory.AppliedVersion candidate :
+                Iterables.limit(history.getVersions().reversed(), 1 + MAX_PIN_LAG_VERSIONS)) {
+            PublishedVersion version = replica.findVersion(candidate.header().version());
+            if (version != null && version.header().equals(candidate.header())) {
+                selected = version;
+                if (System.nanoTime() - candidate.appliedNanos() >= MIN_PIN_AGE.toNanos()) {
+                    break;
+                }
+            }
+        }
+        if (selected == null) {
+            return null;
+        }
+        var pinned = new FixedVersionTarget(store, selected.header(), selected.topTree());
         return new RepairTarget() {
             @Override
             public Hash getBucketHash(TreeId tree, int bucketIndex) {
-                return pinned.target().getBucketHash(tree, bucketIndex);
+                return pinned.getBucketHash(tree, bucketIndex);
             }
 
             @Override
@@ -206,7 +241,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
 
             @Override
             public boolean applyPatch(TreeId tree, List<Mutation> mutations) {
-                return applyPinnedPatch(pinned.target(), tree, mutations);
+                return applyPinnedPatch(pinned, tree, mutations);
             }
         };
     }
@@ -222,17 +257,11 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     }
 
     private synchronized boolean applyPinnedPatch(FixedVersionTarget pinned, TreeId tree, List<Mutation> mutations) {
-        int pinIndex =
-                Iterables.indexOf(history, applied -> applied.target().header().equals(pinned.header()));
-        if (pinIndex < 0) {
+        List<Mutation> current = history.filterPatch(pinned.header(), mutations);
+        if (current == null) {
             return false;
         }
-        List<AppliedVersion> later = history.subList(pinIndex + 1, history.size());
-        pinned.applyPatch(
-                tree,
-                mutations.stream()
-                        .filter(mutation -> later.stream().noneMatch(applied -> applied.overrides(mutation)))
-                        .toList());
+        pinned.applyPatch(tree, current);
         replica.replaceLatestSnapshot(store.openSnapshot());
         return true;
     }
@@ -240,12 +269,15 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     @GuardedBy("this")
     private void storeDeltas(DeltaBatch deltas, List<Mutation> directoryMutations) {
         lateShards = deltas.lateShards();
+        Iterator<Mutation> mutations = deltas.mutations().iterator();
+        history.recordMutations(directoryMutations);
         try {
-            if (!recovering && !(deltas.mutations().isEmpty() && directoryMutations.isEmpty())) {
-                commitTransaction(transaction -> {
-                    deltas.mutations().forEach(mutation -> transaction.apply(TreeId.DATA, mutation));
-                    directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
-                });
+            if (!recovering && (mutations.hasNext() || !directoryMutations.isEmpty())) {
+                commitDeltas(mutations, directoryMutations);
+                while (mutations.hasNext()) {
+                    trimWindow();
+                    commitDeltas(mutations, List.of());
+                }
             }
         } catch (StoreException e) {
             // The recovery logs corruption.
@@ -254,23 +286,48 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
             }
             reportStoreFailure();
         }
+        Iterators.partition(mutations, MAX_COMMIT_MUTATIONS).forEachRemaining(history::recordMutations);
     }
 
-    private void publishVersion(VersionHeader header, TopTree topTree, List<AppliedVersion> earlier) {
-        AppliedVersion applied = new AppliedVersion(
-                new FixedVersionTarget(store, header, shareStoredTree(topTree)),
-                System.nanoTime(),
-                new HashSet<>(),
-                new HashSet<>());
-
-        history = Stream.concat(earlier.stream(), Stream.of(applied)).toList();
-        replica.publish(header, applied.target().topTree(), store.openSnapshot());
+    /** Commits as many of {@code mutations} as one transaction may hold. */
+    @GuardedBy("this")
+    private void commitDeltas(Iterator<Mutation> mutations, List<Mutation> directoryMutations) {
+        List<Mutation> taken = new ArrayList<>();
+        try {
+            commitTransaction(transaction -> {
+                directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
+                while (mutations.hasNext()
+                        && taken.size() < MAX_COMMIT_MUTATIONS
+                        && (taken.size() % MUTATIONS_PER_SIZE_CHECK != 0
+                                || transaction.estimateHeapBytes() < MAX_COMMIT_HEAP_BYTES)) {
+                    taken.add(mutations.next());
+                    transaction.apply(TreeId.DATA, taken.getLast());
+                }
+            });
+        } finally {
+            history.recordMutations(taken);
+        }
     }
 
-    /** A complete store's own tree equals the network's, so a full mirror keeps only one in memory. */
-    private TopTree shareStoredTree(TopTree topTree) {
-        TopTree stored = getStoredTree(TreeId.DATA);
-        return stored.getRootHash().equals(topTree.getRootHash()) ? stored : topTree;
+    private synchronized void applyBucketHashes(Map<Integer, Hash> bucketHashes) {
+        newestTree = requireNonNull(newestTree).withBucketHashes(bucketHashes);
+        if (bucketHashes.size() == VersionSummary.MAX_PART_BUCKETS) {
+            newestTree = newestTree.shareNodes(getStoredTree(TreeId.DATA));
+            trimWindow();
+        }
+    }
+
+    @GuardedBy("this")
+    private void trimWindow() {
+        replica.trimWindow(requireNonNull(newestTree), getStoredTree(TreeId.DATA));
+    }
+
+    /** Where the store equals {@code topTree}, the two keep one copy of the nodes. */
+    @GuardedBy("this")
+    private void publishVersion(VersionHeader header, TopTree topTree) {
+        resynchronizing = false;
+        newestTree = topTree.shareNodes(getStoredTree(TreeId.DATA));
+        replica.publish(header, newestTree, store.openSnapshot());
     }
 
     private void commitTransaction(Consumer<WriteTransaction> changes) {
@@ -279,14 +336,6 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
             // A write that is lost in a crash is one more differing bucket.
             transaction.commit(Durability.BUFFERED);
         }
-    }
-
-    private static @Nullable RecordKey findKey(Mutation mutation) {
-        return switch (mutation) {
-            case Mutation.Put put -> put.key();
-            case Mutation.Delete delete -> delete.key();
-            case Mutation.DeletePartition _ -> null;
-        };
     }
 
     private static MerkleStore openStore(Path directory, StoreOptions options) {

@@ -6,7 +6,6 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
-import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionSummary;
@@ -14,11 +13,10 @@ import com.finchpost.store.TopTree;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +39,9 @@ final class VersionFile {
     record SavedVersion(SignedRoot root, TopTree topTree) {}
 
     private final Path file;
-    private @Nullable TopTree writtenTree;
-    private long appendedBytes;
+
+    /** Weak, so that the replica's budget decides how long the tree stays on the heap. */
+    private WeakReference<TopTree> writtenTree = new WeakReference<>(null);
 
     VersionFile(Path file) {
         this.file = file;
@@ -62,18 +61,18 @@ final class VersionFile {
     }
 
     void writeVersion(SignedRoot root, TopTree topTree) throws IOException {
-        TopTree base = writtenTree;
+        TopTree base = writtenTree.get();
         // After a failure, the file may end in a partial record.
-        writtenTree = null;
-        if (base == null || appendedBytes > Math.max(MIN_APPENDED_BYTES, computeOffset(base.getBucketCount()))) {
+        writtenTree.clear();
+        long hashBytes = computeOffset(topTree.getBucketCount());
+        if (base == null || file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
             rewriteFile(root, topTree);
-            appendedBytes = 0;
         } else {
-            byte[] record = encodeRecord(root, base, topTree);
-            Files.write(file, record, APPEND);
-            appendedBytes += record.length;
+            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file, APPEND))) {
+                writeRecord(output, root, base, topTree);
+            }
         }
-        writtenTree = topTree;
+        writtenTree = new WeakReference<>(topTree);
     }
 
     /** Overwrites the file, because a second copy could exceed the disk quota. A crash meanwhile costs one download. */
@@ -84,15 +83,14 @@ final class VersionFile {
             for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
                 output.write(topTree.getBucketHash(bucketIndex).toByteArray());
             }
-            output.write(encodeRecord(root, topTree, topTree));
+            writeRecord(output, root, topTree, topTree);
         }
     }
 
-    private static byte[] encodeRecord(SignedRoot root, TopTree base, TopTree topTree) {
-        return new ByteWriter()
-                .writeVarintPrefixed(Bytes.wrap(new VersionSummary(topTree.findChangesSince(base), List.of()).encode()))
-                .writeU16Prefixed(root.getEncoded())
-                .toByteArray();
+    private static void writeRecord(OutputStream output, SignedRoot root, TopTree base, TopTree topTree)
+            throws IOException {
+        TreeDifference.writeChanges(output, base, topTree);
+        output.write(new ByteWriter().writeU16Prefixed(root.getEncoded()).toByteArray());
     }
 
     private static SavedVersion decodeVersion(byte[] content) throws VerificationException {
@@ -118,14 +116,11 @@ final class VersionFile {
     /** Overwrites the bucket hashes at the start of {@code content}, if the whole record can be read. */
     private static SignedRoot applyRecord(ByteReader reader, int bucketBits, byte[] content)
             throws VerificationException {
-        Map<Integer, Hash> changes = VersionSummary.decode(
-                        reader.readVarintPrefixed(content.length).array())
-                .bucketHashes();
-        if (changes.keySet().stream().anyMatch(bucketIndex -> bucketIndex >>> bucketBits != 0)) {
-            throw VerificationException.malformed("a bucket index exceeds bucket_bits " + bucketBits);
-        }
+        byte[] summary = reader.readVarintPrefixed(content.length).array();
+        TreeDifference.checkChanges(summary, bucketBits);
         SignedRoot root = SignedRoot.decode(reader.readU16Prefixed().array());
-        changes.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex)));
+        VersionSummary.decodeInParts(
+                summary, part -> part.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex))));
         return root;
     }
 

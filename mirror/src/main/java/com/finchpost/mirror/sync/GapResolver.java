@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves a topic past versions that no upstream retains. A shard skips them. The global topic restarts at a checkpoint,
  * which is any newer manifest with a valid signature; that also covers start-up and a recovery that voids the head.
+ * It also restarts when the versions are retained but arrive too slowly to meet the {@link RootDeadline}.
  */
 final class GapResolver {
     /** A gap must last this long, so that one peer with a short history cannot force a repair. */
@@ -55,8 +56,11 @@ final class GapResolver {
     private final @Nullable SavedVersions saved;
     private final Clock wallClock;
     private final Map<Integer, Long> gapStartMillis = new HashMap<>();
+    private final RootDeadline rootDeadline = new RootDeadline();
     private final Set<Upstream> checkpointSources = new HashSet<>();
     private long nextCheckpointMillis = START_DELAY_MILLIS;
+    private Map<Integer, Long> previousNextVersions = Map.of();
+    private boolean deadlineExpired;
 
     GapResolver(VersionChain chain, @Nullable SavedVersions saved, Clock wallClock) {
         this.saved = saved;
@@ -64,7 +68,7 @@ final class GapResolver {
         this.wallClock = wallClock;
     }
 
-    void resolveGaps(List<Upstream> upstreams, long now) {
+    void resolveGaps(List<Upstream> upstreams, @Nullable SignedRoot ownRoot, long now) {
         checkpointSources.removeIf(Upstream::isClosed);
         if (chain.getHead() == null) {
             requestCheckpoint(
@@ -74,8 +78,20 @@ final class GapResolver {
                     now);
             return;
         }
-        gapStartMillis.keySet().retainAll(chain.getNextVersions().keySet());
-        Map.copyOf(chain.getNextVersions()).forEach((topic, nextVersion) -> {
+        deadlineExpired =
+                rootDeadline.checkExpired(listOriginRoots(upstreams), ownRoot == null ? null : ownRoot.header(), now);
+        requestCheckpoint(
+                upstreams.stream().filter(this::isReservedForCheckpoint).toList(), now);
+
+        // No source proves a shard's gap, so its timer applies to one missing version.
+        gapStartMillis
+                .keySet()
+                .removeIf(topic -> topic != Topics.GLOBAL
+                        && !Objects.equals(
+                                previousNextVersions.get(topic),
+                                chain.getNextVersions().get(topic)));
+        previousNextVersions = Map.copyOf(chain.getNextVersions());
+        previousNextVersions.forEach((topic, nextVersion) -> {
             List<Upstream> sources = findSourcesBeyondGap(upstreams, topic, nextVersion);
             if (sources.isEmpty()) {
                 gapStartMillis.remove(topic);
@@ -95,6 +111,26 @@ final class GapResolver {
         });
     }
 
+    /** An origin node queues one request per mirror, so a download from it would replace the request for a checkpoint. */
+    boolean isReservedForCheckpoint(Upstream upstream) {
+        return deadlineExpired
+                && upstream.isOrigin()
+                && upstream.getRange(Topics.GLOBAL) != null
+                && selectCheckpointVersion(upstream)
+                        > requireNonNull(chain.getHead()).getVersion();
+    }
+
+    private static List<VersionHeader> listOriginRoots(List<Upstream> upstreams) {
+        return upstreams.stream()
+                .filter(Upstream::isOrigin)
+                .map(Upstream::getAnnouncement)
+                .filter(Objects::nonNull)
+                .map(Announcement::root)
+                .filter(Objects::nonNull)
+                .map(SignedRoot::header)
+                .toList();
+    }
+
     private boolean isInitialSource(Upstream upstream, long now) {
         VersionRange range = upstream.getRange(Topics.GLOBAL);
         // Following a peer that is behind the store would undo versions, of which this may be the last copy.
@@ -109,11 +145,13 @@ final class GapResolver {
     /** Returns the upstreams that are ahead but no longer offer {@code nextVersion}. */
     private List<Upstream> findSourcesBeyondGap(List<Upstream> upstreams, int topic, long nextVersion) {
 
-        long headEpoch = requireNonNull(chain.getHead()).header().keyEpoch();
+        VersionHeader head = requireNonNull(chain.getHead()).header();
+        long headEpoch = head.keyEpoch();
         return upstreams.stream()
                 .filter(upstream -> {
                     VersionRange range = upstream.getRange(topic);
                     return range != null
+                            && (topic == Topics.GLOBAL || range.first() <= head.version() + 1)
                             && (range.first() > nextVersion
                                     || (topic == Topics.GLOBAL
                                             && range.last() < nextVersion

@@ -12,14 +12,12 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
-import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.store.StoreSnapshot;
-import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +28,6 @@ public final class StoreSink implements VersionSink {
     private final MirrorStore store;
     private final DirectoryTracker directory;
     private final ShardOwnership ownership;
-    private @Nullable TopTree appliedTopTree;
 
     public StoreSink(Replica replica, MirrorStore store, DirectoryTracker directory, ShardOwnership ownership) {
         this.replica = replica;
@@ -41,7 +38,7 @@ public final class StoreSink implements VersionSink {
 
     @Override
     public void resynchronize(VersionManifest manifest) throws IOException, InterruptedException {
-        appliedTopTree = store.resynchronize(manifest.header());
+        store.resynchronize(manifest.header());
         try (StoreSnapshot snapshot = requireNonNull(replica.acquireLatestSnapshot())) {
             directory.replaceDirectory(snapshot.readRecords(TreeId.DIRECTORY, 0));
         }
@@ -49,18 +46,9 @@ public final class StoreSink implements VersionSink {
     }
 
     @Override
-    public void applyVersion(VersionManifest manifest, VersionSummary summary, DeltaBatch deltas)
+    public void applyVersion(VersionManifest manifest, byte[] encodedSummary, DeltaBatch deltas)
             throws VerificationException {
-        TopTree topTree = requireNonNull(appliedTopTree).withBucketHashes(summary.bucketHashes());
-        if (!topTree.getRootHash().equals(manifest.header().dataRoot())) {
-            throw VerificationException.badProof(
-                    "the summary of version " + manifest.getVersion() + " does not yield its data root");
-        }
-        store.applyVersion(manifest.header(), topTree, deltas, summary.directoryMutations());
-        // The replica's instance may be shared with the store. A key recovery empties the replica at any moment.
-        PublishedVersion published = replica.getLatest();
-        appliedTopTree = published == null ? topTree : published.topTree();
-        directory.applyMutations(summary.directoryMutations());
+        directory.applyMutations(store.applyVersion(manifest.header(), encodedSummary, deltas));
         finishVersion(manifest);
     }
 

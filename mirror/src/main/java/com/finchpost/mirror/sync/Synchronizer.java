@@ -159,7 +159,9 @@ public final class Synchronizer implements AutoCloseable {
                     runTick(now);
                 }
                 List<Upstream> upstreams = listUpstreams();
-                nextHedgeMillis = downloader.scheduleDownloads(upstreams);
+                nextHedgeMillis = downloader.scheduleDownloads(upstreams.stream()
+                        .filter(upstream -> !gapResolver.isReservedForCheckpoint(upstream))
+                        .toList());
                 upstreams.forEach(upstream -> upstream.pollAnnouncement(chain.getNextVersions(), feed.getRoot()));
             } catch (InterruptedException e) {
                 listUpstreams().forEach(upstream -> upstream.close(DropReason.REDUNDANT, "the mirror is stopping"));
@@ -232,7 +234,7 @@ public final class Synchronizer implements AutoCloseable {
         originLinks.updateLinks(overdueTopics, now);
         List<Upstream> upstreams = listUpstreams();
         upstreams.forEach(Upstream::renewPollBudget);
-        gapResolver.resolveGaps(upstreams, now);
+        gapResolver.resolveGaps(upstreams, feed.getRoot(), now);
         status = buildStatus(upstreams, overdueTopics);
     }
 

@@ -10,17 +10,15 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
-import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -157,7 +155,7 @@ final class VersionApplier implements Runnable {
 
         sink.applyVersion(
                 manifest,
-                VersionSummary.decode(payload.verifyContent(manifest.summary())),
+                payload.verifyContent(manifest.summary()),
                 takeDeltas(advanceCursors(manifest.getVersion(), range), manifest.getVersion()));
         finishVersion(manifest);
         appliedListener.accept(manifest.header());
@@ -245,7 +243,7 @@ final class VersionApplier implements Runnable {
     }
 
     /** Returns the deltas before {@code end}, except those that the log skipped, and marks them as stored. */
-    private DeltaBatch takeDeltas(DeltaCursors end, long appliedVersion) throws VerificationException {
+    private DeltaBatch takeDeltas(DeltaCursors end, long appliedVersion) {
         // A set, because the parts of a split shard share its earlier deltas.
         Set<Payload> payloads = new TreeSet<>(Payload.BATCH_ORDER);
         ShardHistory history = shardHistory.get();
@@ -257,10 +255,8 @@ final class VersionApplier implements Runnable {
                 }
             }
         });
-        List<Mutation> mutations = new ArrayList<>();
-        for (Payload payload : payloads) {
-            mutations.addAll(payload.decodeVerifiedDelta().mutations());
-        }
+        Iterable<Mutation> mutations =
+                () -> Iterators.concat(Iterators.transform(payloads.iterator(), Payload::iterateVerifiedDelta));
         cursors = end;
         return new DeltaBatch(mutations, end.findLateShards(appliedVersion));
     }

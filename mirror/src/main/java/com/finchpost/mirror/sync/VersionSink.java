@@ -5,7 +5,6 @@ import com.finchpost.mirror.storage.SavedVersions;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
-import com.finchpost.protocol.version.VersionSummary;
 import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,7 @@ public interface VersionSink {
     void resynchronize(VersionManifest manifest) throws IOException, InterruptedException;
 
     /** Applies the next version. {@code deltas} may lack late ones, and include those of earlier versions. */
-    void applyVersion(VersionManifest manifest, VersionSummary summary, DeltaBatch deltas) throws VerificationException;
+    void applyVersion(VersionManifest manifest, byte[] encodedSummary, DeltaBatch deltas) throws VerificationException;
 
     /** Stores deltas that arrived after their version was applied. */
     void applyLateDeltas(DeltaBatch deltas);

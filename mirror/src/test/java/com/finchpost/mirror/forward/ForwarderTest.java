@@ -74,9 +74,8 @@ class ForwarderTest extends FleetTestBase {
         TestMirror mirror = startMirror("partial", "europe", List.of());
         List<Mutation> delta = List.of(TestOrigin.createPut(SCORE_KEY, "5"));
         SignedRoot root = origin.publishVersion(TreeId.DATA, delta);
-        var topTree = origin.getReplica().getLatest().topTree();
-        holder.store().applyVersion(root.header(), topTree, new DeltaBatch(delta, ShardSet.EMPTY), List.of());
-        mirror.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), ShardSet.EMPTY), List.of());
+        applyLatestVersion(holder, new DeltaBatch(delta, ShardSet.EMPTY));
+        applyLatestVersion(mirror, new DeltaBatch(List.of(), ShardSet.EMPTY));
         origin.getServer().close();
 
         mirror.replica().activate(root);

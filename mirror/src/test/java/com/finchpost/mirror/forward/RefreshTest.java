@@ -95,10 +95,8 @@ class RefreshTest extends FleetTestBase {
     /** Publishes a version on both mirrors, and returns its root, which neither has. */
     private SignedRoot publishMutation(Mutation mutation) throws Exception {
         SignedRoot root = origin.sealVersion(List.of(mutation));
-        var topTree = origin.getReplica().getLatest().topTree();
-        holder.store()
-                .applyVersion(root.header(), topTree, new DeltaBatch(List.of(mutation), ShardSet.EMPTY), List.of());
-        mirror.store().applyVersion(root.header(), topTree, new DeltaBatch(List.of(), ShardSet.EMPTY), List.of());
+        applyLatestVersion(holder, new DeltaBatch(List.of(mutation), ShardSet.EMPTY));
+        applyLatestVersion(mirror, new DeltaBatch(List.of(), ShardSet.EMPTY));
         return root;
     }
 

@@ -8,6 +8,8 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.google.common.collect.Lists;
@@ -85,14 +87,17 @@ public abstract class FleetTestBase extends OriginTestBase {
                     .filter(mutation -> deliverDeltas
                             && shards.contains(mutation.partitionHash().getBucketIndex(1)))
                     .toList());
-            mirror.store()
-                    .applyVersion(
-                            root.header(),
-                            origin.getReplica().getLatest().topTree(),
-                            new DeltaBatch(delta, ShardSet.EMPTY),
-                            List.of());
+            applyLatestVersion(mirror, new DeltaBatch(delta, ShardSet.EMPTY));
             mirror.replica().activate(root);
         }
+    }
+
+    /** Delivers the origin's newest version, without its root. */
+    protected void applyLatestVersion(TestMirror mirror, DeltaBatch deltas) throws VerificationException {
+        PublishedVersion latest = origin.getReplica().getLatest();
+        var summary = new VersionSummary(
+                latest.topTree().findChangesSince(mirror.replica().getLatest().topTree()), List.of());
+        mirror.store().applyVersion(latest.header(), summary.encode(), deltas);
     }
 
     protected static void waitUntilRepaired(TestMirror mirror) {

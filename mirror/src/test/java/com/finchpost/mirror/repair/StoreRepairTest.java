@@ -184,12 +184,7 @@ class StoreRepairTest extends FleetTestBase {
         SignedRoot root = origin.publishVersion(TreeId.DATA, delta);
         origin.getServer().close();
 
-        mirror.store()
-                .applyVersion(
-                        root.header(),
-                        origin.getReplica().getLatest().topTree(),
-                        new DeltaBatch(List.of(), ShardSet.of(ALL_SHARDS.size(), ALL_SHARDS)),
-                        List.of());
+        applyLatestVersion(mirror, new DeltaBatch(List.of(), ShardSet.of(ALL_SHARDS.size(), ALL_SHARDS)));
         mirror.replica().activate(root);
 
         assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo("4@3");

@@ -1,5 +1,7 @@
 package com.finchpost.mirror.sync;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.testing.TestNetwork;
@@ -94,6 +96,34 @@ enum FeedFault {
         return (route, handler) -> route.path().equals(PayloadQuery.PATH)
                 ? _ -> new CompletableFuture<>()
                 : claim.decorate(route, handler);
+    }
+
+    /** Announces every shard's topic as the single version {@code versionOffset} after its real newest one. */
+    static HandlerDecorator claimShardGap(long versionOffset) {
+        return rewriteAnnouncements(real -> new Announcement(
+                real.keyEpoch(),
+                real.root(),
+                Maps.transformEntries(
+                        real.ranges(),
+                        (topic, range) -> topic == Topics.GLOBAL
+                                ? range
+                                : new VersionRange(range.last() + versionOffset, range.last() + versionOffset))));
+    }
+
+    /** Sends one version per second. */
+    static HandlerDecorator throttleDownloads() {
+        HandlerDecorator truncation = rewriteBodies(PayloadQuery.PATH, body -> {
+            List<Payload> batch = Payload.decodeBatch(body);
+            return Payload.encodeBatch(batch.stream()
+                    .filter(payload -> payload.version() == batch.getFirst().version())
+                    .toList());
+        });
+        return (route, handler) -> !route.path().equals(PayloadQuery.PATH)
+                ? handler
+                : request -> truncation
+                        .decorate(route, handler)
+                        .handle(request)
+                        .thenApplyAsync(response -> response, CompletableFuture.delayedExecutor(1, SECONDS));
     }
 
     static HandlerDecorator hideShard(int shard) {

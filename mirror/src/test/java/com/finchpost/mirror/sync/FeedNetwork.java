@@ -21,6 +21,7 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.server.Handler;
+import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Response;
@@ -46,6 +47,7 @@ final class FeedNetwork implements AutoCloseable {
     final List<RecordingMirror> mirrors = new ArrayList<>();
     final HttpServer originServer;
     final List<DirectoryEntry> origins;
+    volatile HandlerDecorator originFault = HandlerDecorator.NONE;
 
     private final Path directory;
     private final OriginFeed feed;
@@ -64,7 +66,11 @@ final class FeedNetwork implements AutoCloseable {
     FeedNetwork(Path directory, int initialShardCount) throws IOException {
         shardCount = initialShardCount;
         this.directory = directory;
-        originServer = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime);
+        originServer = HttpServer.create(
+                ServerConfig.ofLoopback(0),
+                directory,
+                runtime.withHandlerDecorator((route, handler) ->
+                        request -> originFault.decorate(route, handler).handle(request)));
         feed = new OriginFeed(TestNetwork.NETWORK_ID, "origin", runtime, originServer.getMetrics());
         feed.register(originServer.getRouter());
         trustRoots.add(epoch.trustRoot());

@@ -95,7 +95,7 @@ class PayloadDownloaderTest {
 
         // An hour after the start, every delay of the resolver has passed.
         await().during(Duration.ofSeconds(1)).atMost(RecordingMirror.TIMEOUT).until(() -> {
-            gapResolver.resolveGaps(List.of(lagging), 3_600_000);
+            gapResolver.resolveGaps(List.of(lagging), null, 3_600_000);
             executor.runTasks(0);
             return chain.getHead() == null;
         });
@@ -117,7 +117,7 @@ class PayloadDownloaderTest {
                 .pollInterval(Duration.ofMillis(5))
                 .until(() -> {
                     executor.runTasks(0);
-                    gapResolver.resolveGaps(List.of(upstream), executor.getNowMillis());
+                    gapResolver.resolveGaps(List.of(upstream), null, executor.getNowMillis());
                     var _ = downloader.scheduleDownloads(List.of(upstream));
                     upstream.renewPollBudget();
                     upstream.pollAnnouncement(chain.getNextVersions(), null);

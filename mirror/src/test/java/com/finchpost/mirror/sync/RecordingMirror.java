@@ -14,12 +14,12 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
-import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.AddressPolicy;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,7 +126,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     }
 
     @Override
-    public void applyVersion(VersionManifest manifest, VersionSummary summary, DeltaBatch deltas) {
+    public void applyVersion(VersionManifest manifest, byte[] encodedSummary, DeltaBatch deltas) {
         applyLateDeltas(deltas);
         shardCount = manifest.shardDeltas().size();
         appliedVersion = manifest.getVersion();
@@ -135,7 +135,7 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     @Override
     public void applyLateDeltas(DeltaBatch deltas) {
         commitHook.run();
-        edits.addAll(deltas.mutations());
+        edits.addAll(Lists.newArrayList(deltas.mutations()));
         lateShards = deltas.lateShards().indexes();
     }
 

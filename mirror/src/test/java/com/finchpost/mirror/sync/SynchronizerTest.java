@@ -277,6 +277,39 @@ class SynchronizerTest {
         subject.assertEditsAreExact();
     }
 
+    @Test
+    void falseGapInAShardDiscardsNoDelta() throws IOException {
+        RecordingMirror liar = network.addRelay();
+        liar.fault = FeedFault.claimShardGap(1L << 40);
+        RecordingMirror subject = addFollower(liar, network.addRelay());
+        var commitEnd = new CompletableFuture<Void>();
+        subject.commitHook = commitEnd::join;
+        try {
+            // 10 s, which exceeds every gap timer.
+            long endVersion = network.getVersion() + 50;
+            await().atMost(TIMEOUT).until(() -> network.getVersion() >= endVersion);
+        } finally {
+            commitEnd.complete(null);
+        }
+
+        awaitNewVersions(1, List.of(subject));
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void mirrorRestartsAtTheNewestRootIfRetainedVersionsArriveTooSlowly() throws IOException {
+        RecordingMirror subject = network.addRelay();
+        awaitNewVersions(1, List.of(subject));
+        network.stopSealing();
+        network.originFault = FeedFault.throttleDownloads();
+
+        for (int index = 0; index < 100; index++) {
+            network.sealVersion();
+        }
+
+        await().atMost(TIMEOUT).until(() -> subject.getActiveRoot().getVersion() == network.getVersion() - 1);
+    }
+
     private RecordingMirror missVersions(int versionCount) throws IOException {
         RecordingMirror subject = network.addRelay();
         awaitNewVersions(1, List.of(subject));

@@ -1,25 +1,34 @@
 package com.finchpost.origin.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.feed.Payload;
+import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shares an origin node's spare feed budget among mirrors that hold no slot. The mirror that has recently received the
  * fewest bytes per topic goes first, so one that asks constantly yields to one that asks rarely. Delisted mirrors go
- * last. Thread-safe.
+ * last.
+ *
+ * <p>A batch may exceed the budget, so that a payload of any size leaves the origin. The debt takes only half of the
+ * later budget, and blocks only other such batches. Manifests go first where not everything fits, because a mirror that has
+ * them can forward the rest. Thread-safe.
  */
 final class FallbackQueue {
     /** Small batches keep one download from using the budget of several versions. */
@@ -33,8 +42,12 @@ final class FallbackQueue {
     /** Halves a mirror's recorded usage in about 700 versions. */
     private static final double USAGE_DECAY_PER_VERSION = 0.999;
 
+    /** How often a mirror's request for manifests alone overtakes the other requests. */
+    private static final long PRIORITY_INTERVAL_NANOS = SECONDS.toNanos(10);
+
     private record Waiter(
             DirectoryEntry mirror,
+            boolean prioritized,
             double usage,
             int tieBreaker,
             Map<Integer, Long> firstVersions,
@@ -45,6 +58,7 @@ final class FallbackQueue {
     }
 
     private static final Comparator<Waiter> SERVICE_ORDER = Comparator.comparing(Waiter::isDelisted)
+            .thenComparing(waiter -> !waiter.prioritized())
             .thenComparingDouble(Waiter::usage)
             .thenComparingInt(Waiter::tieBreaker);
 
@@ -52,9 +66,12 @@ final class FallbackQueue {
     private final ScheduledExecutorService scheduler;
     private final Map<String, Double> usageByMirror = new HashMap<>();
     private final Map<String, Waiter> waitersByMirror = new HashMap<>();
+    private final Map<String, Long> priorityNanosByMirror = new HashMap<>();
 
-    /** Negative after a batch that exceeded the remaining budget. */
     private double budgetBytes;
+
+    /** What was sent beyond the budget. */
+    private double debtBytes;
 
     /** The time up to which the budget has grown at the minimum rate or faster. */
     private long creditedNanos = System.nanoTime();
@@ -67,7 +84,7 @@ final class FallbackQueue {
     /** Adds one version's budget. Unused budget accumulates up to {@code maxBudgetBytes}. */
     void addBudget(double byteCount, double maxBudgetBytes) {
         synchronized (this) {
-            budgetBytes = Math.min(budgetBytes + Math.max(byteCount, takeMinimumBudget()), maxBudgetBytes);
+            creditBudget(Math.max(byteCount, takeMinimumBudget()), maxBudgetBytes);
             usageByMirror.replaceAll((_, usage) -> usage * USAGE_DECAY_PER_VERSION);
             usageByMirror.values().removeIf(usage -> usage < 1);
         }
@@ -79,15 +96,19 @@ final class FallbackQueue {
         Waiter waiter;
         Waiter replaced;
         synchronized (this) {
+            long nowNanos = System.nanoTime();
+            priorityNanosByMirror.values().removeIf(nanos -> nowNanos - nanos > PRIORITY_INTERVAL_NANOS);
             waiter = new Waiter(
                     mirror,
+                    firstVersions.keySet().equals(Set.of(Topics.GLOBAL))
+                            && !priorityNanosByMirror.containsKey(mirror.id()),
                     usageByMirror.getOrDefault(mirror.id(), 0.0),
                     ThreadLocalRandom.current().nextInt(),
                     firstVersions,
                     new CompletableFuture<>());
             replaced = waitersByMirror.put(mirror.id(), waiter);
-            if (budgetBytes <= 0 && System.nanoTime() - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
-                budgetBytes += takeMinimumBudget();
+            if (nowNanos - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
+                creditBudget(takeMinimumBudget(), Math.max(budgetBytes, MAX_BATCH_BYTES));
             }
         }
         if (replaced != null) {
@@ -113,6 +134,12 @@ final class FallbackQueue {
         waiter.batch().completeExceptionally(new HttpException(429, "the origin's feed budget is exhausted"));
     }
 
+    private void creditBudget(double byteCount, double maxBudgetBytes) {
+        double repaidBytes = Math.min(debtBytes, Math.max(byteCount / 2, budgetBytes + byteCount - maxBudgetBytes));
+        debtBytes -= repaidBytes;
+        budgetBytes = Math.min(budgetBytes + byteCount - repaidBytes, maxBudgetBytes);
+    }
+
     private double takeMinimumBudget() {
         long elapsedNanos = System.nanoTime() - creditedNanos;
         creditedNanos += elapsedNanos;
@@ -129,12 +156,17 @@ final class FallbackQueue {
             queue.addAll(waitersByMirror.values());
             while (budgetBytes > 0 && !queue.isEmpty()) {
                 Waiter waiter = queue.remove();
+                List<Payload> batch = selectBatch(waiter);
+                if (batch == null) {
+                    continue;
+                }
                 waitersByMirror.remove(waiter.mirror().id());
-                // An overdraft lets one mirror catch up and feed others, which a delisted one is not selected to do.
-                int maxBytes = waiter.isDelisted() ? (int) Math.min(MAX_BATCH_BYTES, budgetBytes) : MAX_BATCH_BYTES;
-                List<Payload> batch = log.readBatch(waiter.firstVersions(), maxBytes);
+                if (waiter.prioritized()) {
+                    priorityNanosByMirror.put(waiter.mirror().id(), System.nanoTime());
+                }
                 double byteCount = (double) Payload.sumLengths(batch);
-                budgetBytes -= byteCount;
+                debtBytes += Math.max(0, byteCount - budgetBytes);
+                budgetBytes = Math.max(0, budgetBytes - byteCount);
                 usageByMirror.merge(
                         waiter.mirror().id(),
                         byteCount / (1 + waiter.mirror().shards().size()),
@@ -143,5 +175,20 @@ final class FallbackQueue {
             }
         }
         completions.forEach(Runnable::run);
+    }
+
+    /** Returns null if the budget covers nothing that {@code waiter} has requested. */
+    private @Nullable List<Payload> selectBatch(Waiter waiter) {
+        // An overdraft lets one mirror catch up and feed others, which a delisted one is not selected to do.
+        if (debtBytes == 0 && !waiter.isDelisted()) {
+            return log.readBatch(waiter.firstVersions(), MAX_BATCH_BYTES);
+        }
+        int maxBytes = (int) Math.min(MAX_BATCH_BYTES, budgetBytes);
+        List<Payload> batch = log.readBatch(waiter.firstVersions(), maxBytes);
+        if (Payload.sumLengths(batch) <= budgetBytes) {
+            return batch;
+        }
+        batch = log.readBatch(Maps.filterKeys(waiter.firstVersions(), topic -> topic == Topics.GLOBAL), maxBytes);
+        return batch.isEmpty() || Payload.sumLengths(batch) > budgetBytes ? null : batch;
     }
 }

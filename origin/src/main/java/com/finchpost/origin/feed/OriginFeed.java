@@ -28,7 +28,7 @@ public final class OriginFeed {
     public static final String EDIT_BYTES_METRIC = "finchpost_feed_edit_bytes_total";
 
     private static final int RETAINED_VERSIONS = 120;
-    private static final long RETAINED_BYTES = 256L * 1024 * 1024;
+    private static final long MAX_RETAINED_BYTES = 256L * 1024 * 1024;
 
     /** In the common pool, compressing one version would delay the state machine's parallel work on the next. */
     private static final ForkJoinPool COMPRESSION_POOL = new ForkJoinPool(4);
@@ -40,10 +40,14 @@ public final class OriginFeed {
     private @Nullable VersionManifest newestManifest;
 
     public OriginFeed(String networkId, String ownNodeId, NodeRuntime runtime, Metrics metrics) {
-        log = new FeedLog(RETAINED_VERSIONS, RETAINED_BYTES);
+        log = createLog(Runtime.getRuntime().maxMemory());
         policy = new OriginPolicy(networkId, ownNodeId, log, runtime.getScheduler());
         server = new FeedServer(log, policy, runtime, metrics);
         editBytes = metrics.registerCounter(EDIT_BYTES_METRIC, "Uncompressed bytes of all shard deltas.");
+    }
+
+    static FeedLog createLog(long heapBytes) {
+        return new FeedLog(RETAINED_VERSIONS, Math.min(MAX_RETAINED_BYTES, heapBytes / 8));
     }
 
     public void register(Router router) {

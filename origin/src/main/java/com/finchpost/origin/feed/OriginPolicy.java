@@ -78,6 +78,7 @@ final class OriginPolicy implements FeedPolicy {
 
     void recordVersion(VersionHeader header, long byteCount) {
         double copies;
+        double maxCopies;
         double releasedBytes;
         synchronized (this) {
             newestVersion = header.version();
@@ -86,11 +87,13 @@ final class OriginPolicy implements FeedPolicy {
             nextVersions.keySet().removeIf(grant -> !isScheduled(grant));
             copies = FALLBACK_COPIES / originCount;
             releasedBytes = Math.max(0, unusedSlotBytes);
-            double guaranteedBytes = GUARANTEED_SLOT_SHARE * schedule.countSlots(ownNodeId) * byteCount;
+            double guaranteedCopies = GUARANTEED_SLOT_SHARE * schedule.countSlots(ownNodeId);
+            double guaranteedBytes = guaranteedCopies * byteCount;
+            maxCopies = copies + guaranteedCopies;
             // A deficit is carried for one version, because a holder may download late.
             unusedSlotBytes = Math.clamp(unusedSlotBytes + guaranteedBytes, 0, guaranteedBytes);
         }
-        fallbackQueue.addBudget(copies * byteCount + releasedBytes, copies * log.getRetainedBytes() + releasedBytes);
+        fallbackQueue.addBudget(copies * byteCount + releasedBytes, maxCopies * log.getRetainedBytes());
     }
 
     @Override

@@ -161,8 +161,46 @@ class OriginPolicyTest {
                 .hasMessageContaining("does not list mirror mirror-0");
     }
 
+    @Test
+    void debtOfALargePayloadDelaysNoLaterManifest() {
+        policy.setDirectory(FeedFixtures.setStatus(MIRRORS, DirectoryEntry.Status.OFFLINE, _ -> true), ORIGINS);
+        long largeVersion = sealVersion(5_000_000);
+        for (int index = 0; index < 20; index++) {
+            sealVersion(500);
+        }
+        requestFromAll(CREDENTIALS.subList(0, 20), largeVersion);
+
+        CompletableFuture<List<Payload>> batch =
+                policy.readBatch(CREDENTIALS.getFirst(), Map.of(Topics.GLOBAL, largeVersion + 1));
+        sealVersion(500);
+
+        assertThat(batch.getNow(List.of())).isNotEmpty();
+        assertThat(sentBytes.doubleValue() / log.getAppendedBytes())
+                .as("copies, with those of the unused slots")
+                .isBetween(6.0, 8.5);
+    }
+
+    @Test
+    void requestForACheckpointOvertakesDownloads() {
+        policy.setDirectory(FeedFixtures.setStatus(MIRRORS, DirectoryEntry.Status.OFFLINE, _ -> true), ORIGINS);
+        long version = sealVersion();
+        for (FeedCredential credential : CREDENTIALS) {
+            var _ = policy.readBatch(credential, Map.of(Topics.GLOBAL, version, Topics.ofShard(0), version));
+        }
+
+        CompletableFuture<List<Payload>> batch =
+                policy.readBatch(CREDENTIALS.getFirst(), Map.of(Topics.GLOBAL, version));
+        sealVersion();
+
+        assertThat(batch.getNow(List.of())).isNotEmpty();
+    }
+
     private long sealVersion() {
-        long version = FeedFixtures.appendPayload(log, Topics.GLOBAL, 10_000);
+        return sealVersion(10_000);
+    }
+
+    private long sealVersion(int byteCount) {
+        long version = FeedFixtures.appendPayload(log, Topics.GLOBAL, byteCount);
         policy.recordVersion(
                 new VersionHeader(
                         TestNetwork.NETWORK_ID,
@@ -172,7 +210,7 @@ class OriginPolicyTest {
                         4,
                         TreeHashes.EMPTY_BUCKET,
                         TreeHashes.EMPTY_BUCKET),
-                10_000);
+                byteCount);
         return version;
     }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the global one. Thread-safe.
  */
 public final class FeedLog {
-    /** Retained whatever their size, so that one huge version does not force every subscriber into repair. */
+    /** Retained up to {@link #hardLimitBytes}, so that one huge version does not force every subscriber into repair. */
     private static final int MIN_RETAINED_VERSIONS = 4;
 
     private static final class TopicLog {
@@ -29,11 +29,20 @@ public final class FeedLog {
 
     private final int maxVersions;
     private final long maxBytes;
+
+    /** Only the newest version is retained beyond this size. */
+    private final long hardLimitBytes;
+
     private final Map<Integer, TopicLog> topics = new TreeMap<>();
     private long retainedBytes;
     private long appendedBytes;
 
     public FeedLog(int maxVersions, long maxBytes) {
+        this(maxVersions, maxBytes, Math.max(maxBytes, Runtime.getRuntime().maxMemory() / 6));
+    }
+
+    FeedLog(int maxVersions, long maxBytes, long hardLimitBytes) {
+        this.hardLimitBytes = hardLimitBytes;
         this.maxVersions = maxVersions;
         this.maxBytes = maxBytes;
     }
@@ -131,7 +140,9 @@ public final class FeedLog {
 
     private void evictOldVersions() {
         List<Payload> global = requireNonNull(topics.get(Topics.GLOBAL)).payloads;
-        while (global.size() > MIN_RETAINED_VERSIONS && (global.size() > maxVersions || retainedBytes > maxBytes)) {
+        while (global.size() > MIN_RETAINED_VERSIONS
+                ? global.size() > maxVersions || retainedBytes > maxBytes
+                : global.size() > 1 && retainedBytes > hardLimitBytes) {
             long evictedVersion = global.getFirst().version();
             for (TopicLog log : topics.values()) {
                 while (!log.payloads.isEmpty() && log.payloads.getFirst().version() <= evictedVersion) {

@@ -5,12 +5,15 @@ import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
+import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /** One version of one topic. The origin compresses it once, and mirrors relay the same bytes. */
@@ -88,11 +91,16 @@ public record Payload(int topic, long version, Bytes content) {
                 new ByteReader(content.array()).readU16Prefixed().array());
     }
 
-    /** Decodes a shard's payload that has passed {@link #verifyContent}, which bounds its size. */
-    public ShardDelta decodeVerifiedDelta() throws VerificationException {
-        return getLength() == 0
-                ? new ShardDelta(List.of())
-                : ShardDelta.decode(CompressedBlock.decode(content.array(), Integer.MAX_VALUE));
+    /** Lazily decodes a shard's payload that has passed {@link #verifyContent}, which bounds its size. */
+    public Iterator<Mutation> iterateVerifiedDelta() {
+        try {
+            return getLength() == 0
+                    ? Collections.emptyIterator()
+                    : ShardDelta.iterateMutations(CompressedBlock.decode(content.array(), Integer.MAX_VALUE));
+        } catch (VerificationException e) {
+            throw new IllegalStateException(
+                    "the delta of topic " + topic + " and version " + version + " is unverified", e);
+        }
     }
 
     /** Returns the uncompressed summary or shard delta, if it has the digest that its manifest names. */

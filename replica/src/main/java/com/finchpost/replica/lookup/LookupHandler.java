@@ -198,7 +198,7 @@ public final class LookupHandler implements Handler {
         return replica.getVersions().stream()
                 .filter(version -> version.getVersion() < failed.getVersion() && version.root() != null)
                 .filter(version ->
-                        version.header().keyEpoch() == failed.header().keyEpoch() && replica.isFresh(version))
+                        version.header().keyEpoch() == failed.header().keyEpoch() && replica.isServable(version))
                 .filter(version -> Arrays.stream(failedBuckets)
                         .noneMatch(bucketIndex -> version.getBucketHash(tree, bucketIndex)
                                 .equals(failed.getBucketHash(tree, bucketIndex))))

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repairs a set of buckets: many adjacent small ones in one step, and a large one in consecutive key intervals. Steps
@@ -44,7 +45,7 @@ public final class BucketJob implements RepairJob {
     private final TreeId tree;
     private final int fromBucket;
     private final int toBucket;
-    private final Supplier<RepairTarget> targets;
+    private final Supplier<@Nullable RepairTarget> targets;
     private final Map<Integer, RecordKey> cursors;
 
     @GuardedBy("this")
@@ -56,11 +57,15 @@ public final class BucketJob implements RepairJob {
     /**
      * Creates a job.
      *
+     * @param targets pins a version for one step, or returns null if there is none at the moment
      * @param cursors a thread-safe map with the last repaired key of each partly repaired bucket; a later job that
      *     receives the same map resumes there
      */
     public BucketJob(
-            TreeId tree, int[] bucketIndexes, Supplier<RepairTarget> targets, Map<Integer, RecordKey> cursors) {
+            TreeId tree,
+            int[] bucketIndexes,
+            Supplier<@Nullable RepairTarget> targets,
+            Map<Integer, RecordKey> cursors) {
         this.tree = tree;
         this.targets = targets;
         this.cursors = cursors;
@@ -102,12 +107,13 @@ public final class BucketJob implements RepairJob {
         if (candidates.isEmpty()) {
             // If the source lacks nothing, another step has claimed the last buckets, and BUSY carries no penalty.
             PeerOutcome outcome = missingAtSource.isEmpty() ? PeerOutcome.BUSY : PeerOutcome.UNAVAILABLE;
-            return _ -> {
-                throw new RepairException(outcome, "source has no pending bucket");
-            };
+            return createFailingStep(outcome, "source has no pending bucket");
         }
         // In this order, the snapshot contains every delta up to the pinned version.
         RepairTarget target = targets.get();
+        if (target == null) {
+            return createFailingStep(PeerOutcome.BUSY, "no version can be pinned");
+        }
         try (StoreSnapshot snapshot = target.openSnapshot()) {
             List<LocalRange> ranges = new ArrayList<>();
             int recordCount = 0;
@@ -131,6 +137,12 @@ public final class BucketJob implements RepairJob {
                 }
             };
         }
+    }
+
+    private static Step createFailingStep(PeerOutcome outcome, String message) {
+        return _ -> {
+            throw new RepairException(outcome, message);
+        };
     }
 
     /** Prefers a partly copied bucket, whose steps cannot run in parallel and which peers get only when it is complete. */

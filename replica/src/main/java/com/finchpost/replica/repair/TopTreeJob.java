@@ -9,11 +9,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Turns any top tree into that of one version. An unfinished job's tree is the cheapest base for the next job. */
 public final class TopTreeJob implements RepairJob {
     private final VersionHeader header;
+    private final Consumer<TopTree> progressListener;
 
     @GuardedBy("this")
     private final Deque<TopTreeDiff.Chunk> pending = new ArrayDeque<>();
@@ -23,6 +25,12 @@ public final class TopTreeJob implements RepairJob {
 
     /** Creates a job for {@code header}, which the caller has authenticated. */
     public TopTreeJob(VersionHeader header, TopTree base) {
+        this(header, base, _ -> {});
+    }
+
+    /** Creates a job that passes each new state of the tree to {@code progressListener}. */
+    public TopTreeJob(VersionHeader header, TopTree base, Consumer<TopTree> progressListener) {
+        this.progressListener = progressListener;
         checkArgument(
                 base.getBucketBits() == header.bucketBits(),
                 "store has bucket_bits %s; the network has %s",
@@ -67,6 +75,7 @@ public final class TopTreeJob implements RepairJob {
         if (chunk.depth() == header.bucketBits()) {
             topTree = topTree.withBucketHashes(
                     chunk.nodes().stream().collect(Collectors.toMap(TopTreeDiff.Node::index, TopTreeDiff.Node::hash)));
+            progressListener.accept(topTree);
         } else {
             Lists.partition(chunk.nodes(), TopTreeDiff.MAX_NODES)
                     .forEach(nodes -> pending.addFirst(new TopTreeDiff.Chunk(chunk.depth(), nodes)));

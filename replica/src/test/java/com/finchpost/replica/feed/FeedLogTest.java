@@ -70,6 +70,18 @@ class FeedLogTest {
                 .hasMessageContaining("from");
     }
 
+    @ParameterizedTest
+    @CsvSource({"250, 9", "1, 10"})
+    void onlyTheNewestVersionIsRetainedBeyondTheHardLimit(long hardLimitBytes, long expectedFirst) {
+        FeedLog log = new FeedLog(100, 1, hardLimitBytes);
+
+        for (int index = 0; index < 10; index++) {
+            appendPayload(log, 0, 100);
+        }
+
+        assertThat(log.getRange(0)).isEqualTo(new VersionRange(expectedFirst, 10));
+    }
+
     private static FeedLog createLog(int maxVersions, long maxBytes) {
         FeedLog log = new FeedLog(maxVersions, maxBytes);
         for (int index = 0; index < 20; index++) {

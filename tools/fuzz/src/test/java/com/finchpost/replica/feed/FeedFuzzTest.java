@@ -16,11 +16,11 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.finchpost.transport.MemoryAccount;
+import com.google.common.collect.Lists;
 import java.net.InetAddress;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -65,7 +65,7 @@ class FeedFuzzTest {
                             _ -> payload.verifyContent(
                                     Seeds.MANIFEST.shardDeltas().getFirst()))
                     .isPresent()) {
-                assertEquals(Optional.of(Seeds.DELTA), tryDecode(input, _ -> payload.decodeVerifiedDelta()));
+                assertEquals(Seeds.DELTA.mutations(), Lists.newArrayList(payload.iterateVerifiedDelta()));
             }
         }
     }
