@@ -1,19 +1,33 @@
 import assert from 'node:assert/strict';
+import { readFileSync } from 'node:fs';
 import { it } from 'node:test';
 import { MemoryStateStore } from '@finchpost/client';
 import {
   createPrivateFetch,
   getIdentifierLifetimeSeconds,
 } from '../src/background/private-fetch.js';
+import { getTrackingLifetimeSeconds } from '../src/background/tracking-headers.js';
+
+it('headers are classified as in the shared vectors', () => {
+  const file = new URL('../../../test-vectors/tracking-headers.json', import.meta.url);
+  const vectors = JSON.parse(readFileSync(file, 'utf8')) as { name: string; value: string }[];
+  assert.ok(vectors.length > 0);
+  for (const vector of vectors) {
+    const tracking = getTrackingLifetimeSeconds(vector.name, vector.value) !== undefined;
+    assert.deepEqual({ ...vector, tracking }, vector);
+  }
+});
 
 it('an identifier lasts as long as the longest policy or remote alternative service', () => {
   const cases: [Record<string, string>, number][] = [
-    [{ 'Report-To': '{"max_age": 60}' }, 0],
+    [{ 'Report-To': '{"max_age": 60}' }, 60],
     [{ NEL: '{"max_age": 0}' }, 0],
     [{ NEL: '{"max\\u005fage": 60}, {"max_age": 5}' }, 60],
     [{ NEL: '{"max_age": 60 /* comment */}' }, Infinity],
     [{ 'Alt-Svc': 'h3=":443"; ma=2592000, quic=":443"; v="46,43"' }, 0],
     [{ 'Alt-Svc': 'h3=":443", h3="visitor-1.example:443"; ma=2592000' }, 2_592_000],
+    [{ 'Alt-Svc': 'h2=visitor-1.example:443; ma="2592000"' }, 2_592_000],
+    [{ 'Alt-Svc': 'h2=visitor-1.example:443; ma=-1' }, Infinity],
   ];
   for (const [headers, expected] of cases) {
     assert.equal(getIdentifierLifetimeSeconds(new Headers(headers)), expected);

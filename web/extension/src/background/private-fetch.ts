@@ -1,8 +1,8 @@
 /** The extension's only access to the network. It enforces docs/privacy.md on every request. */
 import type { FetchFunction, StateStore } from '@finchpost/client';
+import { getTrackingLifetimeSeconds } from './tracking-headers.js';
 
 const STATE_KEY = 'tracking-hosts';
-const DEFAULT_ALT_SVC_LIFETIME_SECONDS = 86_400;
 
 /** The wall time, by host name, until which the browser holds an identifier from that host. */
 type ExpiryTimes = Record<string, number>;
@@ -47,29 +47,10 @@ function parseExpiryTimes(text = '{}'): ExpiryTimes {
   return Object.fromEntries(entries.filter(([, expiryMs]) => expiryMs > Date.now()));
 }
 
-/**
- * How long the browser remembers an address that these headers chose: a collector of network error
- * reports (`Report-To` has no effect without `NEL`), or an alternative service on another host.
- */
-export function getIdentifierLifetimeSeconds(headers: Headers): number {
-  const policies = headers.get('NEL');
-  const services = headers.get('Alt-Svc') ?? '';
-  return Math.max(
-    policies === null ? 0 : getPolicyLifetimeSeconds(policies),
-    /=\s*"[^:"][^"]*:/.test(services) ? getServiceLifetimeSeconds(services) : 0,
+/** How long the browser remembers an address that these headers chose. */
+export function getIdentifierLifetimeSeconds(headers: Iterable<[string, string]>): number {
+  return [...headers].reduce(
+    (maxSeconds, header) => Math.max(maxSeconds, getTrackingLifetimeSeconds(...header) ?? 0),
+    0,
   );
-}
-
-function getPolicyLifetimeSeconds(header: string): number {
-  try {
-    const policies = JSON.parse(`[${header}]`) as { max_age?: unknown }[];
-    return Math.max(0, ...policies.map((policy) => Number(policy.max_age) || 0));
-  } catch {
-    return Infinity; // The browser's parser may accept more than this one.
-  }
-}
-
-function getServiceLifetimeSeconds(header: string): number {
-  const lifetimes = [...header.matchAll(/ma\s*=\s*(\d+)/gi)].map((match) => Number(match[1]));
-  return Math.max(DEFAULT_ALT_SVC_LIFETIME_SECONDS, ...lifetimes);
 }

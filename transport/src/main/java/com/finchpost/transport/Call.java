@@ -7,12 +7,16 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its partial response. Except for {@link #result}, it is confined to its pool's event loop. */
 final class Call {
+    /** Headers whose repeated lines form one list. Joining others, such as a repeated Date, would corrupt them. */
+    private static final Set<String> LIST_HEADER_NAMES = Set.of("alt-svc", "link");
+
     final HttpRequest request;
     final CompletableFuture<HttpResponse> result = new CompletableFuture<>();
 
@@ -60,9 +64,13 @@ final class Call {
             return;
         }
         this.status = status;
-        fields.forEachRemaining(field -> headers.putIfAbsent(
-                field.getKey().toString().toLowerCase(Locale.ROOT),
-                field.getValue().toString()));
+        fields.forEachRemaining(field -> {
+            String name = field.getKey().toString().toLowerCase(Locale.ROOT);
+            headers.merge(
+                    name,
+                    field.getValue().toString(),
+                    (earlier, later) -> LIST_HEADER_NAMES.contains(name) ? earlier + ", " + later : earlier);
+        });
         headers.remove(":status");
         Long declaredLength = Longs.tryParse(headers.getOrDefault("content-length", ""));
         if (declaredLength != null) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A complete response. The receiver owns {@code body}.
  *
- * @param headers the first value of each header, by lower-case name
+ * @param headers the first value of each header, by lower-case name; for {@code Alt-Svc} and {@code Link}, all values
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record HttpResponse(int status, Map<String, String> headers, byte[] body) {
