@@ -100,6 +100,8 @@ paths:
       tags: [origin]
       summary: Apply transactions in order, each atomically and at most once (origin.md)
       security: [token: [moderator]]
+      parameters:
+        - {name: Finchpost-Guards, in: header, description: "Any of takedowns and empty_companies, separated by commas (origin.md)", schema: {type: string}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/WriteRequest'}}}
@@ -202,11 +204,23 @@ paths:
         '204': {description: Recorded}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/log-format:
+    get:
+      operationId: getLogFormat
+      tags: [origin]
+      summary: Read the log format; the guards of a write take effect from 4
+      security: [token: [moderator]]
+      responses:
+        '200':
+          description: The format, which never decreases
+          content: {application/json: {schema: {type: object, required: [log_format], properties: {log_format: {type: integer}}}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/admin/removed-keys:
     post:
       operationId: selectRemovedKeys
       tags: [origin]
-      summary: Find keys that were deleted, or whose company was deleted and has no records
+      summary: Find keys whose put would undo a takedown
       security: [token: [moderator]]
       requestBody:
         required: true

@@ -18,10 +18,12 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.transport.HttpResponse;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -60,6 +62,41 @@ class WriteApiTest {
                 assertThat(cluster.readCompany(reader, version)).isEqualTo(Map.of("score", writer));
             }
         }
+    }
+
+    @Test
+    void companyDeletionsAreDividedAmongVersionsButNeverWithinATransaction() {
+        List<String> companies = IntStream.range(0, 130)
+                .mapToObj(index -> "medium-" + index + ".example")
+                .toList();
+        for (List<String> chunk : Lists.partition(companies, 65)) {
+            cluster.writeTransactions(
+                    follower,
+                    chunk.stream()
+                            .map(company -> new Transaction(
+                                    "put-" + company,
+                                    null,
+                                    IntStream.range(0, 1000)
+                                            .mapToObj(id -> Operation.ofPut(company, "review/" + id, "a"))
+                                            .toList()))
+                            .toArray(Transaction[]::new));
+        }
+        List<Operation> deletions = Lists.transform(companies, Operation::ofDeleteCompany);
+
+        assertThat(cluster.writeTransactions(follower, new Transaction("all", null, deletions))
+                        .getFirst()
+                        .reason())
+                .contains("too many records");
+        List<Long> versions = Lists.transform(
+                cluster.writeTransactions(
+                        follower,
+                        deletions.stream()
+                                .map(deletion -> Transaction.of(deletion).withId("delete-" + deletion.company()))
+                                .toArray(Transaction[]::new)),
+                WriteResult::version);
+
+        assertThat(versions).hasSize(130).doesNotContainNull().isSorted();
+        assertThat(Set.copyOf(versions)).hasSizeGreaterThanOrEqualTo(5);
     }
 
     @Test

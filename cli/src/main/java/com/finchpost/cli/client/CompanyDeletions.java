@@ -29,6 +29,10 @@ final class CompanyDeletions {
             for (CompanyId company : edits.getDeletedCompanies()) {
                 summaries.put(company.partitionHash(), client.fetchCompany(company));
             }
+            if (client.fetchGuardSupport()) {
+                // The origin refuses the deletion of an empty company.
+                return;
+            }
         }
         Map<Hash, Boolean> hasRecords =
                 new HashMap<>(Maps.transformValues(summaries, summary -> summary.recordCount() > 0));
@@ -45,11 +49,15 @@ final class CompanyDeletions {
         });
     }
 
-    void confirmTakedown(TakedownOptions options) {
+    void confirmTakedown(TakedownOptions options, long deleteCount) throws IOException {
         long recordCount = summaries.values().stream()
                 .mapToLong(RecordApi.CompanySummary::recordCount)
                 .sum();
-        options.confirmTakedown(recordCount, recordCount + " records of " + summaries.size() + " company(ies)");
+        options.confirmTakedown(
+                recordCount,
+                deleteCount,
+                (recordCount + deleteCount) + " records"
+                        + (summaries.isEmpty() ? "" : ", including all of " + summaries.size() + " company(ies)"));
     }
 
     /** Returns a company that had no records when line {@code lineNumber} deleted it in {@code version}. */

@@ -15,7 +15,9 @@ import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
@@ -49,6 +51,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,14 +69,21 @@ final class EditFile implements Closeable {
     private final Set<CompanyId> deletedCompanies = new LinkedHashSet<>();
     private final Set<RecordKey> removedKeys = new HashSet<>();
     private boolean hasReviewPut;
+
+    /** False until all origin nodes are upgraded. Preconditions then replace the takedown guard. */
+    private boolean originAppliesGuards;
+
     private long transactionCount;
     private long deleteCount;
     private boolean hasAlias;
     private long integerIdCount;
     private boolean hasPutAfterDelete;
 
-    /** @param otherForms what a run with other flags, or with other takedowns, sends for this line */
-    record Edit(long lineNumber, Transaction transaction, List<Transaction> otherForms) {}
+    /**
+     * @param otherForms what a run with other flags, or before the origin had guards, sends for this line
+     * @param hasUnlistedForms whether such a run may have sent yet another form
+     */
+    record Edit(long lineNumber, Transaction transaction, List<Transaction> otherForms, boolean hasUnlistedForms) {}
 
     private record ReviewPut(
             long lineNumber,
@@ -178,7 +188,7 @@ final class EditFile implements Closeable {
         Iterator<List<ReviewPut>> batches = Iterators.partition(
                 Iterators.concat(Iterators.transform(
                         iterateEdits(),
-                        edit -> edit.transaction().operations().stream()
+                        edit -> reducePuts(edit.transaction())
                                 .filter(EditFile::isReviewPut)
                                 .map(put -> new ReviewPut(
                                         edit.lineNumber(),
@@ -188,6 +198,7 @@ final class EditFile implements Closeable {
                                 .iterator())),
                 KEYS_PER_REQUEST);
         try (RecordClient client = new RecordClient(config)) {
+            originAppliesGuards = !allowReusedId && client.fetchGuardSupport();
             while (batches.hasNext()) {
                 List<ReviewPut> puts = batches.next();
                 List<RecordApi.CompanyKey> keys = Lists.transform(puts, ReviewPut::key);
@@ -205,7 +216,8 @@ final class EditFile implements Closeable {
 
     private void checkOrder(ReviewPut put, ReviewOrder stored, LineErrors errors) {
         ReviewOrder added = put.order();
-        if (added == null) {
+        // A key that arrives converted is from diff, whose output also replaces the unconverted ones.
+        if (added == null || (AscendingIds.isConverted(added.key()) && !rules.ascendingIds())) {
             return;
         }
         boolean followsOlderReview = added.key().compareTo(stored.key()) > 0 && added.compareDates(stored) > 0;
@@ -224,23 +236,62 @@ final class EditFile implements Closeable {
         return line.parse(Transaction.class, input -> {
             Transaction unguarded = guardDeletes(input, allowMissing);
             Transaction opposite = guardDeletes(input, !allowMissing);
-            Transaction sent = guardPuts(unguarded, this::requiresRemovedReview);
+            Transaction guarded = guardPuts(unguarded, this::requiresRemovedReview);
+            Transaction sent = originAppliesGuards ? unguarded : omitRedundantGuards(guarded, unguarded);
             return new Edit(
                     line.number(),
                     sent,
                     Stream.of(
                                     unguarded,
+                                    guarded,
                                     opposite,
                                     guardPuts(opposite, this::requiresRemovedReview),
                                     // A restore forgets the takedowns since its backup.
                                     guardPuts(unguarded, _ -> true))
-                            .filter(form -> form.operations().size()
-                                            + form.listPreconditions().size()
-                                    <= Limits.MAX_TRANSACTION_OPERATIONS)
+                            .filter(EditFile::isWithinStepLimit)
                             .filter(form -> !form.equals(sent))
                             .distinct()
-                            .toList());
+                            .toList(),
+                    !originAppliesGuards
+                            && guarded.listPreconditions().size()
+                                    > unguarded.listPreconditions().size() + 1);
         });
+    }
+
+    /** Within the limit the form stays that of release 0.5.0, so that either release can repeat the other's run. */
+    private Transaction omitRedundantGuards(Transaction guarded, Transaction unguarded) {
+        if (isWithinStepLimit(guarded)) {
+            return guarded;
+        }
+        Set<RecordKey> requiredKeys = unguarded.listPreconditions().stream()
+                .filter(precondition -> !Boolean.FALSE.equals(precondition.exists()))
+                .map(Precondition::toRecordKey)
+                .collect(Collectors.toSet());
+        return guardPuts(
+                unguarded, guard -> requiresRemovedReview(guard) && !requiredKeys.contains(guard.toRecordKey()));
+    }
+
+    private static boolean isWithinStepLimit(Transaction transaction) {
+        return transaction.operations().size() + transaction.listPreconditions().size()
+                <= Limits.MAX_TRANSACTION_OPERATIONS;
+    }
+
+    /**
+     * Returns the puts with only the hash and date of each value. Conditional puts lose the date: {@code diff}, which writes them,
+     * has checked the whole company, whose order the dates of a few changed reviews do not show.
+     */
+    private static Stream<Operation> reducePuts(Transaction transaction) {
+        Set<String> conditionalKeys =
+                transaction.listPreconditions().stream().map(Precondition::key).collect(Collectors.toSet());
+        return transaction.operations().stream()
+                .filter(operation -> operation.op() == Operation.Kind.PUT)
+                .map(put -> Operation.ofPut(
+                        put.company(),
+                        requireNonNull(put.key()),
+                        Hash.digest(requireNonNull(put.value()).getBytes(UTF_8))
+                                + (conditionalKeys.contains(put.key())
+                                        ? ""
+                                        : ReviewOrder.extractDateMember(requireNonNull(put.value())))));
     }
 
     private static boolean isReviewPut(Operation operation) {
@@ -259,13 +310,9 @@ final class EditFile implements Closeable {
 
     private static List<ImportRecord> listPuts(JsonLines.Line line) {
         InputRules noRules = new InputRules(true, true, true, true, false);
-        return line.parse(Transaction.class, Transaction::operations).stream()
-                .filter(operation -> operation.op() == Operation.Kind.PUT)
+        return line.parse(Transaction.class, EditFile::reducePuts)
                 .map(put -> ImportRecord.of(
-                        new CompanyRecord(
-                                put.company(),
-                                requireNonNull(put.key()),
-                                ReviewOrder.extractDateMember(requireNonNull(put.value()))),
+                        new CompanyRecord(put.company(), requireNonNull(put.key()), requireNonNull(put.value())),
                         line.number(),
                         noRules))
                 .toList();

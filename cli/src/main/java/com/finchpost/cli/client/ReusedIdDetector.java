@@ -11,10 +11,14 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.store.bulk.CompanyCheck;
 import com.finchpost.store.bulk.ImportRecord;
 import com.google.common.base.Strings;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -37,7 +41,7 @@ final class ReusedIdDetector implements CompanyCheck {
 
     /** Returns the records that this check expects for a line. A deleted company has the empty key, which sorts first. */
     static List<ImportRecord> listRecords(JsonLines.Line line) {
-        return line.parse(Transaction.class, Transaction::operations).stream()
+        List<ImportRecord> records = line.parse(Transaction.class, Transaction::operations).stream()
                 .filter(operation -> operation.key() == null || operation.key().startsWith(CompanyKeys.REVIEW_PREFIX))
                 .map(operation -> new ImportRecord(
                         new RecordKey(
@@ -48,6 +52,19 @@ final class ReusedIdDetector implements CompanyCheck {
                         "",
                         operation.op() == Operation.Kind.PUT ? Bytes.EMPTY : DELETE_MARKER))
                 .toList();
+        // A put that its own line deletes afterwards has no effect.
+        Set<RecordKey> deletedKeys = new HashSet<>();
+        List<ImportRecord> effectiveRecords = new ArrayList<>();
+        for (ImportRecord record : records.reversed()) {
+            if (record.value().equals(DELETE_MARKER)) {
+                deletedKeys.add(record.key());
+            } else if (deletedKeys.contains(record.key())
+                    || deletedKeys.contains(new RecordKey(record.key().partitionHash(), Bytes.EMPTY))) {
+                continue;
+            }
+            effectiveRecords.add(record);
+        }
+        return effectiveRecords;
     }
 
     @Override
@@ -72,11 +89,19 @@ final class ReusedIdDetector implements CompanyCheck {
 
     private void finishKey() {
         // A line that deletes and puts the review replaces it, which is no takedown.
+        Optional<Long> firstTakedownLine = putLines.isEmpty()
+                ? Optional.empty()
+                : Stream.of(deleteLines, companyDeleteLines.tailSet(putLines.first()))
+                        .flatMap(lines -> lines.stream()
+                                .filter(line -> !putLines.contains(line))
+                                .limit(1))
+                        .min(Comparator.naturalOrder());
         for (long putLine : putLines) {
             Stream.of(deleteLines.floor(putLine), companyDeleteLines.floor(putLine))
                     .filter(Objects::nonNull)
                     .max(Comparator.naturalOrder())
                     .filter(deleteLine -> !putLines.contains(deleteLine))
+                    .or(() -> firstTakedownLine.filter(deleteLine -> deleteLine < putLine))
                     .ifPresent(deleteLine -> errors.addError(
                             putLine,
                             "line %d: '%s' is put after line %d takes it down (--allow-reused-id accepts it)"

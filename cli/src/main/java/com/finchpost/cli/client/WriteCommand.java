@@ -12,7 +12,9 @@ import com.finchpost.client.write.WriteClient;
 import com.finchpost.files.InputFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -29,10 +31,12 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -51,6 +55,8 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
     private static final int MIN_ANNOUNCED_TRANSACTION_COUNT = 1000;
 
     private static final Duration INTERRUPT_TIMEOUT = Duration.ofSeconds(3);
+    private static final String TAKEDOWN_ADVICE =
+            " since a takedown, so the line changed nothing (--allow-reused-id puts it back, under a new transaction id)";
 
     private final String randomPrefix = UUID.randomUUID().toString();
     private final Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
@@ -72,7 +78,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
     @Option(names = "--allow-missing", description = "Accept deletes that match nothing.")
     private boolean allowMissing;
 
-    @Option(names = "--allow-reused-id", description = "Accept puts of reviews that were taken down.")
+    @Option(names = "--allow-reused-id", description = "Accept puts of reviews and companies that were taken down.")
     private boolean allowReusedId;
 
     @Mixin
@@ -102,8 +108,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
                 edits.readInput(input, idPrefix, reasonOption, config);
             }
             CompanyDeletions deletions = new CompanyDeletions(config, edits);
-            deletions.confirmTakedown(takedownOptions);
-            takedownOptions.confirmOnTerminal(edits.getDeleteCount(), edits.getDeleteCount() + " records");
+            deletions.confirmTakedown(takedownOptions, edits.getDeleteCount());
             long transactionCount = edits.getTransactionCount();
             if (transactionCount == 0) {
                 printNotice(editsFile + " holds no transactions");
@@ -145,12 +150,24 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
             return edit.transaction();
         });
         try (EventLoops eventLoops = EventLoops.create(1);
-                WriteClient client = WriteClient.create(config, eventLoops, Duration.ofSeconds(retrySeconds))) {
+                WriteClient client =
+                        WriteClient.create(config, eventLoops, Duration.ofSeconds(retrySeconds), selectGuards())) {
             client.streamTransactions(transactions, randomPrefix, result -> {
                 EditFile.Edit edit = pendingEdits.remove();
                 printResult(edits, edit, findEarlierOutcome(client, edit, result), deletions);
             });
         }
+    }
+
+    private Set<Guard> selectGuards() {
+        Set<Guard> guards = EnumSet.allOf(Guard.class);
+        if (allowReusedId) {
+            guards.remove(Guard.TAKEDOWNS);
+        }
+        if (allowMissing) {
+            guards.remove(Guard.EMPTY_COMPANIES);
+        }
+        return guards;
     }
 
     /** An earlier run may have applied the same line with other preconditions, which must not look like a refusal. */
@@ -174,13 +191,25 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
                 return outcome;
             }
         }
-        return result;
+        return edit.hasUnlistedForms()
+                ? WriteResult.ofUnknown(
+                        result.id(),
+                        "the id was already used, possibly by this line; 'finchpost audit' shows whether it applied")
+                : result;
     }
 
     private void printResult(EditFile edits, EditFile.Edit edit, WriteResult result, CompanyDeletions deletions) {
         String reason = edit.transaction()
                 .findFailedPrecondition(result)
                 .map(failed -> result.reason() + ": " + failed.describeFailure() + describeGuard(edits, edit, failed))
+                .or(() -> Guard.TAKEDOWNS
+                        .findRefusedOperation(edit.transaction(), result)
+                        .map(put -> result.reason() + ": " + CompanyId.parse(put.company()) + " has no '" + put.key()
+                                + "'" + TAKEDOWN_ADVICE))
+                .or(() -> Guard.EMPTY_COMPANIES
+                        .findRefusedOperation(edit.transaction(), result)
+                        .map(delete -> CompanyId.parse(delete.company())
+                                + " had no records, so the line changed nothing (--allow-missing accepts that)"))
                 .orElse(result.reason());
         getOutput().println(Json.encodeLine(new ResultLine(result.outcome(), result.version(), result.id(), reason)));
         checkOutput();
@@ -200,7 +229,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
 
     private static String describeGuard(EditFile edits, EditFile.Edit edit, Precondition failed) {
         if (edits.requiresRemovedReview(failed)) {
-            return " since a takedown, so the line changed nothing (--allow-reused-id puts it back)";
+            return TAKEDOWN_ADVICE;
         }
         if (!Boolean.TRUE.equals(failed.exists())
                 || !edit.transaction().operations().contains(Operation.ofDelete(failed.company(), failed.key()))) {

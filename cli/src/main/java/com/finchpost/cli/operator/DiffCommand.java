@@ -101,15 +101,11 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
 
     private void compareRecords(RecordClient client, RecordComparison comparison)
             throws IOException, InterruptedException {
+        IdConversionMatcher matcher = new IdConversionMatcher(group -> addGroup(client, group));
         while (comparison.hasNext()) {
             RecordComparison.Difference difference = comparison.compareNext();
-            if (difference != null && (!recordTakedowns || difference.isMissingReview())) {
-                int scale = !batch.isEmpty() && batch.getLast().company().equals(difference.company()) ? 2 : 1;
-                if (batch.size() >= scale * BATCH_DIFFERENCE_COUNT || batchBytes >= (long) scale * BATCH_BYTES) {
-                    printBatch(client);
-                }
-                batch.add(difference);
-                batchBytes += difference.countBytes();
+            if (difference != null) {
+                matcher.addDifference(difference);
             }
             if (unrecordedNames.size() == RecordApi.MAX_BATCH_SIZE
                     || (!comparison.hasNext() && !unrecordedNames.isEmpty())) {
@@ -117,7 +113,26 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 unrecordedNames.clear();
             }
         }
+        matcher.finishCompany();
         printBatch(client);
+    }
+
+    /** Adds differences that must be in one transaction. */
+    private void addGroup(RecordClient client, List<RecordComparison.Difference> group)
+            throws IOException, InterruptedException {
+        if (recordTakedowns && !group.stream().allMatch(RecordComparison.Difference::isMissingReview)) {
+            return;
+        }
+        int scale = !batch.isEmpty()
+                        && batch.getLast().company().equals(group.getFirst().company())
+                ? 2
+                : 1;
+        if (batch.size() >= scale * BATCH_DIFFERENCE_COUNT || batchBytes >= (long) scale * BATCH_BYTES) {
+            printBatch(client);
+        }
+        batch.addAll(group);
+        batchBytes +=
+                group.stream().mapToInt(RecordComparison.Difference::countBytes).sum();
     }
 
     /** Prints one transaction per company, so that its score and its reviews change in the same version. */

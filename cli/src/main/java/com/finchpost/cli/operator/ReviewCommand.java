@@ -9,6 +9,8 @@ import com.finchpost.client.write.WriteClient;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -17,6 +19,7 @@ import com.finchpost.store.bulk.InputRules;
 import com.finchpost.transport.EventLoops;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -28,6 +31,7 @@ import picocli.CommandLine.Parameters;
 public final class ReviewCommand extends PrintingCommand {
     private static final String ID_DESCRIPTION =
             "The review's key as 'finchpost lookup' shows it; 'review/' is optional.";
+    private static final String TAKEDOWN_MESSAGE = "'%s' of %s was taken down (--allow-reused-id accepts it)";
 
     @Command(name = "add", description = "Add a review, by default as the company's newest.")
     void addReview(
@@ -36,21 +40,23 @@ public final class ReviewCommand extends PrintingCommand {
             @Option(names = "--id", paramLabel = "ID", description = "The new review's id. Lower ids are shown first.")
                     @Nullable
                     String id,
-            @Option(names = "--allow-reused-id", description = "Accept the id of a removed review, to reinstate it.")
+            @Option(names = "--allow-reused-id", description = "Accept a removed review or company, to reinstate it.")
                     boolean allowReusedId)
             throws IOException, InterruptedException {
         String review = edit.checkReview(value.readValue());
-        String key = id != null
-                ? edit.parseKey(id)
-                : ReviewKeys.createNewestKey(
-                        edit.admin.fetchCompany(edit.getCompany()).newestReviewKey(), System.currentTimeMillis());
-        if (id != null && !allowReusedId) {
+        String key = id != null ? edit.parseKey(id) : edit.createNewestKey();
+        if (!allowReusedId) {
             checkNeverRemoved(edit, key);
         }
         commitTransaction(
                 edit.admin,
                 edit.createTransaction(edit.createPut(key, review), false),
-                "Added " + key + " to " + edit.getCompany());
+                "Added " + key + " to " + edit.getCompany(),
+                allowReusedId ? Set.of() : Set.of(Guard.TAKEDOWNS),
+                id != null
+                        ? "repeat it, which adds no second copy"
+                        : "to add no second copy, repeat it with --id "
+                                + key.substring(CompanyKeys.REVIEW_PREFIX.length()) + " and without --ascending-ids");
     }
 
     @Command(name = "correct", description = "Replace an existing review.")
@@ -107,7 +113,7 @@ public final class ReviewCommand extends PrintingCommand {
                     client.selectRemovedKeys(List.of(
                                     new RecordApi.CompanyKey(edit.getCompany().toString(), key)))
                             .isEmpty(),
-                    "'%s' of %s was taken down (--allow-reused-id accepts it); nothing was changed",
+                    TAKEDOWN_MESSAGE + "; nothing was changed",
                     key,
                     edit.getCompany());
         }
@@ -115,15 +121,24 @@ public final class ReviewCommand extends PrintingCommand {
 
     private void commitTransaction(AdminOptions admin, Transaction transaction, String confirmation)
             throws IOException, InterruptedException {
+        commitTransaction(admin, transaction, confirmation, Set.of(), "look the company up before you repeat it");
+    }
+
+    private void commitTransaction(
+            AdminOptions admin, Transaction transaction, String confirmation, Set<Guard> guards, String retryAdvice)
+            throws IOException, InterruptedException {
         WriteResult result;
         try (EventLoops eventLoops = EventLoops.create(1);
-                WriteClient client =
-                        WriteClient.create(admin.readConfig(), eventLoops, WriteClient.DEFAULT_RETRY_DURATION)) {
+                WriteClient client = WriteClient.create(
+                        admin.readConfig(), eventLoops, WriteClient.DEFAULT_RETRY_DURATION, guards)) {
             result = client.writeTransactions(List.of(transaction)).getFirst();
         }
         String reason = transaction
                 .findFailedPrecondition(result)
                 .map(Precondition::describeFailure)
+                .or(() -> Guard.TAKEDOWNS
+                        .findRefusedOperation(transaction, result)
+                        .map(put -> TAKEDOWN_MESSAGE.formatted(put.key(), CompanyId.parse(put.company()))))
                 .orElse(result.reason());
         switch (result.outcome()) {
             case ACKNOWLEDGED ->
@@ -132,9 +147,7 @@ public final class ReviewCommand extends PrintingCommand {
                                 "%s in version %d.%nFollow it with: finchpost review spread --config %s %2$d%n",
                                 confirmation, result.version(), admin.file);
             case REFUSED -> throw new IllegalArgumentException(reason + "; nothing was changed");
-            case UNKNOWN ->
-                throw new IOException(
-                        "the edit may or may not apply; look the company up before you repeat it: " + reason);
+            case UNKNOWN -> throw new IOException("the edit may or may not apply; " + retryAdvice + ": " + reason);
         }
     }
 }

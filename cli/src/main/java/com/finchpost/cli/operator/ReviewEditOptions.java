@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.terminal.InputOptions;
 import com.finchpost.cli.terminal.ReasonOption;
@@ -60,6 +61,13 @@ final class ReviewEditOptions {
         return input.toRules().convertKey(ReviewKeys.parseKey(id));
     }
 
+    String createNewestKey() throws IOException, InterruptedException {
+        String newestKey = admin.fetchCompany(getCompany()).newestReviewKey();
+        return ReviewKeys.createNewestKey(
+                newestKey == null && input.toRules().ascendingIds() ? parseKey("0") : newestKey,
+                System.currentTimeMillis());
+    }
+
     /** Returns {@code review}, or throws {@link IllegalArgumentException} if it or the new score is malformed. */
     String checkReview(String review) {
         checkValue("the review", review, ValueForms::checkReview);
@@ -114,18 +122,23 @@ final class ReviewEditOptions {
 
     /** The precondition covers only the time since this command started. The count exposes a score computed earlier. */
     private static void checkReviewCount(String newScore, RecordApi.CompanySummary current, int addedCount) {
-        JsonNode newCount = ValueForms.readScoreMembers(newScore).path(ValueForms.REVIEW_COUNT);
-        JsonNode oldCount = ValueForms.readScoreMembers(current.score()).path(ValueForms.REVIEW_COUNT);
-        if (newCount.isInt() && oldCount.isInt()) {
+        Long newCount = readReviewCount(newScore);
+        if (newCount != null) {
+            long oldCount = requireNonNullElse(readReviewCount(current.score()), (long) current.reviewCount());
             checkArgument(
-                    newCount.intValue() == oldCount.intValue() + addedCount
-                            || newCount.intValue() == current.reviewCount() + addedCount,
+                    newCount == oldCount + addedCount || newCount == (long) current.reviewCount() + addedCount,
                     "--score has review_count %s, but this edit leads to %s; the score is now %s"
                             + " (--overwrite-score accepts it); nothing was changed",
                     newCount,
-                    oldCount.intValue() + addedCount,
+                    oldCount + addedCount,
                     current.score());
         }
+    }
+
+    /** Accepts every notation of an integer, such as {@code 4.0}. */
+    private static @Nullable Long readReviewCount(@Nullable String score) {
+        JsonNode count = ValueForms.readScoreMembers(score).path(ValueForms.REVIEW_COUNT);
+        return count.canConvertToLong() && count.longValue() >= 0 ? count.longValue() : null;
     }
 
     /** Whether subdomains inherit the score is a fact about the company, which only an explicit member changes. */
@@ -134,7 +147,7 @@ final class ReviewEditOptions {
         boolean covered = ValueForms.readScoreMembers(oldScore)
                 .path(ValueForms.COVERS_SUBDOMAINS)
                 .booleanValue(false);
-        return covered && !members.isEmpty() && !members.has(ValueForms.COVERS_SUBDOMAINS)
+        return covered && !members.isEmpty() && !members.hasNonNull(ValueForms.COVERS_SUBDOMAINS)
                 ? Json.encodeLine(members.put(ValueForms.COVERS_SUBDOMAINS, true))
                 : newScore;
     }

@@ -3,6 +3,7 @@ package com.finchpost.cli.operator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.store.bulk.ReviewOrder;
 import com.google.common.base.Strings;
 import java.math.BigInteger;
 import java.util.stream.Stream;
@@ -27,7 +28,11 @@ final class ReviewKeys {
      */
     static String createNewestKey(@Nullable String newestKey, long nowMillis) {
         String newestId = newestKey == null ? "" : newestKey.substring(CompanyKeys.REVIEW_PREFIX.length());
-        return Stream.of("", newestId.replaceFirst("(?<=-)[0-9]{13}$", ""), decrementId(newestId) + "-", "0-", "+")
+        String sharedPrefix = newestId.replaceFirst("(?<=-)[0-9]{13}$", "");
+        // The time alone would also sort before the integer ids that a database assigns later.
+        boolean hasIntegerIds =
+                ReviewOrder.hasIntegerId(CompanyKeys.REVIEW_PREFIX + sharedPrefix.replaceFirst("-$", ""));
+        return Stream.of(hasIntegerIds ? sharedPrefix : "", sharedPrefix, decrementId(newestId) + "-", "0-", "+")
                 .map(prefix -> CompanyKeys.REVIEW_PREFIX + prefix + (MAX_TIME_ID - nowMillis))
                 .filter(key -> newestKey == null || key.compareTo(newestKey) < 0)
                 .findFirst()

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResponse;
@@ -66,22 +67,34 @@ public final class WriteClient implements AutoCloseable {
     private final AdminConfig config;
     private final HttpTransport transport;
     private final Duration retryDuration;
+    private final Set<Guard> guards;
 
     /** The node that responded last, which the next batch tries first. */
     private volatile int originIndex;
 
     /** Creates a client that owns {@code transport}, and retries each batch for {@code retryDuration}. */
     public WriteClient(AdminConfig config, HttpTransport transport, Duration retryDuration) {
+        this(config, transport, retryDuration, Set.of());
+    }
+
+    private WriteClient(AdminConfig config, HttpTransport transport, Duration retryDuration, Set<Guard> guards) {
+        this.guards = Set.copyOf(guards);
         this.config = config;
         this.transport = transport;
         this.retryDuration = retryDuration;
     }
 
     public static WriteClient create(AdminConfig config, EventLoops eventLoops, Duration retryDuration) {
+        return create(config, eventLoops, retryDuration, Set.of());
+    }
+
+    /** Creates a client whose transactions all have {@code guards}. */
+    public static WriteClient create(
+            AdminConfig config, EventLoops eventLoops, Duration retryDuration, Set<Guard> guards) {
         ClientTls tls = ClientTls.create(config.caCertificate());
         AddressPolicy policy = AddressPolicy.of(false, config.origins());
         return new WriteClient(
-                config, new NettyTransport(eventLoops, tls, policy, ChannelCustomizer.NONE), retryDuration);
+                config, new NettyTransport(eventLoops, tls, policy, ChannelCustomizer.NONE), retryDuration, guards);
     }
 
     /** Returns one result per transaction. An invalid one throws {@link IllegalArgumentException} before any is sent. */
@@ -172,6 +185,9 @@ public final class WriteClient implements AutoCloseable {
                 .withHeader("content-type", "application/json")
                 .withMaxResponseBytes(MAX_RESPONSE_BYTES)
                 .withTimeout(Duration.ofSeconds((long) timeoutSeconds + body.length / BYTES_PER_TIMEOUT_SECOND));
+        if (!guards.isEmpty()) {
+            request = request.withHeader(Guard.HEADER, Guard.formatHeader(guards));
+        }
         try {
             HttpResponse response = transport.send(request).get();
             recordResponse(batch, origin, response);

@@ -14,6 +14,7 @@ public final class RecordApi {
     static final String NAMES_PATH = "/v1/admin/names";
     static final String REMOVED_KEYS_PATH = "/v1/admin/removed-keys";
     static final String NEW_REVIEWS_PATH = "/v1/admin/new-reviews";
+    static final String LOG_FORMAT_PATH = "/v1/admin/log-format";
     static final String AUDIT_PATH = "/v1/admin/audit";
     static final String EXPORTS_PATH = "/v1/admin/exports";
 
@@ -37,6 +38,8 @@ public final class RecordApi {
             return CompanyId.parse(requireNonNullElse(company, companyHash));
         }
     }
+
+    record LogFormatReply(int logFormat) {}
 
     public record CompanyKey(String company, String key) {}
 

@@ -54,6 +54,8 @@ public final class RecordEndpoints {
                 RecordApi.COMPANIES_PATH + "/{company}",
                 TrafficClass.OPERATIONS,
                 Handler.ofBlocking(executor, this::getCompany));
+        router.get(
+                RecordApi.LOG_FORMAT_PATH, TrafficClass.OPERATIONS, Handler.ofBlocking(executor, this::getLogFormat));
         router.get(RecordApi.AUDIT_PATH, TrafficClass.OPERATIONS, Handler.ofBlocking(executor, this::readAuditTrail));
         router.post(
                 RecordApi.NAMES_PATH,
@@ -139,6 +141,13 @@ public final class RecordEndpoints {
             }
         }
         return JsonBodies.createResponse(new RecordApi.NewReviewList(reviews));
+    }
+
+    private Response getLogFormat(Request request) throws InterruptedException {
+        state.authenticate(request, Credential.Role.MODERATOR);
+        state.awaitCurrentState();
+        return JsonBodies.createResponse(
+                new RecordApi.LogFormatReply(state.machine().getLogFormat()));
     }
 
     /** Returns null if {@code newKey} is stored. Unlike the first review, the median is rarely one of {@code review add}. */

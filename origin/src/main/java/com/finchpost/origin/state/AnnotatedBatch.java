@@ -21,14 +21,24 @@ import java.util.List;
 public record AnnotatedBatch(LogEntry.Batch plain, List<EncodedTransaction> transactions) implements LogEntry.Batch {
     static final int TAG = 6;
 
+    /** The form whose annotations have guard bits. Needs {@link LogFormat} 4. */
+    static final int GUARDED_TAG = 11;
+
     /** Adds the annotations of {@code transactions} to {@code plainEntry}, which encodes the rest of them. */
     public static byte[] annotateEntry(byte[] plainEntry, List<EncodedTransaction> transactions) {
         ByteWriter annotations = new ByteWriter();
-        transactions.forEach(
-                transaction -> requireNonNull(transaction.annotation()).write(annotations));
+        boolean isGuarded = transactions.stream()
+                .anyMatch(transaction -> !transaction.getGuards().isEmpty());
+        for (EncodedTransaction transaction : transactions) {
+            Annotation annotation = requireNonNull(transaction.annotation());
+            annotation.write(annotations);
+            if (isGuarded) {
+                annotation.writeGuards(annotations);
+            }
+        }
         return new ByteWriter(Long.BYTES + plainEntry.length + annotations.size())
                 .writeU8(FORMAT)
-                .writeU8(TAG)
+                .writeU8(isGuarded ? GUARDED_TAG : TAG)
                 .writeVarintPrefixed(Bytes.wrap(plainEntry))
                 .writeBytes(CompressedBlock.encode(annotations.toByteArray()))
                 .toByteArray();
@@ -45,7 +55,7 @@ public record AnnotatedBatch(LogEntry.Batch plain, List<EncodedTransaction> tran
     }
 
     /** Reads what follows the tag. */
-    static AnnotatedBatch read(ByteReader reader) throws VerificationException {
+    static AnnotatedBatch read(ByteReader reader, boolean isGuarded) throws VerificationException {
         byte[] plainEntry = reader.readVarintPrefixed(reader.getRemaining()).array();
         if (!(LogEntry.decode(plainEntry) instanceof LogEntry.Batch plain)) {
             throw VerificationException.malformed("annotated log entry holds no batch");
@@ -53,7 +63,8 @@ public record AnnotatedBatch(LogEntry.Batch plain, List<EncodedTransaction> tran
         ByteReader annotations = new ByteReader(CompressedBlock.read(reader, ReplicatedLog.MAX_ENTRY_BYTES));
         List<EncodedTransaction> transactions = new ArrayList<>();
         for (EncodedTransaction transaction : plain.transactions()) {
-            transactions.add(transaction.withAnnotation(Annotation.read(annotations)));
+            Annotation annotation = Annotation.read(annotations);
+            transactions.add(transaction.withAnnotation(isGuarded ? annotation.readGuards(annotations) : annotation));
         }
         annotations.expectEnd();
         return new AnnotatedBatch(plain, transactions);

@@ -5,21 +5,26 @@ import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.google.common.base.Strings;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
- * What a transaction's hashed keys do not tell: why it was made, and the names of its companies.
+ * What a transaction's hashed keys do not tell: why it was made, the names of its companies, and its guards.
  *
  * <pre>
- * annotation = varint length || reason || varint name_count || (u8 length || name)...
+ * annotation = varint length || reason || varint name_count || (u8 length || name)... || [u8 guard_bits]
  * </pre>
  */
-public record Annotation(Bytes reason, List<Bytes> companyNames) {
+public record Annotation(Bytes reason, List<Bytes> companyNames, Set<Guard> guards) {
+    private static final List<Guard> GUARDS_BY_BIT = List.of(Guard.TAKEDOWNS, Guard.EMPTY_COMPANIES);
+
     /** For a valid {@code transaction}. */
     public static Annotation of(Transaction transaction) {
         return new Annotation(
@@ -30,11 +35,32 @@ public record Annotation(Bytes reason, List<Bytes> companyNames) {
                         .map(company -> CompanyId.parse(company).name())
                         .filter(Objects::nonNull)
                         .map(Bytes::ofUtf8)
-                        .toList());
+                        .toList(),
+                Set.of());
+    }
+
+    /** Any guard needs {@link LogFormat#GUARDS}. */
+    public Annotation withGuards(Set<Guard> newGuards) {
+        return new Annotation(reason, companyNames, newGuards);
+    }
+
+    Annotation readGuards(ByteReader reader) throws VerificationException {
+        int bits = reader.readVarint((1 << GUARDS_BY_BIT.size()) - 1);
+        return withGuards(GUARDS_BY_BIT.stream()
+                .filter(guard -> (bits & getBit(guard)) != 0)
+                .collect(Sets.toImmutableEnumSet()));
+    }
+
+    void writeGuards(ByteWriter writer) {
+        writer.writeU8(guards.stream().mapToInt(Annotation::getBit).sum());
+    }
+
+    private static int getBit(Guard guard) {
+        return 1 << GUARDS_BY_BIT.indexOf(guard);
     }
 
     static Annotation read(ByteReader reader) throws VerificationException {
-        return new Annotation(reader.readVarintPrefixed(reader.getRemaining()), readNames(reader));
+        return new Annotation(reader.readVarintPrefixed(reader.getRemaining()), readNames(reader), Set.of());
     }
 
     static List<Bytes> readNames(ByteReader reader) throws VerificationException {

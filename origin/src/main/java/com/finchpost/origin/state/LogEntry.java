@@ -188,7 +188,8 @@ public sealed interface LogEntry {
             case ShardedTransactions.TAG -> ShardedTransactions.read(reader);
             case Seal.TAG -> new Seal(reader.readLong(), reader.readLong(), reader.readHash());
             case FormatUpgrade.TAG -> new FormatUpgrade(reader.readVarint(LogFormat.LATEST));
-            case AnnotatedBatch.TAG -> AnnotatedBatch.read(reader);
+            case AnnotatedBatch.TAG -> AnnotatedBatch.read(reader, /* isGuarded= */ false);
+            case AnnotatedBatch.GUARDED_TAG -> AnnotatedBatch.read(reader, /* isGuarded= */ true);
             case Names.TAG -> new Names(Annotation.readNames(reader));
             case Purge.TAG -> Purge.read(reader);
             case Control.TAG -> Control.read(reader);

@@ -9,20 +9,32 @@ import java.util.List;
 /**
  * The result of a transaction in the log.
  *
- * @param detail the version that contains the transaction, or the index of the failed precondition
+ * @param detail the version that contains the transaction, or the index of the failed precondition or operation
  */
 public record Outcome(Kind kind, long detail) {
     static final int ENCODED_BYTES = 1 + Long.BYTES;
 
-    private static final List<Kind> KINDS_BY_TAG =
-            List.of(Kind.APPLIED, Kind.PRECONDITION_FAILED, Kind.ID_REUSED, Kind.CREDENTIAL_REVOKED);
+    private static final List<Kind> KINDS_BY_TAG = List.of(
+            Kind.APPLIED,
+            Kind.PRECONDITION_FAILED,
+            Kind.ID_REUSED,
+            Kind.CREDENTIAL_REVOKED,
+            Kind.TAKEN_DOWN,
+            Kind.EMPTY_COMPANY,
+            Kind.DELETION_TOO_LARGE,
+            Kind.DEFERRED);
 
     public enum Kind {
         APPLIED,
         PRECONDITION_FAILED,
         ID_REUSED,
         /** Not final: an earlier attempt may have applied, and another credential may retry the id. */
-        CREDENTIAL_REVOKED
+        CREDENTIAL_REVOKED,
+        TAKEN_DOWN,
+        EMPTY_COMPANY,
+        DELETION_TOO_LARGE,
+        /** Not final: company deletions have filled the version, so the rest of the entry must be proposed again. */
+        DEFERRED
     }
 
     public static List<Outcome> decodeAll(byte[] reply) {

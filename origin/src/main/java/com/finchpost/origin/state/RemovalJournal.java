@@ -16,7 +16,11 @@ import com.finchpost.store.WriteTransaction;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,26 +31,34 @@ public final class RemovalJournal {
     private static final int FORMAT = 1;
     private static final int DIGESTS_PER_RECORD = (Limits.MAX_VALUE_BYTES - 1) / RemovedKeys.DIGEST_BYTES;
 
+    private static final int ROWS_PER_COMMIT = 50_000;
+
     private RemovalJournal() {}
 
-    static List<Mutation> createMutations(long version, long timestampMillis, List<Bytes> digests) {
+    static List<Mutation> createMutations(long version, long timestampMillis, ImmutableLongArray digests) {
         return JournalPartitions.REMOVALS.createPuts(
                 version,
                 timestampMillis,
-                Lists.transform(Lists.partition(digests, DIGESTS_PER_RECORD), RemovalJournal::encodeRecord));
+                Lists.transform(Lists.partition(digests.asList(), DIGESTS_PER_RECORD), RemovalJournal::encodeRecord));
     }
 
     /** Adds the removals between {@code backup} and the records to which {@code store} was rolled forward. */
     public static void importRemovals(StateStore store, StoreSnapshot backup) throws VerificationException {
         long backupVersion = StateHead.read(backup).version();
-        try (StoreSnapshot recovered = store.records().openSnapshot();
-                WriteTransaction transaction = store.records().beginTransaction()) {
+        List<Bytes> digests = new ArrayList<>();
+        Consumer<Bytes> recorder = digest -> {
+            digests.add(digest);
+            if (digests.size() == ROWS_PER_COMMIT) {
+                commitDigests(store, digests);
+            }
+        };
+        try (StoreSnapshot recovered = store.records().openSnapshot()) {
             for (Hash partition : JournalPartitions.REMOVALS.getPartitions()) {
                 JournalPartitions.readRecords(recovered, partition, backupVersion, (_, value) -> {
                     ByteReader reader = new ByteReader(value.array());
                     reader.expectFormat("removal journal", FORMAT);
                     while (reader.getRemaining() > 0) {
-                        RemovedKeys.recordDigest(transaction, Bytes.wrap(reader.readBytes(RemovedKeys.DIGEST_BYTES)));
+                        recorder.accept(Bytes.wrap(reader.readBytes(RemovedKeys.DIGEST_BYTES)));
                     }
                 });
             }
@@ -55,29 +67,40 @@ public final class RemovalJournal {
             for (int bucketIndex : backupTree.findDifferingBuckets(
                     recovered.getTopTree(TreeId.DATA), 0, backupTree.getBucketCount())) {
                 recordMissingKeys(
-                        transaction,
+                        recorder,
                         backup.getTrie(TreeId.DATA, bucketIndex),
                         recovered.getTrie(TreeId.DATA, bucketIndex));
             }
+        }
+        commitDigests(store, digests);
+    }
+
+    private static void commitDigests(StateStore store, List<Bytes> digests) {
+        try (WriteTransaction transaction = store.records().beginTransaction()) {
+            digests.forEach(digest -> RemovedKeys.recordDigest(transaction, digest));
             transaction.commit(Durability.BUFFERED);
         }
+        digests.clear();
     }
 
     private static void recordMissingKeys(
-            WriteTransaction transaction, @Nullable TrieNode earlier, @Nullable TrieNode later) {
-        for (int rank = 0; earlier != null && rank < earlier.leafCount(); rank++) {
-            RecordKey key = TrieSearch.getLeaf(earlier, rank).key();
+            Consumer<Bytes> recorder, @Nullable TrieNode earlier, @Nullable TrieNode later) {
+        if (earlier == null) {
+            return;
+        }
+        TrieSearch.visitLeaves(earlier, leaf -> {
+            RecordKey key = leaf.key();
             if (!JournalPartitions.isJournalPartition(key.partitionHash())
                     && (later == null
                             || !TrieSearch.findClosestLeaf(later, key).key().equals(key))) {
-                RemovedKeys.recordKey(transaction, key);
+                recorder.accept(RemovedKeys.digestKey(key));
             }
-        }
+        });
     }
 
-    private static Bytes encodeRecord(List<Bytes> digests) {
+    private static Bytes encodeRecord(List<Long> digests) {
         ByteWriter writer = new ByteWriter().writeU8(FORMAT);
-        digests.forEach(digest -> writer.writeBytes(digest.array()));
+        digests.forEach(digest -> writer.writeBytes(Longs.toByteArray(digest)));
         return Bytes.wrap(writer.toByteArray());
     }
 }

@@ -7,14 +7,15 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * The keys that were ever deleted, so that a command can refuse to reuse an id or to undo a takedown. An empty sort key
+ * The keys that were ever deleted, for the {@link TakedownGuard}. An empty sort key
  * denotes a whole company. Of a key from the {@link RemovalJournal}, only the digest is known.
  */
 public final class RemovedKeys {
@@ -22,15 +23,38 @@ public final class RemovedKeys {
 
     private static final byte[] PREFIX = "removed/".getBytes(UTF_8);
     private static final byte[] DIGEST_PREFIX = "removed-digest/".getBytes(UTF_8);
+    private static final Bytes REINSTATED = Bytes.ofUtf8("reinstated");
 
     private RemovedKeys() {}
 
-    /** Returns whether {@code key} was deleted, or its whole company was and has had no record since. */
+    /** Returns whether a put of {@code key} would undo a takedown; see {@link TakedownGuard}. */
     public static boolean wasRemoved(StoreReader store, RecordKey key) {
-        Hash company = key.partitionHash();
-        return containsKey(store, key)
-                || (containsKey(store, new RecordKey(company, Bytes.EMPTY))
-                        && store.findPartition(TreeId.DATA, company) == null);
+        return new TakedownGuard(() -> store, () -> store, Set.of()).isTakenDown(key);
+    }
+
+    /** Returns whether any of {@code keys}, which all belong to {@code company}, was ever deleted. */
+    static boolean containsAny(StoreReader store, Hash company, List<RecordKey> keys) {
+        List<Bytes> digests = keys.stream().map(RemovedKeys::digestKey).toList();
+        return keys.stream().anyMatch(key -> store.getMetadata(encodeKey(key)) != null)
+                || digests.stream().anyMatch(digest -> store.getMetadata(encodeDigestKey(digest)) != null)
+                || DeletedCompanyKeys.containsAny(store, company, digests);
+    }
+
+    /** Returns whether {@code company} was deleted after its last {@link #recordReinstatement}. */
+    static boolean containsCompany(StoreReader store, Hash company) {
+        RecordKey key = new RecordKey(company, Bytes.EMPTY);
+        Bytes digestRow = store.getMetadata(encodeDigestKey(digestKey(key)));
+        return digestRow == null ? store.getMetadata(encodeKey(key)) != null : !digestRow.equals(REINSTATED);
+    }
+
+    /** Uses the row that {@link #recordDigest} overwrites, so a deletion that a restore recovers cancels it. */
+    static void recordReinstatement(WriteTransaction store, Hash company) {
+        store.putMetadata(encodeDigestKey(digestKey(new RecordKey(company, Bytes.EMPTY))), REINSTATED);
+    }
+
+    /** Returns the key that denotes every review of {@code company}. It is not UTF-8, so no record has it. */
+    static RecordKey createWildcardKey(Hash company) {
+        return new RecordKey(company, Bytes.wrap(new byte[] {(byte) 0xFF}));
     }
 
     static void recordRemoval(WriteTransaction store, Mutation mutation) {
@@ -55,10 +79,6 @@ public final class RemovedKeys {
 
     static Bytes digestKey(RecordKey key) {
         return Bytes.wrap(Arrays.copyOf(Hash.digest(encodeKey(key).array()).toByteArray(), DIGEST_BYTES));
-    }
-
-    private static boolean containsKey(StoreReader store, RecordKey key) {
-        return store.getMetadata(encodeKey(key)) != null || store.getMetadata(encodeDigestKey(digestKey(key))) != null;
     }
 
     private static Bytes encodeKey(RecordKey key) {

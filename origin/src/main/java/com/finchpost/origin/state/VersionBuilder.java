@@ -16,6 +16,7 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.store.PurgeRequest;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
@@ -23,11 +24,16 @@ import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.ImmutableLongArray;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +50,7 @@ final class VersionBuilder {
     private final VersionCommitter committer;
     private final ClusterSecret secret;
     private final CommandLedger commandLedger;
+    private final TakedownGuard takedownGuard;
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
     private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
@@ -51,7 +58,10 @@ final class VersionBuilder {
     private final List<Mutation> deferredMutations = new ArrayList<>();
 
     /** The {@link RemovalJournal} entries of the next version. */
-    private final List<Bytes> removalDigests = new ArrayList<>();
+    private ImmutableLongArray.Builder removalDigests = ImmutableLongArray.builder();
+
+    /** The keys that enter {@link RemovedKeys} at the next seal. */
+    private final Set<RecordKey> unsealedDeletions = new HashSet<>();
 
     private final ModerationTables moderationTables = new ModerationTables();
 
@@ -63,6 +73,7 @@ final class VersionBuilder {
     private ControlState control;
     private OnlineSigner signer;
     private long pendingBytes;
+    private long deletionHeapBytes;
     private int logFormat;
     private @Nullable LogPosition pendingPurge;
 
@@ -71,6 +82,7 @@ final class VersionBuilder {
         this.store = store;
         this.secret = secret;
         commandLedger = new CommandLedger(committer);
+        takedownGuard = new TakedownGuard(committer::getTransaction, this::readCurrentRecords, unsealedDeletions);
         sealedControl = store.readControlState();
         control = sealedControl;
         layout = control.sharding().getLayout(store.initialLayout());
@@ -126,6 +138,11 @@ final class VersionBuilder {
         Map<Bytes, Bytes> sealedOutcomes = head.outcomes().findEntries(committer.getTransaction(), uncertainIds);
         List<Outcome> outcomes = new ArrayList<>();
         for (EncodedTransaction candidate : candidates) {
+            if (deletionHeapBytes >= OriginStateMachine.MAX_VERSION_BYTES) {
+                // A version can end only between entries. This one ends after the current entry.
+                outcomes.add(new Outcome(Outcome.Kind.DEFERRED, 0));
+                continue;
+            }
             Bytes earlierOutcome = pendingOutcomes.getOrDefault(candidate.id(), sealedOutcomes.get(candidate.id()));
             if (earlierOutcome != null) {
                 outcomes.add(OutcomeTable.decodeEntry(candidate, earlierOutcome));
@@ -188,9 +205,9 @@ final class VersionBuilder {
             OutcomeJournal.createMutations(transaction, head.version() + 1, timestampMillis, pendingOutcomes)
                     .forEach(this::addMutation);
         }
-        RemovalJournal.createMutations(head.version() + 1, timestampMillis, removalDigests)
+        RemovalJournal.createMutations(head.version() + 1, timestampMillis, removalDigests.build())
                 .forEach(this::addMutation);
-        removalDigests.clear();
+        removalDigests = ImmutableLongArray.builder();
         List<EncodedDelta> deltas = deltaBuilders.parallelStream()
                 .map(EncodedDelta.Builder::buildDelta)
                 .toList();
@@ -241,6 +258,8 @@ final class VersionBuilder {
         sealedTopTree = topTree;
         pendingOutcomes.clear();
         pendingBytes = 0;
+        deletionHeapBytes = 0;
+        unsealedDeletions.clear();
         return new SealedVersion(manifest, root, summary, deltas, control, signer);
     }
 
@@ -258,6 +277,18 @@ final class VersionBuilder {
                 return new Outcome(Outcome.Kind.PRECONDITION_FAILED, index);
             }
         }
+        if (logFormat >= LogFormat.GUARDS) {
+            Outcome refusal = findGuardViolation(candidate);
+            if (refusal != null) {
+                return refusal;
+            }
+            long heapBytes = DeletionLimits.estimateHeapBytes(candidate.mutations(), this::readCurrentRecords);
+            if (heapBytes > DeletionLimits.MAX_TRANSACTION_HEAP_BYTES) {
+                return new Outcome(Outcome.Kind.DELETION_TOO_LARGE, 0);
+            }
+            deletionHeapBytes += heapBytes;
+            pendingBytes += heapBytes;
+        }
         for (Mutation mutation : candidate.mutations()) {
             if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
                 RemovedKeys.findRemovedKey(mutation).ifPresent(this::journalRemoval);
@@ -267,25 +298,83 @@ final class VersionBuilder {
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
     }
 
+    /** Like preconditions, guards see the state before the transaction, so it may delete and put a record to replace it. */
+    private @Nullable Outcome findGuardViolation(EncodedTransaction candidate) {
+        Set<Guard> guards = candidate.getGuards();
+        if (guards.isEmpty()) {
+            return null;
+        }
+        Set<Hash> changedCompanies = new HashSet<>();
+        for (int index = 0; index < candidate.mutations().size(); index++) {
+            Mutation mutation = candidate.mutations().get(index);
+            if (guards.contains(Guard.TAKEDOWNS)
+                    && mutation instanceof Mutation.Put put
+                    && takedownGuard.isTakenDown(put.key())) {
+                return new Outcome(Outcome.Kind.TAKEN_DOWN, index);
+            }
+            if (changedCompanies.add(mutation.partitionHash())
+                    && guards.contains(Guard.EMPTY_COMPANIES)
+                    && mutation instanceof Mutation.DeletePartition
+                    && readCurrentRecords().findPartition(TreeId.DATA, mutation.partitionHash()) == null) {
+                return new Outcome(Outcome.Kind.EMPTY_COMPANY, index);
+            }
+        }
+        return null;
+    }
+
+    private WriteTransaction readCurrentRecords() {
+        prepareToReadRecords();
+        return committer.getTransaction();
+    }
+
     private void prepareToReadRecords() {
         // Once it has unsealed mutations, the transaction cannot commit before the next seal.
         committer.commitThrough(head.version());
         applyDeferredMutations();
     }
 
-    /** The keys of a deleted company are recorded one by one, since it may be given new records later. */
     private void journalRemoval(RecordKey removed) {
-        removalDigests.add(RemovedKeys.digestKey(removed));
+        journalKey(removed);
+        Hash company = removed.partitionHash();
         if (removed.sortKey().equals(Bytes.EMPTY)) {
-            prepareToReadRecords();
-            TrieNode records = committer.getTransaction().findPartition(TreeId.DATA, removed.partitionHash());
-            for (int rank = 0; records != null && rank < records.leafCount(); rank++) {
-                RecordKey key = TrieSearch.getLeaf(records, rank).key();
-                RemovedKeys.recordKey(committer.getTransaction(), key);
-                removalDigests.add(RemovedKeys.digestKey(key));
-                pendingBytes += Hash.BYTES + key.sortKey().length();
+            journalCompanyKeys(company);
+            if (logFormat >= LogFormat.GUARDS) {
+                RemovedKeys.recordDigest(committer.getTransaction(), RemovedKeys.digestKey(removed));
+            }
+        } else if (logFormat >= LogFormat.GUARDS) {
+            unsealedDeletions.add(removed);
+            // Otherwise a reinstated company would count as deleted again once it loses its last record.
+            if (RemovedKeys.containsCompany(committer.getTransaction(), company)
+                    && readCurrentRecords().findPartition(TreeId.DATA, company) != null) {
+                RemovedKeys.recordReinstatement(committer.getTransaction(), company);
             }
         }
+    }
+
+    /** The keys of a deleted company are recorded too, since it may be given new records later. */
+    private void journalCompanyKeys(Hash company) {
+        WriteTransaction transaction = readCurrentRecords();
+        TrieNode records = transaction.findPartition(TreeId.DATA, company);
+        if (records == null) {
+            return;
+        }
+        LongStream.Builder digests = LongStream.builder();
+        if (logFormat >= LogFormat.GUARDS && records.leafCount() > DeletionLimits.MAX_JOURNALED_KEY_COUNT) {
+            digests.add(journalKey(RemovedKeys.createWildcardKey(company)));
+        } else {
+            TrieSearch.visitLeaves(records, leaf -> {
+                digests.add(journalKey(leaf.key()));
+                pendingBytes += Hash.BYTES + leaf.key().sortKey().length();
+            });
+        }
+        DeletedCompanyKeys.recordDigests(transaction, company, digests.build().toArray());
+    }
+
+    /** Returns the digest of {@code key}. */
+    private long journalKey(RecordKey key) {
+        long digest = Longs.fromByteArray(RemovedKeys.digestKey(key).array());
+        removalDigests.add(digest);
+        return digest;
     }
 
     private void addMutation(Mutation mutation) {

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.server.HttpException;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
@@ -21,6 +24,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -77,8 +81,9 @@ public final class WriteEndpoint {
     private CompletableFuture<Response> handleWrite(Request request) {
         long startNanos = System.nanoTime();
         Credential credential = state.authenticate(request, Credential.Role.MODERATOR);
+        Set<Guard> guards = JsonBodies.validateInput(() -> Guard.parseHeader(request.getHeader(Guard.HEADER)));
         return CompletableFuture.supplyAsync(() -> JsonBodies.decodeRequest(request, WriteRequest.class), executor)
-                .thenComposeAsync(body -> executeRequest(body, credential), executor)
+                .thenComposeAsync(body -> executeRequest(body, selectSupportedGuards(guards), credential), executor)
                 .thenApply(results -> {
                     results.forEach(result ->
                             requireNonNull(outcomeCounts.get(result.outcome())).increment());
@@ -91,8 +96,9 @@ public final class WriteEndpoint {
      * A writer that keeps its requests in order could otherwise send only one per version interval, so a bulk request
      * is sealed at once. Concurrent bulk requests are not: they fill versions, which share commits.
      */
-    private CompletableFuture<List<WriteResult>> executeRequest(WriteRequest request, Credential credential) {
-        WriteExecution execution = new WriteExecution(request, credential, batcher, signedVersions);
+    private CompletableFuture<List<WriteResult>> executeRequest(
+            WriteRequest request, Set<Guard> guards, Credential credential) {
+        WriteExecution execution = new WriteExecution(request, guards, credential, batcher, signedVersions);
         if (!execution.isBulk()) {
             return execution.execute(() -> {}, executor);
         }
@@ -100,6 +106,20 @@ public final class WriteEndpoint {
         return execution
                 .execute(this::sealOnlyBulkRequest, executor)
                 .whenComplete((_, _) -> bulkRequestCount.decrementAndGet());
+    }
+
+    /** Like a member of an older release, this node ignores {@code guards} until the log format has them. */
+    private Set<Guard> selectSupportedGuards(Set<Guard> guards) {
+        if (!guards.isEmpty() && state.machine().getLogFormat() < LogFormat.GUARDS) {
+            try {
+                // The caller may have seen the new format on another node.
+                state.awaitCurrentState();
+            } catch (InterruptedException _) {
+                Thread.currentThread().interrupt();
+                throw new HttpException(503, "this origin node is stopping");
+            }
+        }
+        return state.machine().getLogFormat() < LogFormat.GUARDS ? Set.of() : guards;
     }
 
     /** If this seal fails, the leader's next timed seal follows anyway. */

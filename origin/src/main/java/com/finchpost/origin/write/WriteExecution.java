@@ -8,6 +8,7 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.state.Annotation;
 import com.finchpost.origin.state.EncodedTransaction;
 import com.finchpost.origin.state.Outcome;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResult;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -43,7 +45,11 @@ final class WriteExecution {
 
     /** Throws status 400 if a transaction has no id. */
     WriteExecution(
-            WriteRequest request, Credential credential, WriteBatcher batcher, SignedVersionWatch signedVersions) {
+            WriteRequest request,
+            Set<Guard> guards,
+            Credential credential,
+            WriteBatcher batcher,
+            SignedVersionWatch signedVersions) {
         this.credential = credential;
         this.batcher = batcher;
         this.signedVersions = signedVersions;
@@ -53,8 +59,8 @@ final class WriteExecution {
                 throw new HttpException(400, "transactions[" + ids.size() + "].id is missing");
             }
             try {
-                validTransactions.add(
-                        EncodedTransaction.of(id, transaction).withAnnotation(Annotation.of(transaction)));
+                validTransactions.add(EncodedTransaction.of(id, transaction)
+                        .withAnnotation(Annotation.of(transaction).withGuards(guards)));
             } catch (IllegalArgumentException e) {
                 validationErrors.put(ids.size(), String.valueOf(e.getMessage()));
             }
@@ -87,7 +93,9 @@ final class WriteExecution {
                 .thenApply(WriteExecution::checkAuthorized)
                 .exceptionally(this::recordFailure)
                 .thenCompose(chunkOutcomes -> {
-                    outcomes.addAll(chunkOutcomes);
+                    chunkOutcomes.stream()
+                            .takeWhile(outcome -> outcome.kind() != Outcome.Kind.DEFERRED)
+                            .forEach(outcomes::add);
                     return appendRemaining();
                 });
     }
@@ -159,6 +167,12 @@ final class WriteExecution {
             case PRECONDITION_FAILED -> WriteResult.ofFailedPrecondition(id, outcome.detail());
             case CREDENTIAL_REVOKED -> WriteResult.ofUnknown(id, Authenticator.REVOKED_MESSAGE);
             case ID_REUSED -> WriteResult.ofReusedId(id);
+            case TAKEN_DOWN -> Guard.TAKEDOWNS.createRefusal(id, outcome.detail());
+            case EMPTY_COMPANY -> Guard.EMPTY_COMPANIES.createRefusal(id, outcome.detail());
+            case DELETION_TOO_LARGE ->
+                WriteResult.ofRefused(
+                        id, "the deleted companies have too many records for one transaction; delete each in its own");
+            case DEFERRED -> throw new IllegalStateException("deferred transaction " + id + " was not proposed again");
         };
     }
 }

@@ -223,6 +223,27 @@ class OriginStateMachineTest {
         }
     }
 
+    /** Release 0.5.0 yields the manifest of format 3. The deleted keys fill a version. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void companyDeletionYieldsThePinnedManifest(int logFormat) throws IOException {
+        List<LogEntry> log = new ArrayList<>(List.of(new LogEntry.FormatUpgrade(logFormat)));
+        log.addAll(createLog());
+        for (int start = 0; start < 70_000; start += 10_000) {
+            log.add(createEntry(
+                    "put-" + start,
+                    IntStream.range(start, start + 10_000)
+                            .mapToObj(id -> Operation.ofPut("large.example", "review/%0240d".formatted(id), "a"))
+                            .toArray(Operation[]::new)));
+        }
+        log.add(createEntry("takedown", Operation.ofDeleteCompany("large.example")));
+        log.add(createEntry("later", Operation.ofPut("large.example", "score", "1")));
+        log.add(createSeal(60_000));
+
+        assertThat(applyLog("node", log).getLast().manifest().computeHash())
+                .hasToString("f4848f236b9139f79120315d0114e22e4fd95a84deb7497ee5661ec05e213bfa");
+    }
+
     @Test
     void outcomeJournalRestoresTheIdsOfTheLast25Hours() throws IOException, VerificationException {
         Transaction put = Transaction.of(Operation.ofPut("shop.example", "score", "1"));

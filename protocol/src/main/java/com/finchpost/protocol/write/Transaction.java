@@ -68,7 +68,7 @@ public record Transaction(
                 id == null || (!id.isEmpty() && id.length() <= MAX_ID_LENGTH && ID_CHARACTERS.matchesAllOf(id)),
                 "id must be 1 to 128 printable ASCII characters without spaces");
         checkArgument(
-                reason == null || reason.length() <= MAX_REASON_LENGTH,
+                reason == null || reason.codePointCount(0, reason.length()) <= MAX_REASON_LENGTH,
                 "reason is longer than the limit of %s characters",
                 MAX_REASON_LENGTH);
         checkArgument(!operations.isEmpty(), "operations is empty");

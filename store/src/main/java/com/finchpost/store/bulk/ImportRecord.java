@@ -5,23 +5,24 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 
 /**
  * One record of the input. Ordered by key, and among duplicates with the last line first, because that line wins.
  *
  * @param name the normalised host name; empty if the line has only its hash
- * @param alias the name with the line's {@code www.}, which may denote another company; empty without it
+ * @param alias the line's spelling of the company, which may denote another one; empty if that is {@code name}
  */
 public record ImportRecord(RecordKey key, long lineNumber, String name, String alias, Bytes value)
         implements Comparable<ImportRecord> {
     private static final int OBJECT_OVERHEAD_BYTES = 230;
+    private static final int MAX_ALIAS_LENGTH = 1000;
 
     /** Throws {@link IllegalArgumentException} if {@code record} is invalid or breaks one of the {@code rules}. */
     public static ImportRecord of(CompanyRecord record, long lineNumber, InputRules rules) {
@@ -43,8 +44,7 @@ public record ImportRecord(RecordKey key, long lineNumber, String name, String a
         if (company.name() == null || input.equals(company.name())) {
             return "";
         }
-        String prefix = CompanyHost.extractRemovedPrefix(input);
-        return prefix.isEmpty() ? "" : prefix + company.name();
+        return Ascii.truncate(input, MAX_ALIAS_LENGTH, "...");
     }
 
     static ImportRecord read(ByteReader reader) throws VerificationException {

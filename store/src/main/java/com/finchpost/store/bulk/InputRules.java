@@ -3,11 +3,11 @@ package com.finchpost.store.bulk;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.files.LineErrors;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.google.common.base.Ascii;
-import com.google.common.base.Strings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -31,11 +31,6 @@ public record InputRules(
 
     private static final int MAX_QUOTED_LENGTH = 200;
 
-    /** Fits every 64-bit id. */
-    private static final int ID_DIGIT_COUNT = 20;
-
-    private static final Pattern INTEGER_ID = Pattern.compile("[0-9]{1," + ID_DIGIT_COUNT + "}");
-
     /** Returns whether {@code key} is {@code score}, or {@code review/} and an id without surrounding spaces. */
     public static boolean isStandardKey(String key) {
         int idIndex = CompanyKeys.REVIEW_PREFIX.length();
@@ -46,19 +41,24 @@ public record InputRules(
                         && isVisible(key.charAt(key.length() - 1)));
     }
 
-    /** Throws {@link IllegalArgumentException} for a URL with a path, which may be a seller's page on a marketplace. */
+    /** Throws {@link IllegalArgumentException} for a path or a user name, which may denote a seller on a marketplace. */
     public CompanyId parseCompany(String input) {
         CompanyId company = CompanyId.parse(input);
-        if (allowMergedCompanies
-                || input.equals(company.name())
-                || CompanyHost.extractPath(input).isEmpty()) {
+        if (allowMergedCompanies || input.equals(company.name())) {
+            return company;
+        }
+        boolean hasPath = !CompanyHost.extractPath(input).isEmpty();
+        if (!hasPath && !input.contains("@")) {
             return company;
         }
         // A mistyped scheme, as in "https:/shop.example", parses as a host with a path.
         checkDot(company);
         throw new IllegalArgumentException(
-                "company '%s' has a path, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)"
-                        .formatted(Ascii.truncate(input, MAX_QUOTED_LENGTH, "..."), company));
+                "company '%s' has %s, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)"
+                        .formatted(
+                                Ascii.truncate(input, MAX_QUOTED_LENGTH, "..."),
+                                hasPath ? "a path" : "a user name",
+                                company));
     }
 
     /** Throws {@link IllegalArgumentException} if a record must not be stored under {@code company} and {@code key}. */
@@ -95,14 +95,13 @@ public record InputRules(
             return key;
         }
         String id = key.substring(CompanyKeys.REVIEW_PREFIX.length());
+        checkArgument(!AscendingIds.isConverted(key), "review id '%s' is already converted; omit --ascending-ids", id);
         checkArgument(
-                INTEGER_ID.matcher(id).matches(),
+                AscendingIds.isConvertible(key),
                 "review id '%s' is not an integer of 1 to %s digits, as --ascending-ids requires",
                 id,
-                ID_DIGIT_COUNT);
-        StringBuilder converted = new StringBuilder(CompanyKeys.REVIEW_PREFIX);
-        Strings.padStart(id, ID_DIGIT_COUNT, '0').chars().forEach(digit -> converted.append('9' - digit));
-        return converted.toString();
+                AscendingIds.DIGIT_COUNT);
+        return AscendingIds.complementKey(key);
     }
 
     private static boolean isVisible(char character) {

@@ -1,15 +1,18 @@
 package com.finchpost.store.bulk;
 
 import com.finchpost.files.LineErrors;
+import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.google.common.base.Strings;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds lines that normalisation would merge into one company although they seem to describe two: {@code www.HOST} and
- * {@code HOST} with the same key. Records must arrive in order. Not thread-safe.
+ * Finds lines that normalisation would merge into one company although they seem to describe two: two spellings of
+ * a host with the same key, if their values differ or only one has {@code www.}.
+ * Records must arrive in order. Not thread-safe.
  */
 final class MergeDetector implements CompanyCheck {
+
     private final LineErrors errors;
     private @Nullable ImportRecord previous;
 
@@ -21,10 +24,15 @@ final class MergeDetector implements CompanyCheck {
     public void checkRecord(ImportRecord record) {
         if (previous != null
                 && previous.key().equals(record.key())
-                && !previous.alias().equals(record.alias())) {
+                && !previous.alias().equals(record.alias())
+                && (!previous.value().equals(record.value()) || hasWwwPrefix(previous) != hasWwwPrefix(record))) {
             reportMerge(previous, record);
         }
         previous = record;
+    }
+
+    private static boolean hasWwwPrefix(ImportRecord record) {
+        return !CompanyHost.extractRemovedPrefix(record.alias()).isEmpty();
     }
 
     private void reportMerge(ImportRecord record, ImportRecord other) {

@@ -169,6 +169,12 @@ public abstract sealed class TrieBranch implements TrieNode {
             return hash;
         }
 
+        /** Returns the page's top branch without retaining it. */
+        TrieBranch readPage() {
+            TrieBranch result = loaded;
+            return result == null ? loader.get() : result;
+        }
+
         private TrieBranch loadPage() {
             TrieBranch result = loaded;
             if (result == null) {

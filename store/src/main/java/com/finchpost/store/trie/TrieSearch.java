@@ -3,9 +3,13 @@ package com.finchpost.store.trie;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Searches by key and by rank, a leaf's index in key order. Each follows one path from the root. */
+/** Searches by key and by rank, a leaf's index in key order. Each search follows one path from the root. */
 public final class TrieSearch {
     private TrieSearch() {}
 
@@ -58,5 +62,20 @@ public final class TrieSearch {
             node = branch.selectsRight(key) ? branch.getRight() : branch.getLeft();
         }
         return getLeaf(node, 0).key().partitionHash().equals(partitionHash) ? node : null;
+    }
+
+    /** Passes the leaves to {@code consumer} in key order. Unlike {@link #getLeaf}, it retains no page that it reads. */
+    public static void visitLeaves(TrieNode root, Consumer<TrieLeaf> consumer) {
+        Deque<TrieNode> pending = new ArrayDeque<>(List.of(root));
+        while (!pending.isEmpty()) {
+            switch (pending.pop()) {
+                case TrieLeaf leaf -> consumer.accept(leaf);
+                case TrieBranch.PageRoot page -> pending.push(page.readPage());
+                case TrieBranch branch -> {
+                    pending.push(branch.getRight());
+                    pending.push(branch.getLeft());
+                }
+            }
+        }
     }
 }

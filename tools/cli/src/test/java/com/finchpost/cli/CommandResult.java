@@ -2,6 +2,7 @@ package com.finchpost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.cli.terminal.TakedownOptions;
 import com.finchpost.tools.cli.ToolCommands;
 import com.google.common.base.Splitter;
 import java.io.PrintWriter;
@@ -12,6 +13,11 @@ import java.util.stream.Stream;
 
 /** The outcome of running the finchpost command in this JVM. */
 public record CommandResult(int exitCode, String output, String errors) {
+    static {
+        // No command may ask on the terminal from which the tests were started.
+        System.setProperty(TakedownOptions.TERMINAL_PROPERTY, "/dev/null/absent");
+    }
+
     public static CommandResult runCommand(Object... arguments) {
         var output = new StringWriter();
         var errors = new StringWriter();

@@ -217,7 +217,10 @@ class ModeratorIntentTest {
     void idsOfARemovedCompanyStayRemovedOnceItHasNewRecords() throws IOException {
         writeEdits(Operation.ofPut("returns.test", "review/5", "defamatory"));
         origin.runSuccessfully("review", "takedown-company", "returns.test");
-        writeEdits(Operation.ofPut("returns.test", "score", "1"));
+        origin.runSuccessfully(
+                "write",
+                "--allow-reused-id",
+                origin.writeFile(formatEdit(Operation.ofPut("returns.test", "score", "1"))));
 
         assertFails(origin.runCommand("review", "add", "returns.test", "--id=5", "--value=Fine."), "was taken down");
         origin.runSuccessfully("review", "add", "returns.test", "--id=4", "--value=Fine.");
@@ -340,6 +343,76 @@ class ModeratorIntentTest {
 
         assertFails(origin.runCommand(arguments), expectedMessage, "nothing was changed");
         origin.runSuccessfully(ObjectArrays.concat(arguments, "--allow-any-value"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "Shop.test, shop.test",
+        "http://shop.test/, https://shop.test",
+        "münchen.test, xn--mnchen-3ya.test",
+        "other.test, seller@market.test"
+    })
+    void conflictingHostSpellingsAreRefused(String first, String second) throws IOException {
+        Path dump = origin.writeFile(formatRecord(first, "score", "4.8") + formatRecord(second, "score", "1.2"));
+        Path edits = origin.writeFile(formatEdit(Operation.ofPut(first, "score", "4.8"))
+                + formatEdit(Operation.ofPut(second, "score", "1.2")));
+
+        assertFails(origin.runCommand("diff", dump), "line 2", "--allow-merged-companies");
+        assertFails(origin.runCommand("write", edits), "line 2", "--allow-merged-companies");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"decimal, 4.0, 5", "string, '\"4\"', 2", "absent, null, 2"})
+    void reviewCountIsCheckedWhateverItsStoredForm(String label, String storedCount, int expectedCount)
+            throws IOException {
+        String company = label + "-count.test";
+        String scoreFormat = "{\"rating\":4,\"review_count\":%s}";
+        writeEdits(
+                Operation.ofPut(company, "score", scoreFormat.formatted(storedCount)),
+                Operation.ofPut(company, "review/a", "a"));
+
+        assertFails(
+                origin.runCommand("review", "add", company, "--value=Fine.", "--score", scoreFormat.formatted(4)),
+                "leads to " + expectedCount);
+        origin.runSuccessfully(
+                "review", "add", company, "--value=Fine.", "--score", scoreFormat.formatted(expectedCount));
+    }
+
+    @Test
+    void nullMemberKeepsSubdomainCoverage() throws IOException {
+        String score = "{\"rating\":4,\"covers_subdomains\":true}";
+        writeEdits(Operation.ofPut("null.test", "score", score));
+
+        origin.runSuccessfully("review", "add", "null.test", "--value=Fine.", "--score", score.replace("true", "null"));
+
+        assertThat(origin.lookupCompany("null.test").get("score").stringValue()).isEqualTo(score);
+    }
+
+    @Test
+    void addedReviewSortsBetweenEarlierAndLaterDatabaseReviews() throws IOException {
+        for (String value : List.of("a", "1", "b", "c", "2")) {
+            Object[] arguments = {"review", "add", "between.test", "--ascending-ids", "--value=" + value};
+            origin.runSuccessfully(
+                    value.matches("[0-9]") ? ObjectArrays.concat(arguments, "--id=" + value) : arguments);
+        }
+
+        assertThat(origin.lookupCompany("between.test").findValuesAsString("value"))
+                .containsExactly("2", "c", "b", "1", "a");
+    }
+
+    @Test
+    void convertedIdIsNotConvertedAgain() throws IOException {
+        Path edits = origin.writeFile(formatEdit(Operation.ofPut("twice.test", "review/99999999999999999996", "a")));
+
+        assertFails(origin.runCommand("write", "--ascending-ids", edits), "already converted");
+    }
+
+    @Test
+    void reasonLimitCountsCodePoints() {
+        origin.runSuccessfully("review", "add", "emoji.test", "--value=Fine.", "--reason", "😀".repeat(1000));
+        assertFails(
+                origin.runCommand("review", "add", "emoji.test", "--value=Fine.", "--reason", "😀".repeat(1001)),
+                "limit of 1000");
     }
 
     @Test

@@ -170,7 +170,8 @@ class RestoreTest {
         writeEdit("puts", putAfterBackup + "," + putOfRemovedCompany, ADMIN);
         writeEdit("takedowns", DELETE + "," + DELETE.replace("10", "11"), ADMIN);
         runCommand("review takedown-company other.example" + ADMIN);
-        awaitMirror("first", parseVersion(runCommand("review add other.example --value fair" + ADMIN)));
+        awaitMirror(
+                "first", parseVersion(runCommand("review add --allow-reused-id other.example --value fair" + ADMIN)));
         origin.stopNodes();
         runCommand(RESTORE);
         origin = startOrigin("restored");

@@ -1,0 +1,46 @@
+package com.finchpost.origin.state;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.AscendingIds;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.store.StoreReader;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a put would undo a takedown. Part of the log format.
+ *
+ * <ul>
+ *   <li>Any key is taken down while its company was deleted and has had no record since.
+ *   <li>A review is taken down if some {@linkplain AscendingIds form of its id} was deleted, and none is stored.
+ * </ul>
+ *
+ * @param metadata a store with the current {@link RemovedKeys}, apart from {@code unsealedDeletions}
+ * @param records a store with the current records, which is expensive to obtain during a burst
+ */
+record TakedownGuard(Supplier<StoreReader> metadata, Supplier<StoreReader> records, Set<RecordKey> unsealedDeletions) {
+    boolean isTakenDown(RecordKey key) {
+        Hash company = key.partitionHash();
+        if (RemovedKeys.containsCompany(metadata.get(), company)
+                && records.get().findPartition(TreeId.DATA, company) == null) {
+            return true;
+        }
+        String sortKey = key.sortKey().toUtf8();
+        if (!sortKey.startsWith(CompanyKeys.REVIEW_PREFIX)) {
+            return false;
+        }
+        List<RecordKey> forms = Stream.concat(
+                        AscendingIds.listForms(sortKey).stream()
+                                .map(form -> new RecordKey(company, Bytes.ofUtf8(form))),
+                        Stream.of(RemovedKeys.createWildcardKey(company)))
+                .toList();
+        return (forms.stream().anyMatch(unsealedDeletions::contains)
+                        || RemovedKeys.containsAny(metadata.get(), company, forms))
+                && forms.stream().allMatch(form -> records.get().findLeaf(TreeId.DATA, form) == null);
+    }
+}

@@ -1,0 +1,300 @@
+package com.finchpost.cli.operator;
+
+import static com.finchpost.cli.operator.OriginFixture.assertFails;
+import static com.finchpost.cli.operator.OriginFixture.formatEdit;
+import static com.finchpost.cli.operator.OriginFixture.formatRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.cli.CommandResult;
+import com.finchpost.protocol.write.Operation;
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither {@code write} nor the database workflows undo a takedown, or mistake another change for one. */
+class TakedownTest {
+    private static final String COMPANY = "shop.test";
+
+    @TempDir
+    private Path directory;
+
+    private OriginFixture origin;
+
+    @BeforeEach
+    void createFixture() throws IOException {
+        origin = new OriginFixture(directory);
+    }
+
+    @AfterEach
+    void stopOrigin() throws IOException {
+        origin.close();
+    }
+
+    @Test
+    void takedownAfterTheChecksOfWriteIsNotUndone() throws Exception {
+        origin.startNetwork(formatReviews(100, 300) + formatRecord(COMPANY, "review/abusive", "defamatory"));
+        Path edits = origin.writeFile(
+                formatDeletes(100, 300) + formatEdit(Operation.ofPut(COMPANY, "review/abusive", "edited")));
+        Process writer = startOnTerminal("", "write", edits);
+        assertThat(readPrompt(writer)).contains("200 records");
+
+        origin.runSuccessfully("review", "takedown", COMPANY, "abusive");
+
+        assertThat(answerPrompt(writer, "y")).contains("since a takedown");
+        assertThat(origin.runSuccessfully("export")).isEmpty();
+    }
+
+    @Test
+    void redirectedWriteAsksAboutTheSumOfAllRemovals() throws Exception {
+        origin.startNetwork(formatReviews(100, 160) + formatReviews(100, 160).replace(COMPANY, "other.test"));
+        Path edits = origin.writeFile(formatDeletes(100, 160) + formatEdit(Operation.ofDeleteCompany("other.test")));
+        Process writer = startOnTerminal("<'" + edits + "' >/dev/null", "write", "-");
+
+        assertThat(readPrompt(writer)).contains("120 records");
+        assertThat(answerPrompt(writer, "n")).contains("not confirmed");
+        assertThat(origin.runSuccessfully("export")).hasLineCount(120);
+    }
+
+    @Test
+    void laterLineThatAlsoDeletesHidesNoTakedown() throws Exception {
+        origin.startNetwork(formatReviews(1, 3));
+        Operation put = Operation.ofPut(COMPANY, "review/1", "defamatory");
+        Operation delete = Operation.ofDelete(COMPANY, "review/1");
+
+        for (String edits : List.of(
+                formatEdit(delete) + formatEdit(Operation.ofDeleteCompany(COMPANY), put),
+                formatEdit(delete) + formatEdit(delete, put),
+                formatEdit(put, delete) + formatEdit(put))) {
+            assertFails(
+                    origin.runCommand("write", origin.writeFile(edits)), "is put after line 1", "nothing was written");
+        }
+    }
+
+    @Test
+    void removedCompanyGetsNoRecordWithoutAFlag() throws Exception {
+        origin.startNetwork(formatReviews(1, 3));
+        origin.runSuccessfully("review", "takedown-company", COMPANY);
+        Path event = origin.writeFile(
+                formatEdit(Operation.ofDelete(COMPANY, "review/1"), Operation.ofPut(COMPANY, "score", "4")));
+
+        assertFails(origin.runCommand("write", "--allow-missing", event), "'score' since a takedown");
+        assertThat(origin.runSuccessfully("export")).isEmpty();
+    }
+
+    @Test
+    void generatedIdDoesNotReviveARemovedCompany() throws Exception {
+        origin.startNetwork(formatReviews(1, 3));
+        origin.runSuccessfully("review", "takedown-company", COMPANY);
+
+        assertFails(origin.runCommand("review", "add", COMPANY, "--value=Fraud."), "was taken down");
+        origin.runSuccessfully("review", "add", COMPANY, "--value=Fine.", "--allow-reused-id");
+    }
+
+    @Test
+    void deletedScoreIsAddedAgainUnlessItsCompanyIsTakenDown() throws Exception {
+        String score = formatRecord(COMPANY, "score", "4");
+        origin.startNetwork(score);
+        for (int round = 0; round < 2; round++) {
+            origin.runSuccessfully("write", origin.writeFile(formatEdit(Operation.ofDelete(COMPANY, "score"))));
+            writeDifference(score);
+            assertThat(origin.runSuccessfully("export")).isEqualTo(score);
+
+            origin.runSuccessfully("review", "takedown-company", COMPANY);
+            assertFails(origin.runCommand("diff", origin.writeFile(score)), "was taken down");
+            origin.runSuccessfully(
+                    "write", "--allow-reused-id", origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "score", "4"))));
+        }
+    }
+
+    @Test
+    void missedCompanyDeleteAppliesNothingOfItsLine() throws Exception {
+        origin.startNetwork("");
+        Path edits = origin.writeFile(
+                formatEdit(Operation.ofDeleteCompany("typo.test"), Operation.ofPut(COMPANY, "score", "4")));
+
+        assertFails(origin.runCommand("write", edits), "typo.test had no records");
+        assertThat(origin.runSuccessfully("export")).isEmpty();
+        origin.runSuccessfully("review", "add", "typo.test", "--value=Fine.");
+    }
+
+    @Test
+    void repeatReturnsTheFirstOutcomeAfterFurtherTakedowns() throws Exception {
+        origin.startNetwork(formatReviews(1, 3));
+        origin.runSuccessfully("review", "takedown", COMPANY, 1);
+        origin.runSuccessfully("review", "add", COMPANY, "--id=1", "--value=Fine.", "--allow-reused-id");
+        Path edits = origin.writeFile(
+                formatEdit(Operation.ofPut(COMPANY, "review/1", "a"), Operation.ofPut(COMPANY, "review/2", "b")));
+        String outcome = origin.runSuccessfully("write", "--id-prefix=repeat", edits);
+        origin.runSuccessfully("review", "takedown", COMPANY, 2);
+
+        assertThat(origin.runSuccessfully("write", "--id-prefix=repeat", edits)).isEqualTo(outcome);
+    }
+
+    @Test
+    void largeReinstatedCompanyCanBeChanged() throws Exception {
+        String dump = formatReviews(1000, 5500);
+        origin.startNetwork(dump);
+        origin.runSuccessfully("review", "takedown-company", COMPANY, "--yes");
+        origin.runSuccessfully(
+                "write",
+                "--allow-reused-id",
+                origin.writeFile(origin.runSuccessfully("diff", "--allow-reused-id", origin.writeFile(dump))));
+
+        writeDifference(dump.replace("text", "changed"));
+
+        assertThat(origin.runSuccessfully("export")).hasLineCount(4500).doesNotContain("text");
+    }
+
+    /** The conversion takes several transactions, and the longest id sorts after its converted form. */
+    @ParameterizedTest
+    @ValueSource(strings = {"17", "000017"})
+    void idConversionKeepsEveryReviewAndEveryTakedown(String removedId) throws Exception {
+        String dump = formatReviews(20, 5020)
+                + formatRecord(COMPANY, "review/99999999999", "text")
+                + formatRecord(COMPANY, "review/" + removedId, "defamatory");
+        origin.startNetwork(dump, "--allow-unordered-ids");
+        origin.runSuccessfully("review", "takedown", COMPANY, removedId);
+
+        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+        assertFails(difference, "left out 1 records");
+        origin.runSuccessfully("write", origin.writeFile(difference.output()));
+
+        assertFails(
+                origin.runCommand(
+                        "write",
+                        "--ascending-ids",
+                        origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/17", "defamatory")))),
+                "since a takedown");
+        assertThat(origin.runSuccessfully("export").lines())
+                .hasSize(5001)
+                .allMatch(line -> line.matches(".*review/9[0-9]{19}\".*text.*"));
+    }
+
+    @Test
+    void recordingTakedownsMarksNoReviewThatIsStoredUnconverted() throws Exception {
+        String stored = formatReviews(1, 20) + formatRecord(COMPANY, "review/99999999999", "text");
+        origin.startNetwork(stored, "--allow-unordered-ids");
+
+        assertThat(origin.runSuccessfully(
+                        "diff",
+                        "--record-takedowns",
+                        "--ascending-ids",
+                        origin.writeFile(stored + formatReviews(20, 21))))
+                .containsOnlyOnce("delete")
+                .contains("review/99999999999999999979");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writeAcceptsTheDifferenceAfterDatesChange(boolean ascendingIds) throws Exception {
+        String flag = "--ascending-ids=" + ascendingIds;
+        String dump = IntStream.rangeClosed(1, 9)
+                .mapToObj(month -> formatRecord(
+                        COMPANY,
+                        "review/" + (ascendingIds ? month : 10 - month),
+                        "{\"date\": \"2026-0" + month + "-01\"}"))
+                .collect(Collectors.joining());
+        origin.startNetwork(dump, flag);
+
+        writeDifference(dump.replace("03-01", "11-01").replace("07-01", "07-02"), flag);
+
+        assertThat(origin.runSuccessfully("export")).contains("11-01", "07-02");
+    }
+
+    /** The journal lists the keys of the first company, and has one wildcard for those of the second. */
+    @ParameterizedTest
+    @CsvSource({"1000000, 0", "2000001, 1"})
+    void largeCompanyIsTakenDownInASmallHeap(int reviewCount, int newIdExitCode) throws Exception {
+        Path records = directory.resolve("records.jsonl");
+        Files.write(
+                records,
+                Iterables.transform(
+                        ContiguousSet.closedOpen(0, reviewCount),
+                        id -> formatRecord(COMPANY, "review/r" + id, "a").strip()));
+        assertThat(origin.createNetwork(records).exitCode()).isZero();
+        ProcessBuilder builder =
+                OriginFixture.createProcess("origin", "run", "--config", directory.resolve("network/a/origin.json"));
+        builder.environment().put("JAVA_TOOL_OPTIONS", "-Xmx192m -XX:+ExitOnOutOfMemoryError");
+        Process node = builder.redirectErrorStream(true)
+                .redirectOutput(directory.resolve("origin.log").toFile())
+                .start();
+        try {
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> origin.runCommand("origin", "status").exitCode() == 0);
+
+            origin.runSuccessfully(
+                    "write",
+                    "--yes",
+                    "--retry-seconds=90",
+                    origin.writeFile(formatEdit(Operation.ofDeleteCompany(COMPANY))));
+
+            assertThat(origin.runSuccessfully("export")).isEmpty();
+            origin.runSuccessfully("review", "add", COMPANY, "--value=Fine.", "--allow-reused-id");
+            assertFails(origin.runCommand("review", "add", COMPANY, "--id=r654321", "--value=Fine."), "was taken down");
+            assertThat(origin.runCommand("review", "add", COMPANY, "--id=new", "--value=Fine.")
+                            .exitCode())
+                    .isEqualTo(newIdExitCode);
+        } finally {
+            node.destroyForcibly().waitFor();
+        }
+    }
+
+    private void writeDifference(String dump, Object... flags) throws IOException {
+        String edits = origin.runSuccessfully(
+                ObjectArrays.concat(new Object[] {"diff", origin.writeFile(dump)}, flags, Object.class));
+        origin.runSuccessfully("write", origin.writeFile(edits));
+    }
+
+    /** Starts a command on a pseudo-terminal, which the returned process's streams write and read. */
+    private Process startOnTerminal(String redirections, Object... arguments) throws IOException {
+        String commandLine =
+                OriginFixture.createProcess(ObjectArrays.concat(arguments, origin.getConfigOption())).command().stream()
+                        .collect(Collectors.joining("' '", "'", "' " + redirections));
+        return new ProcessBuilder("script", "--quiet", "--return", "--command", commandLine, "/dev/null").start();
+    }
+
+    private static String readPrompt(Process process) throws IOException {
+        StringBuilder output = new StringBuilder();
+        for (int character;
+                output.indexOf("[y/N]") < 0
+                        && (character = process.inputReader().read()) >= 0; ) {
+            output.append((char) character);
+        }
+        return output.toString();
+    }
+
+    /** Returns the remaining output of a command that must fail. */
+    private static String answerPrompt(Process process, String answer) throws IOException, InterruptedException {
+        process.outputWriter().append(answer).append('\n').flush();
+        String output = process.inputReader().readAllAsString();
+        assertThat(process.waitFor()).as(output).isOne();
+        return output;
+    }
+
+    private static String formatReviews(int startId, int endId) {
+        return IntStream.range(startId, endId)
+                .mapToObj(id -> formatRecord(COMPANY, "review/" + id, "text"))
+                .collect(Collectors.joining());
+    }
+
+    private static String formatDeletes(int startId, int endId) {
+        return formatEdit(IntStream.range(startId, endId)
+                .mapToObj(id -> Operation.ofDelete(COMPANY, "review/" + id))
+                .toArray(Operation[]::new));
+    }
+}
