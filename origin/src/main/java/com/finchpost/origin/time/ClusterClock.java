@@ -2,10 +2,14 @@ package com.finchpost.origin.time;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +29,11 @@ public final class ClusterClock {
     /** Twice the lifetime of a root, so that clients also learn reliably that the last one has expired. */
     private static final long MAX_HOLDOVER_MILLIS = 600_000;
 
-    /** 500 ppm, the most that the kernel lets NTP slew a clock. */
+    /** 500 ppm, the largest frequency error that NTP corrects. */
     private static final long ELAPSED_MILLIS_PER_DRIFT_MILLI = 2_000;
+
+    /** To correct an offset, the kernel changes the rate of the wall and the monotonic clock by up to 10%. */
+    private static final long ELAPSED_MILLIS_PER_SLEW_MILLI = 9;
 
     private final InstantSource wallClock;
     private final LongSupplier monotonicMillis;
@@ -34,9 +41,24 @@ public final class ClusterClock {
     @GuardedBy("this")
     private final Map<String, Sample> samples = new HashMap<>();
 
-    /** The latest median. */
+    @GuardedBy("this")
+    private @Nullable Reading lastMedian;
+
+    /** The latest median, unless the clocks have since disagreed in a way that it cannot resolve. */
     @GuardedBy("this")
     private @Nullable Reading holdover;
+
+    /** The members whose latest compared sample disagreed with the median. */
+    @GuardedBy("this")
+    private final Set<String> outlierIds = new HashSet<>();
+
+    /** How far cluster time is ahead of the median, after that has stepped back. */
+    @GuardedBy("this")
+    private double excessMillis;
+
+    /** The highest time that was read or sealed. */
+    @GuardedBy("this")
+    private long floorMillis;
 
     /** The last cluster time, while this node may hold over from it. */
     @GuardedBy("this")
@@ -45,10 +67,14 @@ public final class ClusterClock {
     /** Written under the lock. */
     private volatile Reading lowerBound;
 
-    /** A member's wall clock and, if it ever had one, its extrapolated latest median. */
+    /** A member's wall clock and, if it has a recent one, its extrapolated median. */
     public record Report(long wallMillis, @Nullable Long holdoverMillis) {}
 
-    private record Sample(Report report, long monotonicMillis, long localWallMillis) {}
+    private record Sample(String memberId, Report report, long monotonicMillis, long localWallMillis) {
+        long extrapolateTo(long nowMonotonicMillis) {
+            return report.wallMillis() + nowMonotonicMillis - monotonicMillis;
+        }
+    }
 
     private record LastTime(long timeMillis, long monotonicMillis, long wallMillis) {}
 
@@ -65,20 +91,26 @@ public final class ClusterClock {
     }
 
     public synchronized Report createReport() {
+        long now = monotonicMillis.getAsLong();
         return new Report(
-                wallClock.millis(), holdover == null ? null : holdover.extrapolateTo(monotonicMillis.getAsLong(), 1));
+                wallClock.millis(),
+                holdover == null || now - holdover.monotonicMillis() > MAX_SAMPLE_AGE_MILLIS
+                        ? null
+                        : holdover.extrapolateTo(now, 1));
     }
 
     /** Records a member's report, dated at the middle of the round trip that has just ended. */
     synchronized void recordReport(String memberId, Report report, long roundTripMillis) {
         long ageMillis = roundTripMillis / 2;
         samples.put(
-                memberId, new Sample(report, monotonicMillis.getAsLong() - ageMillis, wallClock.millis() - ageMillis));
+                memberId,
+                new Sample(memberId, report, monotonicMillis.getAsLong() - ageMillis, wallClock.millis() - ageMillis));
     }
 
     /** Ensures that later readings are at least {@code timeMillis}, such as a timestamp that another node sealed. */
     public synchronized void raiseLowerBound(long timeMillis) {
         long now = monotonicMillis.getAsLong();
+        floorMillis = Math.max(floorMillis, timeMillis);
         if (timeMillis > lowerBound.extrapolateTo(now, MIN_RATE)) {
             lowerBound = new Reading(timeMillis, now);
         }
@@ -103,12 +135,40 @@ public final class ClusterClock {
         }
         OptionalLong median = computeMedian(recent, now);
         if (median.isEmpty()) {
+            // Extrapolated on one of the disagreeing clocks, it would come to favour that one.
+            holdover = null;
             return median;
         }
+        for (Sample sample : recent) {
+            if (Math.abs(sample.extrapolateTo(now) - median.getAsLong()) > TOLERANCE_MILLIS) {
+                outlierIds.add(sample.memberId());
+            } else {
+                outlierIds.remove(sample.memberId());
+            }
+        }
         holdover = new Reading(median.getAsLong(), now);
-        raiseLowerBound(median.getAsLong());
-        lastTime = new LastTime(lowerBound.extrapolateTo(now, MIN_RATE), now, wallClock.millis());
-        return OptionalLong.of(estimateMillis());
+        advanceFloor(holdover);
+        lowerBound = new Reading(floorMillis, now);
+        lastTime = new LastTime(floorMillis, now, wallClock.millis());
+        return OptionalLong.of(floorMillis);
+    }
+
+    /** The median measures the elapsed time, because the local rate may be wrong. The local clock only bridges a step. */
+    @GuardedBy("this")
+    private void advanceFloor(Reading median) {
+        if (lastMedian != null) {
+            long progressMillis = median.timeMillis() - lastMedian.timeMillis();
+            long localMillis = median.monotonicMillis() - lastMedian.monotonicMillis();
+            boolean isStep = progressMillis < -TOLERANCE_MILLIS || progressMillis > localMillis + TOLERANCE_MILLIS;
+            long elapsedMillis = isStep ? localMillis : progressMillis;
+            excessMillis = Math.max(0, excessMillis + elapsedMillis * MIN_RATE - progressMillis);
+        }
+        lastMedian = median;
+        // Time stands still for a smaller difference, so that the jitter of samples does not accumulate.
+        if (floorMillis - median.timeMillis() - excessMillis > TOLERANCE_MILLIS) {
+            excessMillis = (double) (floorMillis - median.timeMillis());
+        }
+        floorMillis = Math.max(floorMillis, median.timeMillis() + (long) excessMillis);
     }
 
     /**
@@ -128,7 +188,11 @@ public final class ClusterClock {
             lastTime = null;
             return OptionalLong.empty();
         }
-        return OptionalLong.of(lastTime.timeMillis() + elapsedMillis + elapsedMillis / ELAPSED_MILLIS_PER_DRIFT_MILLI);
+        // A clock that was ahead may be running slow until it is correct.
+        long slewMillis = Math.clamp(
+                lastTime.wallMillis() - lastTime.timeMillis(), 0, elapsedMillis / ELAPSED_MILLIS_PER_SLEW_MILLI);
+        return OptionalLong.of(
+                lastTime.timeMillis() + elapsedMillis + elapsedMillis / ELAPSED_MILLIS_PER_DRIFT_MILLI + slewMillis);
     }
 
     /** The monotonic clock stops while a machine is suspended, so the wall clock must confirm a sample's age. */
@@ -140,32 +204,42 @@ public final class ClusterClock {
 
     @GuardedBy("this")
     private OptionalLong computeMedian(List<Sample> recent, long now) {
-        long[] times = recent.stream()
-                .mapToLong(sample -> sample.report().wallMillis() + now - sample.monotonicMillis())
-                .sorted()
-                .toArray();
-        long lower = times[(times.length - 1) / 2];
-        long upper = times[times.length / 2];
-        long middle = lower + (upper - lower) / 2;
-        if (times.length != 2 || upper - lower <= TOLERANCE_MILLIS) {
-            return OptionalLong.of(middle);
+        List<Sample> sorted = recent.stream()
+                .sorted(Comparator.comparingLong(sample -> sample.extrapolateTo(now)))
+                .toList();
+        List<Sample> middle = sorted.subList((sorted.size() - 1) / 2, sorted.size() / 2 + 1);
+        long lower = middle.getFirst().extrapolateTo(now);
+        long upper = middle.getLast().extrapolateTo(now);
+        if (upper - lower <= TOLERANCE_MILLIS) {
+            return OptionalLong.of(lower + (upper - lower) / 2);
         }
-        // Two of three clocks disagree and the third is absent. An earlier median identifies the correct one.
-        OptionalLong reference = findHoldover(recent, now);
-        return reference.isEmpty() ? reference : OptionalLong.of(reference.getAsLong() < middle ? lower : upper);
+        // The clock that would break the tie is absent. An earlier median reveals a step, but not a drift.
+        Reading reference = findHoldover(recent);
+        if (reference == null) {
+            return OptionalLong.empty();
+        }
+        long maxErrorMillis = TOLERANCE_MILLIS + (now - reference.monotonicMillis()) / ELAPSED_MILLIS_PER_SLEW_MILLI;
+        List<Sample> plausible = new ArrayList<>(middle);
+        plausible.removeIf(
+                sample -> Math.abs(sample.extrapolateTo(now) - reference.extrapolateTo(now, 1)) > maxErrorMillis);
+        if (plausible.size() > 1) {
+            Set<String> excludedIds = Set.copyOf(outlierIds);
+            plausible.removeIf(sample -> excludedIds.contains(sample.memberId()));
+        }
+        return plausible.size() == 1 ? OptionalLong.of(plausible.getFirst().extrapolateTo(now)) : OptionalLong.empty();
     }
 
     @GuardedBy("this")
-    private OptionalLong findHoldover(List<Sample> recent, long now) {
+    private @Nullable Reading findHoldover(List<Sample> recent) {
         if (holdover != null) {
-            return OptionalLong.of(holdover.extrapolateTo(now, 1));
+            return holdover;
         }
         for (Sample sample : recent) {
             Long reported = sample.report().holdoverMillis();
             if (reported != null) {
-                return OptionalLong.of(reported + now - sample.monotonicMillis());
+                return new Reading(reported, sample.monotonicMillis());
             }
         }
-        return OptionalLong.empty();
+        return null;
     }
 }

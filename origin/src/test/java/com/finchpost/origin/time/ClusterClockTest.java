@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
     private static final long START_MILLIS = 1_800_000_000_000L;
@@ -14,8 +16,12 @@ class ClusterClockTest {
 
     private long elapsedMillis;
     private long localSkewMillis;
-    private final ClusterClock clock =
-            new ClusterClock(() -> Instant.ofEpochMilli(getTrueMillis() + localSkewMillis), () -> elapsedMillis);
+    /** The error that a wrong rate has added to both local clocks. */
+    private long driftMillis;
+
+    private final ClusterClock clock = new ClusterClock(
+            () -> Instant.ofEpochMilli(getTrueMillis() + localSkewMillis + driftMillis),
+            () -> elapsedMillis + driftMillis);
 
     @Test
     void wrongLocalClockDoesNotMoveClusterTime() {
@@ -97,6 +103,54 @@ class ClusterClockTest {
             localSkewMillis = 0;
             assertThat(clock.readUpperBoundMillis(THREE)).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {41, -41, 500})
+    void wrongLocalRateDoesNotMoveClusterTime(long driftPerSampleMillis) {
+        for (int sample = 0; sample < 2_000; sample++) {
+            advanceWithDrift(driftPerSampleMillis);
+            reportSkews(driftMillis, 0, 0);
+            assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 41, -41, 500})
+    void twoClocksThatDriftApartGiveNoTimeUntilTheThirdReturns(long driftPerSampleMillis) {
+        for (int sample = 0; sample < 5_000; sample++) {
+            advanceWithDrift(driftPerSampleMillis);
+            reportSkews(driftMillis, 0);
+            assertThat(clock.readMillis(THREE).isPresent()).isEqualTo(Math.abs(driftMillis) <= 2_000);
+        }
+        reportSkews(driftMillis, 0, 0);
+        assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+    }
+
+    @Test
+    void clockThatWasTheOutlierOfThreeLosesAgainstTheRemainingOne() {
+        reportSkews(5_000, 0, 0);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        elapsedMillis += TEN_MINUTES;
+        driftMillis += 30_000;
+        reportSkews(5_000 + driftMillis, 0);
+        assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
+    }
+
+    @Test
+    void holdoverBoundsThePresentWhileAClockThatWasAheadIsSlewed() {
+        localSkewMillis = TEN_MINUTES;
+        reportSkews(localSkewMillis, 0, 0);
+        assertThat(clock.readUpperBoundMillis(THREE)).isPresent();
+        elapsedMillis += 300_000;
+        driftMillis -= 25_000;
+        assertThat(clock.readUpperBoundMillis(THREE).orElseThrow())
+                .isBetween(getTrueMillis(), getTrueMillis() + 10_000);
+    }
+
+    private void advanceWithDrift(long addedDriftMillis) {
+        elapsedMillis += 500;
+        driftMillis += addedDriftMillis;
     }
 
     private long getTrueMillis() {
