@@ -6,12 +6,17 @@ public final class ShutdownHooks {
 
     /** Closes {@code resource} when the JVM exits, and returns the registered hook. */
     public static Thread closeOnExit(AutoCloseable resource) {
+        return closeOnExit(resource, () -> {});
+    }
+
+    static Thread closeOnExit(AutoCloseable resource, Runnable afterClose) {
         Thread hook = new Thread(() -> {
             try {
                 resource.close();
             } catch (Exception e) {
                 System.err.println("finchpost: shutdown failed: " + e);
             }
+            afterClose.run();
         });
         Runtime.getRuntime().addShutdownHook(hook);
         return hook;

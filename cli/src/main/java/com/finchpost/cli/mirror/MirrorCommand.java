@@ -26,6 +26,6 @@ public final class MirrorCommand extends PrintingCommand {
                             description = "The mirror's configuration.")
                     Path configFile)
             throws IOException, InterruptedException {
-        MirrorRunner.runUntilTerminated(MirrorConfig.readFile(configFile), getOutput());
+        MirrorRunner.runUntilTerminated(MirrorConfig.readFile(configFile));
     }
 }

@@ -113,7 +113,7 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
         warnOfNewRegion(invitation.network(), output);
         output.println("To start it later: finchpost mirror run --config " + configFile);
         if (!enrolOnly) {
-            MirrorRunner.runUntilTerminated(config, output);
+            MirrorRunner.runUntilTerminated(config);
         }
         return 0;
     }

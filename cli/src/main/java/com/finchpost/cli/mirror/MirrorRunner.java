@@ -1,6 +1,6 @@
 package com.finchpost.cli.mirror;
 
-import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.NodeProcessGuards;
 import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
@@ -41,10 +41,12 @@ final class MirrorRunner implements AutoCloseable {
         this.output = output;
     }
 
-    static void runUntilTerminated(MirrorConfig config, PrintWriter output) throws IOException, InterruptedException {
+    static void runUntilTerminated(MirrorConfig config) throws IOException, InterruptedException {
+        NodeProcessGuards guards = NodeProcessGuards.installGuards();
+        PrintWriter output = guards.createOutputWriter();
         MirrorNode node = MirrorNode.start(config, NodeRuntime.create());
         MirrorRunner runner = new MirrorRunner(node, config.resolvePath(STATUS_FILE_NAME), output);
-        ShutdownHooks.closeOnExit(runner);
+        guards.closeOnExit(runner);
         output.println("Mirror " + config.id() + " listens on " + node.getUrl());
         while (true) {
             runner.reportStatus();

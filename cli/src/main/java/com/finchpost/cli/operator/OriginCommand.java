@@ -3,7 +3,7 @@ package com.finchpost.cli.operator;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.NodeProcessGuards;
 import com.finchpost.cli.terminal.InputOptions;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TextTable;
@@ -22,6 +22,8 @@ import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.server.NodeRuntime;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,13 +32,18 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 @Command(name = "origin", description = "Run and manage origin nodes.")
 public final class OriginCommand extends PrintingCommand {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(30);
+
+    @Spec
+    private CommandSpec runSpec;
 
     @Command(name = "run", description = "Run an origin node until it is terminated.")
     void runNode(
@@ -44,14 +51,17 @@ public final class OriginCommand extends PrintingCommand {
                     Path configFile)
             throws Exception {
         OriginConfig config = OriginConfig.readFile(configFile);
+        NodeProcessGuards guards = NodeProcessGuards.installGuards();
         OriginNode node = OriginNode.start(config, NodeRuntime.create());
-        Thread shutdownHook = ShutdownHooks.closeOnExit(node);
-        getOutput().println("Origin node " + config.id() + " listens on " + node.getUrl());
+        Thread shutdownHook = guards.closeOnExit(node);
+        guards.createOutputWriter().println("Origin node " + config.id() + " listens on " + node.getUrl());
         try {
             node.getTermination().get();
         } catch (ExecutionException e) {
             // An orderly shutdown could hang on the failed disk.
             Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            // The command's own writer would block if the log's reader has stalled.
+            runSpec.commandLine().setErr(new PrintWriter(System.err, true, StandardCharsets.UTF_8));
             throw e;
         }
     }
