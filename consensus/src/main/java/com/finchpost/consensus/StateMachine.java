@@ -64,6 +64,6 @@ public interface StateMachine {
     /** Answers {@link ReplicatedLog#sendRequest}, also while the node is gated or has no state. May block. */
     byte[] handlePeerRequest(byte[] request);
 
-    /** Reports, once, that the log has stopped for good, for example on a full disk. The process should exit. */
+    /** Reports, once, that the log has stopped for good, for example on a full disk. The process should exit. Must not block. */
     void handleFatalError(Throwable cause);
 }

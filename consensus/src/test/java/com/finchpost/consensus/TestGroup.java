@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Nodes n0, n1, ... in one JVM, with a proxy on each directed link. n0 is formatted. */
 public final class TestGroup implements AutoCloseable {
@@ -135,6 +136,16 @@ public final class TestGroup implements AutoCloseable {
                 .pollDelay(Duration.ZERO)
                 .pollInterval(Duration.ofMillis(20))
                 .atMost(Duration.ofMinutes(1));
+    }
+
+    /** Follows a path of private fields. */
+    public static Object readField(Object owner, String... names) throws Exception {
+        Object value = owner;
+        for (String name : names) {
+            value = ReflectionSupport.tryToReadFieldValue(value.getClass().getDeclaredField(name), value)
+                    .get();
+        }
+        return value;
     }
 
     public static void copyTree(Path source, Path target) throws IOException {

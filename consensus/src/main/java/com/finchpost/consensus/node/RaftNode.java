@@ -13,6 +13,7 @@ import com.finchpost.consensus.StateMachine;
 import com.finchpost.consensus.checkpoint.CheckpointExports;
 import com.finchpost.consensus.checkpoint.CheckpointExports.ChunkRequest;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
+import com.finchpost.consensus.gate.LogReport;
 import com.finchpost.consensus.gate.Watermark;
 import com.finchpost.consensus.peer.Futures;
 import com.finchpost.consensus.peer.PeerClient;
@@ -24,6 +25,7 @@ import com.finchpost.consensus.ratis.RatisServer;
 import com.finchpost.consensus.ratis.StateMachineAdapter;
 import com.finchpost.consensus.storage.LogDirectory;
 import com.finchpost.protocol.codec.Json;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -35,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -57,7 +60,12 @@ public final class RaftNode implements ReplicatedLog {
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
-    private static final int POLLS_PER_PING = 10;
+    private static final Duration REPORT_FLUSH_TIMEOUT = Duration.ofSeconds(1);
+    /** Each call occupies a thread, for as long as the disk stalls. A leader has at most 33 in flight. */
+    private static final int MAX_LOG_CALL_COUNT = 256;
+
+    private static final ImmutableSet<PeerMethod> LOG_METHODS =
+            ImmutableSet.of(PeerMethod.REQUEST_VOTE, PeerMethod.APPEND_ENTRIES, PeerMethod.REPORT_LOG);
     private static final byte[] NO_CONTENT = {};
 
     private interface Task {
@@ -80,7 +88,9 @@ public final class RaftNode implements ReplicatedLog {
     private final Thread lifecycleThread;
     private final Thread monitorThread;
     private final AtomicBoolean stopped = new AtomicBoolean();
-    private long pollCount;
+    private final PeerMonitor peerMonitor;
+    private final Thread peerMonitorThread;
+    private final Semaphore logCallPermits = new Semaphore(MAX_LOG_CALL_COUNT);
 
     private RaftNode(LogConfig config, StateMachine stateMachine, LogDirectory directory) throws IOException {
         this.config = config;
@@ -91,9 +101,11 @@ public final class RaftNode implements ReplicatedLog {
         exports = new CheckpointExports(directory, state);
         lifecycle = new NodeLifecycle(config, directory, state, peers, this::handleFatalError);
         proposer = new Proposer(config.nodeId(), peers, executor, this::getServer);
+        peerMonitor = new PeerMonitor(config, peers, this::getServer);
         peerServer = new PeerServer(config, executor, this::handleCall);
         lifecycleThread = createPollingThread("lifecycle", () -> lifecycle.advanceState(proposer));
         monitorThread = createPollingThread("monitor", this::monitorServer);
+        peerMonitorThread = createPollingThread("peer-monitor", peerMonitor::pollPeers);
     }
 
     public static RaftNode open(LogConfig config, StateMachine stateMachine) throws IOException {
@@ -104,6 +116,7 @@ public final class RaftNode implements ReplicatedLog {
             node.peerServer.start();
             node.lifecycleThread.start();
             node.monitorThread.start();
+            node.peerMonitorThread.start();
             return node;
         } catch (IOException | RuntimeException e) {
             directory.close();
@@ -127,12 +140,6 @@ public final class RaftNode implements ReplicatedLog {
     private void monitorServer() throws IOException {
         proposer.abandonCallsToFormerLeaders();
         exports.releaseIdleExports();
-        if (++pollCount % POLLS_PER_PING == 0) {
-            getStatus().members().stream()
-                    .map(Member::id)
-                    .filter(id -> !id.equals(config.nodeId()))
-                    .forEach(peers::sendPing);
-        }
         Optional<RatisServer> server = getServer();
         try {
             if (server.isPresent()) {
@@ -148,15 +155,24 @@ public final class RaftNode implements ReplicatedLog {
 
     private byte[] handleCall(PeerMethod method, byte[] request) throws IOException, AppendException {
         checkState(!stopped.get(), "node %s has stopped", config.nodeId());
-        byte[] reply = dispatchCall(method, request);
+        byte[] reply = LOG_METHODS.contains(method) ? dispatchLogCall(method, request) : dispatchCall(method, request);
         // A concurrent call may have failed to store a term on which this reply depends.
         checkState(!stopped.get(), "node %s has stopped", config.nodeId());
         return reply;
     }
 
+    private byte[] dispatchLogCall(PeerMethod method, byte[] request) throws IOException, AppendException {
+        checkState(logCallPermits.tryAcquire(), "%s calls already wait for the log", MAX_LOG_CALL_COUNT);
+        try {
+            return dispatchCall(method, request);
+        } finally {
+            logCallPermits.release();
+        }
+    }
+
     private byte[] dispatchCall(PeerMethod method, byte[] request) throws IOException, AppendException {
         return switch (method) {
-            case PING -> NO_CONTENT;
+            case PING -> peerMonitor.handlePing(request);
             case REQUEST_VOTE ->
                 lifecycle
                         .requireRunning()
@@ -175,7 +191,7 @@ public final class RaftNode implements ReplicatedLog {
                         .server()
                         .startElection(StartLeaderElectionRequestProto.parseFrom(request))
                         .toByteArray();
-            case REPORT_LOG -> Json.encode(lifecycle.createReport());
+            case REPORT_LOG -> Json.encode(createDurableReport());
             case PROPOSE_ENTRY, PROPOSE_MEMBERS -> Futures.awaitResult(proposer.submitAsLeader(method, request));
             case OFFER_CHECKPOINT -> {
                 lifecycle.acceptOffer(Json.decode(request, CheckpointOffer.class));
@@ -198,18 +214,30 @@ public final class RaftNode implements ReplicatedLog {
         };
     }
 
-    /** Can be called on any Ratis thread, under its locks, so the node is closed on another thread. */
+    /** A peer's watermark could otherwise name an entry that a power loss removes from every log. */
+    private LogReport createDurableReport() throws IOException {
+        LogReport report = lifecycle.createReport();
+        if (report.historyId() != null) {
+            lifecycle
+                    .requireRunning()
+                    .server()
+                    .awaitFlush(report.log().position().index(), REPORT_FLUSH_TIMEOUT);
+        }
+        return report;
+    }
+
+    /**
+     * Can be called on any Ratis thread, under its locks, so the node is closed on another thread. The state machine
+     * learns of the error first, because that thread may fail to start.
+     */
     private void handleFatalError(Throwable cause) {
         if (!stopped.getAndSet(true)) {
-            LOG.error("Node {} stops after a fatal error", config.nodeId(), cause);
-            Thread.ofPlatform().name(config.nodeId() + "-shutdown").start(() -> {
-                peers.close();
-                try {
-                    stateMachine.handleFatalError(cause);
-                } finally {
-                    close();
-                }
-            });
+            try {
+                LOG.error("Node {} stops after a fatal error", config.nodeId(), cause);
+                stateMachine.handleFatalError(cause);
+            } finally {
+                Thread.ofPlatform().name(config.nodeId() + "-shutdown").start(this::close);
+            }
         }
     }
 
@@ -360,6 +388,7 @@ public final class RaftNode implements ReplicatedLog {
         lifecycle.interruptThread(lifecycleThread);
         Uninterruptibles.joinUninterruptibly(lifecycleThread);
         Uninterruptibles.joinUninterruptibly(monitorThread);
+        Uninterruptibles.joinUninterruptibly(peerMonitorThread);
         try (directory) {
             lifecycle.close();
             exports.close();

@@ -81,6 +81,7 @@ public final class PeerClient implements AutoCloseable {
     private final Map<String, String> advertisedAddresses = new HashMap<>();
     private final Map<Route, Connection> connections = new HashMap<>();
     private boolean closed;
+    private volatile boolean appendsSuspended;
 
     public PeerClient(LogConfig config, Executor executor) throws IOException {
         this.config = config;
@@ -95,9 +96,15 @@ public final class PeerClient implements AutoCloseable {
                 .forEach(member -> advertisedAddresses.put(member.id(), member.address()));
     }
 
+    /** Learns the address of {@code member}, unless it has one already. */
+    public synchronized void addUnknownMember(Member member) {
+        advertisedAddresses.putIfAbsent(member.id(), member.address());
+    }
+
     public CompletableFuture<byte[]> call(String memberId, PeerMethod method, byte[] request, Duration timeout) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         try {
+            checkState(!appendsSuspended || method != PeerMethod.APPEND_ENTRIES, "appends are suspended");
             Connection connection = getConnection(
                     new Route(memberId, method == PeerMethod.READ_CHECKPOINT || request.length > BULK_REQUEST_BYTES));
             CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
@@ -112,9 +119,9 @@ public final class PeerClient implements AutoCloseable {
         return reply;
     }
 
-    /** Keeps a connection open and detects a dead one early, so that an election does not have to. */
-    public void sendPing(String memberId) {
-        var _ = call(memberId, PeerMethod.PING, new byte[0], Duration.ofSeconds(1));
+    /** While {@code suspended}, every append and heartbeat fails without being sent. */
+    public void setAppendsSuspended(boolean suspended) {
+        appendsSuspended = suspended;
     }
 
     /** Starts connecting if the answer is false. */

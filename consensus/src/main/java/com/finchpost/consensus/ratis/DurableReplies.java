@@ -5,6 +5,7 @@ import com.finchpost.consensus.peer.RaftHandler;
 import com.finchpost.consensus.peer.RatisTypes;
 import com.finchpost.consensus.storage.DirectorySync;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -72,8 +73,11 @@ final class DurableReplies implements RaftHandler {
 
     /** Ratis replies before the flush for a resent entry, and for the first entries after a truncation. */
     private void awaitFlush(long index) throws IOException {
-        RaftLog log = division.getRaftLog();
-        long deadline = System.nanoTime() + PeerRaftSender.BATCH_TIMEOUT.toNanos();
+        awaitFlush(division.getRaftLog(), index, PeerRaftSender.BATCH_TIMEOUT);
+    }
+
+    static void awaitFlush(RaftLog log, long index, Duration timeout) throws IOException {
+        long deadline = System.nanoTime() + timeout.toNanos();
         while (log.getFlushIndex() < index) {
             if (!log.isOpened() || System.nanoTime() - deadline > 0) {
                 throw new IOException("log index " + index + " was not flushed");

@@ -88,7 +88,7 @@ final class FollowerReplicator extends LogAppenderBase {
                     wakeups.drainPermits();
                 }
             }
-        } catch (IOException | RuntimeException e) {
+        } catch (IOException | RuntimeException | Error e) {
             if (isRunning()) {
                 fatalErrorHandler.accept(e);
             }
@@ -141,12 +141,24 @@ final class FollowerReplicator extends LogAppenderBase {
         List<LogEntryProto> entries = new ArrayList<>();
         long byteCount = 0;
         while (true) {
-            LogEntryProto entry = getRaftLog().get(nextIndex + entries.size());
+            LogEntryProto entry = findEntry(nextIndex + entries.size());
             if (entry == null || (!entries.isEmpty() && byteCount + entry.getSerializedSize() > MAX_BATCH_BYTES)) {
                 return entries;
             }
             byteCount += entry.getSerializedSize();
             entries.add(entry);
+        }
+    }
+
+    private @Nullable LogEntryProto findEntry(long index) throws IOException {
+        try {
+            return getRaftLog().get(index);
+        } catch (IOException e) {
+            // Ratis opens a segment outside the log's lock, so a compaction can delete it first.
+            if (index < getRaftLog().getStartIndex()) {
+                return null;
+            }
+            throw e;
         }
     }
 

@@ -123,7 +123,8 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
     /** Returns the handler to expose to peers. The term is rechecked after the wait for the disk. */
     public RaftHandler createGuardedHandler(VoteGate gate) {
         RaftHandler durable = new DurableReplies(new AtomicAppends(this), division, directorySync, fatalErrorHandler);
-        return new GatedHandler(new TermRecheck(durable, division), gate);
+        RaftHandler checked = new VotesAcrossMemberships(new TermRecheck(durable, division), division);
+        return new ApplyBackpressure(new GatedHandler(checked, gate), this);
     }
 
     @Override
@@ -278,6 +279,11 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                     getMembers(),
                     RatisTypes.toMembers(division.getRaftConf().getPreviousPeers()));
         }
+    }
+
+    /** Returns once the log is on disk up to {@code index}. */
+    public void awaitFlush(long index, Duration timeout) throws IOException {
+        DurableReplies.awaitFlush(division.getRaftLog(), index, timeout);
     }
 
     /** Detects the failures after which Ratis only logs a message. Call periodically, from one thread. */

@@ -1,6 +1,7 @@
 package com.finchpost.consensus.ratis;
 
 import static com.finchpost.consensus.TestGroup.awaitCondition;
+import static com.finchpost.consensus.TestGroup.readField;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.platform.commons.support.ReflectionSupport;
 
 class AtomicAppendsTest {
     private static final LogPosition FIRST = new LogPosition(1, 1);
@@ -131,11 +131,6 @@ class AtomicAppendsTest {
             assertThat(follower.getCommitIndex()).isEqualTo(2);
         }
         return lateAppend;
-    }
-
-    private static Object readField(Object owner, String name) throws Exception {
-        return ReflectionSupport.tryToReadFieldValue(owner.getClass().getDeclaredField(name), owner)
-                .get();
     }
 
     private static void awaitMethod(Thread thread, String methodName) {

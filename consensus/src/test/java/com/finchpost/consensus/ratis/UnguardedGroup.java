@@ -50,7 +50,7 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     private final Path root;
     private final List<Member> members;
     private final Map<String, RatisServer> servers = new ConcurrentHashMap<>();
-    private final Map<String, ListStateMachine> states = new HashMap<>();
+    final Map<String, ListStateMachine> states = new HashMap<>();
 
     public UnguardedGroup(Path root, String... ids) {
         this.root = root;

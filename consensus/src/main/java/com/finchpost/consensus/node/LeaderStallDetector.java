@@ -1,0 +1,70 @@
+package com.finchpost.consensus.node;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * Recognises a leader whose log or store has stopped while a majority without it is further ahead. Work that delays
+ * every node is no stall. No I/O. Call {@link #checkProgress} and {@link #reset} from one thread.
+ */
+final class LeaderStallDetector {
+    /** About 10 s. Counted in checks, because a pause of the process is no stall. */
+    static final int MAX_LAGGING_CHECK_COUNT = 200;
+
+    record Indexes(long flushed, long applied) {}
+
+    private final Map<String, Indexes> indexesByPeerId = new ConcurrentHashMap<>();
+    private final IndexWatch flushWatch = new IndexWatch(Indexes::flushed);
+    private final IndexWatch applyWatch = new IndexWatch(Indexes::applied);
+    private volatile boolean stalled;
+
+    private final class IndexWatch {
+        private final ToLongFunction<Indexes> selector;
+        private long lastIndex = -1;
+        private long laggingCheckCount;
+
+        IndexWatch(ToLongFunction<Indexes> selector) {
+            this.selector = selector;
+        }
+
+        long countLaggingChecks(Indexes own, List<String> memberIds) {
+            long index = selector.applyAsLong(own);
+            long aheadCount = memberIds.stream()
+                    .map(indexesByPeerId::get)
+                    .filter(Objects::nonNull)
+                    .filter(peer -> selector.applyAsLong(peer) > index)
+                    .count();
+            laggingCheckCount = index == lastIndex && aheadCount > memberIds.size() / 2 ? laggingCheckCount + 1 : 0;
+            lastIndex = index;
+            return laggingCheckCount;
+        }
+    }
+
+    void recordPeer(String peerId, Indexes indexes) {
+        indexesByPeerId.put(peerId, indexes);
+    }
+
+    void removePeer(String peerId) {
+        indexesByPeerId.remove(peerId);
+    }
+
+    /** Call every 50 ms while this node leads. */
+    void checkProgress(Indexes own, List<String> memberIds) {
+        stalled = Math.max(flushWatch.countLaggingChecks(own, memberIds), applyWatch.countLaggingChecks(own, memberIds))
+                > MAX_LAGGING_CHECK_COUNT;
+    }
+
+    /** Call while this node does not lead. */
+    void reset() {
+        flushWatch.laggingCheckCount = 0;
+        applyWatch.laggingCheckCount = 0;
+        stalled = false;
+    }
+
+    boolean isStalled() {
+        return stalled;
+    }
+}

@@ -1,0 +1,100 @@
+package com.finchpost.consensus;
+
+import static com.finchpost.consensus.TestGroup.awaitCondition;
+import static com.finchpost.consensus.TestGroup.readField;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.consensus.peer.PeerClient;
+import com.finchpost.consensus.peer.PeerMethod;
+import com.finchpost.consensus.ratis.RatisServer;
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StalledDiskTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void leaderWhoseLogStallsIsReplaced() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            try (var _ = stallLog(leader)) {
+                awaitSuccessor(group, leader);
+            }
+            assertThat(group.awaitIdenticalEntries()).contains("during the stall");
+        }
+    }
+
+    @Test
+    void leaderWhoseStoreStallsIsReplaced() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            ListStateMachine state = leader.state;
+            synchronized (state) {
+                awaitSuccessor(group, leader);
+            }
+            assertThat(group.awaitIdenticalEntries()).contains("during the stall");
+        }
+    }
+
+    @Test
+    void nodeReportsNoEntryBeforeItsFlush() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.formatAndStart();
+            Node node = group.awaitLeader();
+            try (PeerClient peers = new PeerClient(node.createConfig(), Runnable::run)) {
+                try (var _ = stallLog(node)) {
+                    awaitCondition().untilAsserted(() -> {
+                        var _ = node.log.append("unflushed".getBytes(UTF_8));
+                        assertThatThrownBy(() -> requestReport(peers, node)).hasMessageContaining("was not flushed");
+                    });
+                }
+                group.append("flushed");
+                assertThat(requestReport(peers, node)).isNotEmpty();
+            }
+        }
+    }
+
+    private static byte[] requestReport(PeerClient peers, Node node) throws Exception {
+        return peers.call(node.id, PeerMethod.REPORT_LOG, new byte[0], Duration.ofSeconds(30))
+                .get();
+    }
+
+    /** Ratis's log writer calls its state machine before each flush. */
+    private static AutoCloseable stallLog(Node node) throws Exception {
+        RatisServer server = (RatisServer) readField(node.log, "lifecycle", "running", "server");
+        Object writer = readField(server.getDivision().getRaftLog(), "fileLogWorker");
+        Field field = writer.getClass().getDeclaredField("stateMachine");
+        field.setAccessible(true);
+        CompletableFuture<Void> resumed = new CompletableFuture<>();
+        field.set(writer, new BaseStateMachine() {
+            @Override
+            public CompletableFuture<Void> flush(long index) {
+                return resumed;
+            }
+        });
+        return () -> resumed.complete(null);
+    }
+
+    private static void awaitSuccessor(TestGroup group, Node leader) {
+        awaitCondition().pollInterval(Duration.ofMillis(500)).ignoreExceptions().untilAsserted(() -> {
+            var _ = leader.log.append("proposed".getBytes(UTF_8));
+            Node successor = group.getPeers(leader).stream()
+                    .filter(peer -> peer.log.isLeader())
+                    .findAny()
+                    .orElseThrow();
+            assertThat(successor.log.append("during the stall".getBytes(UTF_8)).get())
+                    .isNotEmpty();
+        });
+    }
+}
