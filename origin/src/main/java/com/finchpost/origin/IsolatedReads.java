@@ -26,7 +26,12 @@ final class IsolatedReads {
 
     /** Call frequently, on the publisher's thread. */
     void publishIfIsolated() throws IOException {
-        if (state.log().isCaughtUp() || state.log().hasQuorum() || !state.log().isDiskCurrent()) {
+        // Only versions that are sealed after the catch-up reach the replica, and none may follow.
+        boolean expectsVersion = state.log().hasQuorum()
+                && (!state.log().isCaughtUp() || publisher.getSigningAgeMillis() < ISOLATION_TIMEOUT.toMillis());
+        if (expectsVersion
+                || !state.log().isDiskCurrent()
+                || state.machine().getHistory().isDisputed()) {
             isolationTime.reset().start();
         } else if (isolationTime.elapsed().compareTo(ISOLATION_TIMEOUT) > 0) {
             isolationTime.reset().start();

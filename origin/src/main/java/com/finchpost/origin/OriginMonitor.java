@@ -184,6 +184,10 @@ final class OriginMonitor {
         if (!state.log().isCaughtUp()) {
             return "the node is replaying the log";
         }
+        if (state.machine().getHistory().isDisputed()) {
+            return "the history of another origin node differs, and no majority confirms either;"
+                    + " start the missing nodes, and delete no data";
+        }
         if (time.readMillis().isEmpty()) {
             return "no cluster time: too few clocks are reachable, or the only two disagree";
         }

@@ -175,7 +175,8 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     private void publishCommit(Commit commit, int windowSize, boolean caughtUp) throws VerificationException {
-        if (caughtUp) {
+        // publishStoredVersion can have overtaken the queue.
+        if (caughtUp && commit.root().getVersion() > replica.getLatestVersion()) {
             StoreSnapshot snapshot = commit.snapshot();
             replica.publish(commit.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain(), windowSize);
             delayedRoots.add(new DelayedRoot(commit.root(), commit.signer(), System.nanoTime()));

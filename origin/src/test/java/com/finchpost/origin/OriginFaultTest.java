@@ -132,6 +132,19 @@ class OriginFaultTest {
         }
     }
 
+    @Test
+    void nodeThatCatchesUpWhileNothingIsSealedServesItsLastVersion() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 3)) {
+            long version = cluster.writeOperation("origin-0", Operation.ofPut(COMPANY, "score", "saved"));
+            cluster.stopNodes();
+            // Two clocks that disagree give no cluster time.
+            cluster.startNode("origin-1", Duration.ofMinutes(10));
+            cluster.startNode("origin-0");
+
+            assertThat(cluster.readCompany("origin-0", version)).containsEntry("score", "saved");
+        }
+    }
+
     private static HttpResponse requestTime(OriginCluster cluster, String id, Hash nonce) {
         return cluster.sendGet(id, "/v1/time?nonce=" + BinaryParameters.encode(nonce.toByteArray()));
     }

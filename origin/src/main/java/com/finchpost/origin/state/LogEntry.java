@@ -77,12 +77,12 @@ public sealed interface LogEntry {
     /**
      * Makes a version of everything applied since the previous one.
      *
-     * @param proposerVersion the proposer's latest version; a node whose manifest for it differs stops
+     * @param proposerVersion the proposer's latest version; a node without that manifest asks the others which is right
      */
     record Seal(long timestampMillis, long proposerVersion, Hash proposerManifestHash) implements LogEntry {
         private static final int TAG = 1;
 
-        /** Returns a seal that a follower may propose. With its manifest, a diverged follower would stop all others. */
+        /** Returns a seal that a follower may propose. With its manifest, a diverged follower would delay all others. */
         public static Seal withoutManifest(long timestampMillis) {
             return new Seal(timestampMillis, -1, VersionManifest.NO_PREVIOUS);
         }

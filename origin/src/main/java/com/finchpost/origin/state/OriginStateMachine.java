@@ -1,7 +1,6 @@
 package com.finchpost.origin.state;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +14,6 @@ import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.store.StoreSnapshot;
-import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.io.IOException;
@@ -24,7 +22,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +30,6 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     /** A version is sealed early at this size, which bounds memory here and on mirrors. Part of the log format. */
     static final int MAX_VERSION_BYTES = 16 << 20;
 
-    private static final int COMPARED_VERSION_COUNT = 256;
     private static final byte[] EMPTY_REPLY = {};
 
     private final Path directory;
@@ -42,9 +38,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private final StoreReplacement replacement;
     private final StoreHealth storeHealth;
     private final EntryPrefetcher prefetcher = new EntryPrefetcher();
-
-    @GuardedBy("this")
-    private final Queue<StateHead> recentHeads = EvictingQueue.create(COMPARED_VERSION_COUNT);
+    private final ManifestHistory history = new ManifestHistory();
 
     // The next three are null while the node has no state.
     @GuardedBy("this")
@@ -97,6 +91,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         return logFormat;
     }
 
+    public ManifestHistory getHistory() {
+        return history;
+    }
+
     public Optional<StateStore> getStore() {
         return Optional.ofNullable(store);
     }
@@ -145,7 +143,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
                 }
                 case LogEntry.Purge _ -> Longs.toByteArray(getBuilder().requestPurge(position));
                 case LogEntry.Seal seal -> {
-                    checkSameHistory(seal);
+                    history.compareSeal(seal);
                     sealVersion(position, seal.timestampMillis(), /* full= */ false);
                     yield EMPTY_REPLY;
                 }
@@ -214,7 +212,9 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public byte[] handlePeerRequest(byte[] request) {
-        return listener.handlePeerRequest(request);
+        return HistoryComparison.isRequest(request)
+                ? HistoryComparison.createReply(history, request)
+                : listener.handlePeerRequest(request);
     }
 
     @Override
@@ -301,24 +301,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         getBuilder().getCommitter().addVersion(version, full);
     }
 
-    /** A root is released two seals after it is signed, so a node whose state differs stops before it releases one. */
-    @GuardedBy("this")
-    private void checkSameHistory(LogEntry.Seal seal) {
-        for (StateHead own : recentHeads) {
-            checkState(
-                    own.version() != seal.proposerVersion()
-                            || own.manifestHash().equals(seal.proposerManifestHash()),
-                    "version %s has manifest %s here and %s on the leader; this node's state has diverged",
-                    own.version(),
-                    own.manifestHash(),
-                    seal.proposerManifestHash());
-        }
-    }
-
     @GuardedBy("this")
     private void recordHead(StateHead latest) {
         head = latest;
-        recentHeads.add(latest);
+        history.addVersion(latest.version(), latest.manifestHash());
     }
 
     @GuardedBy("this")

@@ -2,7 +2,6 @@ package com.finchpost.origin.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ClusterSecret;
@@ -176,12 +175,6 @@ class OriginStateMachineTest {
         assertThat(applyLog("node", List.of(createSeal(0), createSeal(-600_000))))
                 .extracting(version -> version.root().header().timestampMillis())
                 .containsExactly(START_MILLIS, START_MILLIS + 1);
-    }
-
-    @Test
-    void nodeWhoseHistoryDiffersFromTheLeaderStops() {
-        List<LogEntry> log = List.of(createSeal(0), new LogEntry.Seal(START_MILLIS, 1, Hash.digest(new byte[0])));
-        assertThatThrownBy(() -> applyLog("node", log)).hasMessageContaining("has diverged");
     }
 
     @Test
