@@ -123,6 +123,15 @@ public final class FinchpostCommand {
 
     /** Returns one line for a failure that the user or the environment caused, and a stack trace for a bug. */
     private static String describeFailure(Throwable failure) {
+        if (Throwables.getCausalChain(failure).stream().anyMatch(UnsatisfiedLinkError.class::isInstance)) {
+            return "cannot load a native library: "
+                    + String.valueOf(Throwables.getRootCause(failure).getMessage())
+                            .lines()
+                            .findFirst()
+                            .orElse("")
+                    + ". A source build extracts it to " + System.getProperty("java.io.tmpdir")
+                    + ", which needs 30 MB free and must not be mounted noexec. JAVA_TOOL_OPTIONS=-Djava.io.tmpdir=DIRECTORY selects another directory";
+        }
         return switch (failure) {
             case UncheckedIOException _, CompletionException _, ExecutionException _ ->
                 describeFailure(requireNonNull(failure.getCause()));

@@ -34,6 +34,7 @@ import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.store.MerkleStore;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.Lists;
 import com.google.common.io.Closer;
@@ -84,7 +85,7 @@ public final class MirrorNode implements AutoCloseable {
         var clock = new ProvenClock(runtime.getClock());
         replica = new Replica(trustRoots, clock);
         var trustStore = new TrustChainStore(config.resolvePath("trust.json"), trustRoot, replica::addTrustRoot);
-        var holders = new HolderTable(peers, replica::getLatestVersion, transport);
+        var holders = new HolderTable(peers, replica::getLatestVersionOfCurrentEpoch, transport);
         resources.register(holders::close);
         var store = new MirrorStore(
                 replica,
@@ -152,6 +153,7 @@ public final class MirrorNode implements AutoCloseable {
 
     /** Starts to listen and returns at once. The mirror synchronises in the background. */
     public static MirrorNode start(MirrorConfig config, NodeRuntime runtime) throws IOException {
+        MerkleStore.loadNativeLibrary();
         Closer resources = Closer.create();
         try {
             return new MirrorNode(config, runtime, resources);

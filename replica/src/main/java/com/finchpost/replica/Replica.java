@@ -62,7 +62,7 @@ public final class Replica implements AutoCloseable {
     @GuardedBy("this")
     private final NavigableMap<Long, SignedRoot> pendingRoots = new TreeMap<>();
 
-    /** The highest version whose root was seen. An earlier version without a root no longer awaits one. */
+    /** The highest version of the current key epoch whose root was seen. An earlier version without a root no longer awaits one. */
     @GuardedBy("this")
     private long releasedVersion;
 
@@ -212,7 +212,9 @@ public final class Replica implements AutoCloseable {
             if (verifiedBy.roots().size() != trustHistory.roots().size()) {
                 trustHistory.verifyRoot(root);
             }
-            releasedVersion = Math.max(releasedVersion, root.getVersion());
+            if (root.header().keyEpoch() == getTrustRoot().getKeyEpoch()) {
+                releasedVersion = Math.max(releasedVersion, root.getVersion());
+            }
             if (versions.isEmpty() || root.getVersion() > versions.getFirst().getVersion()) {
                 pendingRoots.put(root.getVersion(), root);
                 if (pendingRoots.size() > WINDOW_SIZE) {
@@ -259,10 +261,10 @@ public final class Replica implements AutoCloseable {
             return;
         }
         trustHistory = trustHistory.withSuccessor(next);
+        releasedVersion = 0;
         if (next.policy().recovery()) {
             forkDetector.recordRecovery(next.getKeyEpoch());
             pendingRoots.clear();
-            releasedVersion = 0;
             setVersions(versions.stream()
                     .filter(version -> version.header().keyEpoch() >= next.getKeyEpoch())
                     .toList());
@@ -296,6 +298,12 @@ public final class Replica implements AutoCloseable {
     public long getLatestVersion() {
         PublishedVersion latest = getLatest();
         return latest == null ? -1 : latest.getVersion();
+    }
+
+    /** Like {@link #getLatestVersion}, but returns -1 if a later key epoch is known, whose numbers may be lower. */
+    public long getLatestVersionOfCurrentEpoch() {
+        PublishedVersion latest = getLatest();
+        return latest == null || latest.header().keyEpoch() < getTrustRoot().getKeyEpoch() ? -1 : latest.getVersion();
     }
 
     public @Nullable PublishedVersion findVersion(long versionNumber) {

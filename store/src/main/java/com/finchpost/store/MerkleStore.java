@@ -46,26 +46,39 @@ public final class MerkleStore implements AutoCloseable {
 
     private boolean closed;
 
-    private MerkleStore(Path directory, StoreOptions options) {
+    private MerkleStore(Path directory, StoreOptions options, boolean deferred) {
         this.directory = directory;
         this.options = options;
-        state = loadState(TopTree.createEmpty(options.bucketBits()));
+        state = deferred ? createClosedState() : loadState(TopTree.createEmpty(options.bucketBits()));
         state.purgeScheduler().startSchedule();
     }
 
     /** Opens the store in {@code directory}, or creates an empty one. */
     public static MerkleStore open(Path directory, StoreOptions options) {
-        Directories.deleteRecursively(getDeletionPath(directory));
-        return new MerkleStore(directory, options);
+        finishDeletion(getDeletionPath(directory));
+        return new MerkleStore(directory, options, /* deferred= */ false);
+    }
+
+    /**
+     * Returns a store that appears empty, and behaves as after a failed write: {@link #beginTransaction} and {@link
+     * #discardCorruptData} try to open {@code directory}.
+     */
+    public static MerkleStore openDeferred(Path directory, StoreOptions options) {
+        return new MerkleStore(directory, options, /* deferred= */ true);
+    }
+
+    /** Loads RocksDB now rather than when the first store opens. Throws {@link UnsatisfiedLinkError}. */
+    public static void loadNativeLibrary() {
+        Engine.loadNativeLibrary();
     }
 
     /** Deletes a store that is not open. A crash leaves either the whole store or none. */
     public static void destroy(Path directory) {
         Path deletionPath = getDeletionPath(directory);
-        Directories.deleteRecursively(deletionPath);
+        finishDeletion(deletionPath);
         if (Files.exists(directory)) {
             Directories.renameDirectory(directory, deletionPath);
-            Directories.deleteRecursively(deletionPath);
+            finishDeletion(deletionPath);
         }
     }
 
@@ -239,9 +252,12 @@ public final class MerkleStore implements AutoCloseable {
 
     private void finishBackgroundCommit() {
         BackgroundCommit commit = backgroundCommit;
-        backgroundCommit = null;
         if (commit != null) {
-            runWrite(commit.write()::waitForCompletion);
+            try {
+                runWrite(commit.write()::waitForCompletion);
+            } finally {
+                backgroundCommit = null;
+            }
         }
     }
 
@@ -299,14 +315,32 @@ public final class MerkleStore implements AutoCloseable {
             EngineSnapshot snapshot = engine.openSnapshot();
             TopTree dataHashes = StoredTree.loadTopTree(snapshot, TreeId.DATA, previousDataHashes);
             TopTree directoryHashes = StoredTree.loadTopTree(snapshot, TreeId.DIRECTORY, TopTree.createEmpty(0));
-            return new State(
-                    engine,
-                    new PurgeScheduler(engine, options.purgeInterval(), new StorePurge(this, engine)),
-                    new StoreSnapshot(engine, snapshot, dataHashes, directoryHashes));
+            return createState(snapshot, dataHashes, directoryHashes);
         } catch (RuntimeException e) {
             engine.close();
             throw e;
         }
+    }
+
+    private State createClosedState() {
+        loadNativeLibrary();
+        EngineSnapshot snapshot = Engine.createClosedSnapshot(directory);
+        return createState(snapshot, TopTree.createEmpty(options.bucketBits()), TopTree.createEmpty(0));
+    }
+
+    private State createState(EngineSnapshot snapshot, TopTree dataHashes, TopTree directoryHashes) {
+        Engine engine = snapshot.getEngine();
+        return new State(
+                engine,
+                new PurgeScheduler(engine, options.purgeInterval(), new StorePurge(this, engine)),
+                new StoreSnapshot(engine, snapshot, dataHashes, directoryHashes));
+    }
+
+    private static void finishDeletion(Path deletionPath) {
+        if (Files.isSymbolicLink(deletionPath) && Files.isDirectory(deletionPath)) {
+            Directories.deleteEngineFiles(deletionPath);
+        }
+        Directories.deleteRecursively(deletionPath);
     }
 
     private static Path getDeletionPath(Path directory) {

@@ -45,6 +45,9 @@ final class PurgeScheduler {
         this.purge = purge;
         this.engine = engine;
         intervalMillis = interval.toMillis();
+        if (engine.isClosed()) {
+            return;
+        }
         purgedVersion = SystemEntries.readPurgedVersion(engine);
         Long storedTime = SystemEntries.readPurgeTime(engine);
         if (storedTime == null) {

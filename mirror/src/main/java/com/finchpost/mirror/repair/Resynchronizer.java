@@ -1,16 +1,24 @@
 package com.finchpost.mirror.repair;
 
 import com.finchpost.mirror.peer.HolderTable;
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.repair.BucketJob;
 import com.finchpost.replica.repair.FixedVersionTarget;
 import com.finchpost.replica.repair.RepairJob;
 import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.replica.repair.RepairSource;
 import com.finchpost.replica.repair.TopTreeJob;
 import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreException;
+import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,27 +42,51 @@ public final class Resynchronizer {
     private final HolderTable holders;
     private final RepairRunner runner;
     private final RepairSources sources;
+    private final Runnable storeFailureListener;
     private final double rankFraction = ThreadLocalRandom.current().nextDouble();
 
-    public Resynchronizer(HolderTable holders, RepairRunner runner) {
+    public record FetchedVersion(TopTree topTree, Map<RecordKey, Bytes> directory) {}
+
+    public Resynchronizer(HolderTable holders, RepairRunner runner, Runnable storeFailureListener) {
+        this.storeFailureListener = storeFailureListener;
         this.holders = holders;
         this.runner = runner;
         sources = new RepairSources(holders);
     }
 
     /**
-     * Stores the directory of {@code header}, and returns its top tree. Fetches only what differs from {@code baseTree}.
+     * Returns the top tree and directory of {@code header}. Fetches only what differs from {@code baseTree}.
      *
      * @param progressListener receives the partly updated tree, which is the cheapest base for another attempt
      */
-    public TopTree fetchVersion(
+    public FetchedVersion fetchVersion(
             VersionHeader header, MerkleStore store, Supplier<TopTree> baseTree, Consumer<TopTree> progressListener)
             throws IOException, InterruptedException {
         TopTreeJob topTreeJob = new TopTreeJob(header, baseTree.get(), progressListener);
         completeJob(topTreeJob, header);
-        completeJob(new FixedVersionTarget(store, header, topTreeJob.getTopTree()).createDirectoryJob(), header);
+        Map<RecordKey, Bytes> directory =
+                fetchDirectory(new FixedVersionTarget(store, header, topTreeJob.getTopTree()));
         sources.getFallback().resetWait();
-        return topTreeJob.getTopTree();
+        return new FetchedVersion(topTreeJob.getTopTree(), directory);
+    }
+
+    /** Updates and reads the stored directory. If the store fails, fetches it into memory; repair stores it later. */
+    private Map<RecordKey, Bytes> fetchDirectory(FixedVersionTarget target) throws IOException, InterruptedException {
+        VersionHeader header = target.header();
+        try {
+            completeJob(target.createDirectoryJob(), header);
+            try (StoreSnapshot snapshot = target.openSnapshot()) {
+                // A store that was reopened during the job may have other records.
+                if (snapshot.getBucketHash(TreeId.DIRECTORY, 0).equals(header.directoryRoot())) {
+                    return snapshot.readRecords(TreeId.DIRECTORY, 0);
+                }
+            }
+        } catch (StoreException _) {
+            storeFailureListener.run();
+        }
+        var directory = new InMemoryDirectory(header.directoryRoot(), new ConcurrentHashMap<>());
+        completeJob(new BucketJob(TreeId.DIRECTORY, new int[] {0}, () -> directory, new ConcurrentHashMap<>()), header);
+        return directory.records();
     }
 
     private void completeJob(RepairJob job, VersionHeader header) throws IOException, InterruptedException {

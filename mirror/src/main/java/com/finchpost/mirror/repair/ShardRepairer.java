@@ -94,10 +94,7 @@ final class ShardRepairer {
         if (ready && difference.awaitsDelta()) {
             return false;
         }
-        remainingBucketCount = differing.length;
-        if (differing.length * READY_TOLERANCE > getBucketCount()) {
-            ready = false;
-        }
+        recordDifference(differing.length);
         HolderTable holders = context.holders();
         BucketJob job = new BucketJob(tree, differing, context.store()::pinVersion, cursors);
         int bucketCount = getBucketCount();
@@ -120,6 +117,20 @@ final class ShardRepairer {
             return false;
         }
         return hasSliceEnded.getAsBoolean();
+    }
+
+    void updateReadiness() {
+        RepairedStore.Difference difference = compareShard();
+        if (!difference.awaitsDelta()) {
+            recordDifference(difference.buckets().length);
+        }
+    }
+
+    private void recordDifference(int differingBucketCount) {
+        remainingBucketCount = differingBucketCount;
+        if (differingBucketCount * READY_TOLERANCE > getBucketCount()) {
+            ready = false;
+        }
     }
 
     private RepairedStore.Difference compareShard() {

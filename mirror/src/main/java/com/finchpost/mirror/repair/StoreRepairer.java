@@ -75,6 +75,11 @@ public final class StoreRepairer {
                 .collect(Collectors.toUnmodifiableSet());
     }
 
+    /** Ends the readiness of every shard that lacks too many buckets. Does no I/O. Call on the thread of {@link #runPass}. */
+    public void updateReadiness() {
+        shardRepairers.stream().filter(ShardRepairer::isReady).forEach(ShardRepairer::updateReadiness);
+    }
+
     /** Repairs for at most one time slice, and returns whether it used all of it and should continue at once. */
     public boolean runPass() throws InterruptedException {
         if (directoryRepairer.repairBuckets()) {

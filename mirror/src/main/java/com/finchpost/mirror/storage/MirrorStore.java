@@ -8,8 +8,10 @@ import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.mirror.repair.Resynchronizer;
 import com.finchpost.mirror.repair.StoreRepairer;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionHeader;
@@ -117,7 +119,8 @@ public final class MirrorStore implements AutoCloseable {
         diskMonitor =
                 new DiskMonitor(requireNonNull(storeDirectory.toAbsolutePath().getParent()), Ticker.systemTicker());
         versionFile = new VersionFile(storeDirectory.resolveSibling(VersionFile.FILE_NAME));
-        resynchronizer = new Resynchronizer(holders, runner);
+        resynchronizer =
+                new Resynchronizer(holders, runner, () -> requireNonNull(writer).reportStoreFailure());
 
         thread = Thread.ofPlatform().daemon().name("store").unstarted(this::runMaintenanceLoop);
 
@@ -147,24 +150,18 @@ public final class MirrorStore implements AutoCloseable {
      * Fetches the top tree and directory of {@code header}, which the caller has authenticated, and publishes that
      * version. The caller continues with the next version's deltas, while buckets are repaired in the background.
      *
+     * @return the directory's records
      * @throws IOException if no source supplied the version in time; a call with a newer header keeps the progress
      */
-    @CanIgnoreReturnValue
-    public TopTree resynchronize(VersionHeader header) throws IOException, InterruptedException {
+    public Map<RecordKey, Bytes> resynchronize(VersionHeader header) throws IOException, InterruptedException {
         StoreWriter opened = openWriter(header.bucketBits());
-        TopTree topTree;
-        try {
-            topTree = resynchronizer.fetchVersion(
-                    header, opened.getStore(), () -> loadBaseTree(opened), opened::setFetchedTree);
-        } catch (StoreException e) {
-            opened.reportStoreFailure();
-            throw new IOException("cannot store the directory: " + e.getMessage(), e);
-        }
+        Resynchronizer.FetchedVersion fetched = resynchronizer.fetchVersion(
+                header, opened.getStore(), () -> loadBaseTree(opened), opened::setFetchedTree);
         synchronized (this) {
-            opened.restartAtVersion(header, topTree);
+            opened.restartAtVersion(header, fetched.topTree());
             startRepairer(new StoreRepairer(opened, holders, runner, () -> wakeups.availablePermits() > 0));
         }
-        return topTree;
+        return fetched.directory();
     }
 
     /** Stores and publishes the version after the last one, and returns the directory mutations of its summary. */
@@ -341,8 +338,12 @@ public final class MirrorStore implements AutoCloseable {
 
     /** Returns the delay before the next pass. */
     private Duration runMaintenancePass(StoreWriter opened, Scrubber scrubber) throws InterruptedException {
-        opened.recoverFromCorruption();
         StoreRepairer current = repairer;
+        // Each later step writes, and so may end the pass.
+        if (current != null) {
+            current.updateReadiness();
+        }
+        opened.recoverFromCorruption();
         if (current == null) {
             return IDLE_INTERVAL;
         }

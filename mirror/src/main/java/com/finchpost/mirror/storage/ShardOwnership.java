@@ -7,6 +7,7 @@ import com.finchpost.files.DiskUsage;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.NodeCache;
+import com.finchpost.store.StoreException;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.BitSet;
@@ -74,15 +75,19 @@ public final class ShardOwnership {
         long now = System.nanoTime();
         if (quotaPolicy != null && isAssigned() && now - nextQuotaCheckNanos >= 0) {
             nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
-            bytesByShard = Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard));
-            long largestShardBytes =
-                    bytesByShard.values().stream().max(Long::compare).orElse(0L);
-            long reservedBytes = store.getReservedBytes() - PageFileBudget.measureFileBytes(dataDirectory);
-            shardLimit = quotaPolicy.updateShardLimit(
-                    ownedShards.size(), largestShardBytes, measureOtherBytes(), reservedBytes, now);
+            try {
+                bytesByShard = Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard));
+                long largestShardBytes =
+                        bytesByShard.values().stream().max(Long::compare).orElse(0L);
+                long reservedBytes = store.getReservedBytes() - PageFileBudget.measureFileBytes(dataDirectory);
+                shardLimit = quotaPolicy.updateShardLimit(
+                        ownedShards.size(), largestShardBytes, measureOtherBytes(), reservedBytes, now);
+            } catch (StoreException _) {
+                // A closed store does not grow, so the last limit remains valid.
+            }
         }
         if (isAssigned() && newShardCount != shardCount) {
-            bytesByShard = Maps.toMap(assignedShards, shard -> store.estimateShardBytes(newShardCount, shard));
+            bytesByShard = Maps.toMap(assignedShards, shard -> estimateSplitShardBytes(newShardCount, shard));
             if (quotaPolicy != null) {
                 shardLimit = quotaPolicy.scaleShardLimit(shardCount, newShardCount);
             }
@@ -100,6 +105,15 @@ public final class ShardOwnership {
             shardCount = newShardCount;
         }
         listed = ownEntry != null;
+    }
+
+    /** Returns 0 while the store is closed. The estimate only orders the shards. */
+    private long estimateSplitShardBytes(int newShardCount, int shard) {
+        try {
+            return store.estimateShardBytes(newShardCount, shard);
+        } catch (StoreException _) {
+            return 0;
+        }
     }
 
     /** Omits the page file, which shrinks to the space that is left. */

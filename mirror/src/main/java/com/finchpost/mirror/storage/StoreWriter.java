@@ -16,6 +16,7 @@ import com.finchpost.replica.Replica;
 import com.finchpost.replica.repair.FixedVersionTarget;
 import com.finchpost.replica.repair.RepairTarget;
 import com.finchpost.store.Durability;
+import com.finchpost.store.IncompatibleStoreException;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
@@ -61,6 +62,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private static final int MAX_PIN_LAG_VERSIONS = 2;
 
     private final Replica replica;
+    private final Path directory;
     private final MerkleStore store;
     private final DiskMonitor diskMonitor;
 
@@ -85,16 +87,23 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     @GuardedBy("this")
     private ShardSet lateShards = ShardSet.EMPTY;
 
-    /** Opens the store, or replaces it with an empty one if it is too damaged to open. */
+    /**
+     * Opens the store, or replaces it with an empty one if it is incompatible or too damaged to open. On a disk that refuses
+     * writes, the store appears empty until it can be opened.
+     */
     StoreWriter(Replica replica, Path directory, StoreOptions options, DiskMonitor diskMonitor) {
         this.diskMonitor = diskMonitor;
         this.replica = replica;
+        this.directory = directory;
+        MerkleStore opened;
         try {
-            store = openStore(directory, options);
+            opened = openStore(directory, options);
         } catch (StoreException e) {
             diskMonitor.reportFailure(e);
-            throw e;
+            corruptionSuspected.set(true);
+            opened = MerkleStore.openDeferred(directory, options);
         }
+        store = opened;
     }
 
     MerkleStore getStore() {
@@ -203,6 +212,9 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
         }
         try {
             store.discardCorruptData();
+        } catch (IncompatibleStoreException e) {
+            deleteStore(directory, e);
+            reportStoreFailure();
         } finally {
             synchronized (this) {
                 recovering = false;
@@ -341,10 +353,14 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private static MerkleStore openStore(Path directory, StoreOptions options) {
         try {
             return MerkleStore.open(directory, options);
-        } catch (StoreCorruptionException e) {
-            LOG.warn("Replacing the corrupt store in {} with an empty one: {}", directory, e.getMessage());
-            MerkleStore.destroy(directory);
+        } catch (StoreCorruptionException | IncompatibleStoreException e) {
+            deleteStore(directory, e);
             return MerkleStore.open(directory, options);
         }
+    }
+
+    private static void deleteStore(Path directory, StoreException cause) {
+        LOG.warn("Replacing the store in {} with an empty one: {}", directory, cause.getMessage());
+        MerkleStore.destroy(directory);
     }
 }

@@ -1,7 +1,5 @@
 package com.finchpost.mirror.sync;
 
-import static java.util.Objects.requireNonNull;
-
 import com.finchpost.mirror.peer.DirectoryTracker;
 import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.mirror.storage.MirrorStore;
@@ -9,7 +7,6 @@ import com.finchpost.mirror.storage.SavedVersions;
 import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.PublishedVersion;
@@ -17,7 +14,6 @@ import com.finchpost.replica.Replica;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
-import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,10 +34,7 @@ public final class StoreSink implements VersionSink {
 
     @Override
     public void resynchronize(VersionManifest manifest) throws IOException, InterruptedException {
-        store.resynchronize(manifest.header());
-        try (StoreSnapshot snapshot = requireNonNull(replica.acquireLatestSnapshot())) {
-            directory.replaceDirectory(snapshot.readRecords(TreeId.DIRECTORY, 0));
-        }
+        directory.replaceDirectory(store.resynchronize(manifest.header()));
         finishVersion(manifest);
     }
 

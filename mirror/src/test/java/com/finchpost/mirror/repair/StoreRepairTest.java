@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 import com.finchpost.mirror.peer.Service;
 import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.testing.ReferenceTree;
+import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.ShardSet;
@@ -14,6 +17,7 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
 import com.google.common.base.Stopwatch;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -274,6 +278,26 @@ class StoreRepairTest extends FleetTestBase {
 
         assertThat(startHolder("mirror", "europe").store().getProgress().transferredBytes())
                 .isGreaterThan(3_000_000);
+    }
+
+    @Test
+    void sourcesOfANewKeyEpochDoNotLagForTheirLowerVersionNumbers() throws Exception {
+        TestMirror mirror = addMirror("mirror", "europe", List.of());
+        mirror.replica()
+                .publish(
+                        TestOrigin.NETWORK
+                                .signRoot(1_000, 1, new ReferenceTree(TestOrigin.BUCKET_BITS, Map.of()))
+                                .header(),
+                        TopTree.createEmpty(TestOrigin.BUCKET_BITS),
+                        origin.getStore().openSnapshot());
+        mirror.replica().addTrustRoot(TestNetwork.createEpoch(2, false).trustRoot());
+
+        // Discards the results of earlier probes.
+        List<DirectoryEntry> origins = mirror.peers().getOrigins();
+        mirror.peers().setDirectory(List.of(), List.of());
+        mirror.peers().setDirectory(List.of(), origins);
+
+        await().atMost(TIMEOUT).until(() -> !mirror.holders().listReadyOrigins().isEmpty());
     }
 
     private void stopAfterSavingVersion(TestMirror mirror) {

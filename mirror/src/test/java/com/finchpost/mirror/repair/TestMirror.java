@@ -51,7 +51,7 @@ public record TestMirror(
         Metrics metrics = server.getHttpServer().getMetrics();
         Replica replica = new Replica(List.of(TestOrigin.NETWORK.trustRoot()), runtime.getClock());
         PeerTable peers = new PeerTable(id, region, List.of(), List.of(), Scheduler.of(runtime.getScheduler()));
-        HolderTable holders = new HolderTable(peers, replica::getLatestVersion, transport);
+        HolderTable holders = new HolderTable(peers, replica::getLatestVersionOfCurrentEpoch, transport);
         MirrorStore store =
                 new MirrorStore(replica, directory.resolve("store"), null, holders, transport, metrics, scrubPeriod);
         var timeRouter = new TimeRouter(new TimeRelay(peers, holders, replica, transport, metrics), transport);

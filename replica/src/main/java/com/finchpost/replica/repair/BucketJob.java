@@ -119,7 +119,7 @@ public final class BucketJob implements RepairJob {
             int recordCount = 0;
             int bucketIndex = selectFirstBucket(candidates);
             while (bucketIndex >= 0 && ranges.size() < RangeRequest.MAX_RANGES && recordCount < TARGET_LOCAL_RECORDS) {
-                TrieNode root = snapshot.getTrie(tree, bucketIndex);
+                TrieNode root = snapshot == null ? null : snapshot.getTrie(tree, bucketIndex);
                 RecordKey cursor = cursors.get(bucketIndex);
                 ranges.add(new LocalRange(bucketIndex, target.getBucketHash(tree, bucketIndex), root, cursor));
                 recordCount += ranges.getLast().countUnmatchedRecords();
@@ -127,7 +127,7 @@ public final class BucketJob implements RepairJob {
                 boolean large = cursor != null && root != null && root.leafCount() >= LARGE_BUCKET_RECORDS;
                 bucketIndex = large ? -1 : candidates.nextSetBit(bucketIndex + 1);
             }
-            StoreSnapshot retained = snapshot.retain();
+            StoreSnapshot retained = snapshot == null ? null : snapshot.retain();
             return client -> {
                 Set<Integer> finished = new HashSet<>();
                 try (retained) {

@@ -9,6 +9,7 @@ import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.engine.EngineOptions.Compaction;
+import com.google.common.reflect.Reflection;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,7 +52,9 @@ public final class Engine implements AutoCloseable {
     final Path directory;
     final EngineOptions options;
     final @Nullable SpaceReservations reservations;
-    private final RocksDB rocksDb;
+    /** Null in an engine that was never open. */
+    private final @Nullable RocksDB rocksDb;
+
     private final EngineWriter writer = new EngineWriter(this);
     private final Map<Column, ColumnFamilyHandle> handles = new EnumMap<>(Column.class);
     private final Set<EngineSnapshot> openSnapshots = ConcurrentHashMap.newKeySet();
@@ -76,6 +79,25 @@ public final class Engine implements AutoCloseable {
     /** Like {@link #open}, but existing table files are never read or replaced in the background. */
     public static Engine openWithoutCompaction(Path directory, long writeBufferBytes) {
         return new Engine(directory, writeBufferBytes, null, Compaction.DISABLED);
+    }
+
+    /** Returns a snapshot of an engine that is closed from the start. It stands in for one that cannot be opened yet. */
+    public static EngineSnapshot createClosedSnapshot(Path directory) {
+        return new EngineSnapshot(new Engine(directory), null, null);
+    }
+
+    /** Throws {@link UnsatisfiedLinkError} if RocksDB cannot be loaded. The process cannot recover from that. */
+    public static void loadNativeLibrary() {
+        Reflection.initialize(SharedResources.class);
+    }
+
+    private Engine(Path directory) {
+        this.directory = directory;
+        options = new EngineOptions(TABLE_FILE_BYTES, null, Compaction.DISABLED);
+        options.close();
+        reservations = null;
+        rocksDb = null;
+        closed.set(true);
     }
 
     private Engine(Path directory, long writeBufferBytes, @Nullable DiskQuota quota, Compaction compaction) {
@@ -118,7 +140,7 @@ public final class Engine implements AutoCloseable {
         closeLock.readLock().lock();
         try {
             if (openSnapshots.remove(snapshot)) {
-                snapshot.freeNativeObjects(rocksDb);
+                snapshot.freeNativeObjects(Objects.requireNonNull(rocksDb));
             }
         } finally {
             closeLock.readLock().unlock();
@@ -189,7 +211,7 @@ public final class Engine implements AutoCloseable {
             if (closed.get()) {
                 throw new StoreException("store " + directory + " is closed");
             }
-            return nativeCall.call(rocksDb);
+            return nativeCall.call(Objects.requireNonNull(rocksDb));
         } catch (RocksDBException e) {
             throw translateException(e);
         } finally {
@@ -241,7 +263,7 @@ public final class Engine implements AutoCloseable {
     /** Aborts compactions, waits for calls in progress and invalidates all snapshots. */
     @Override
     public void close() {
-        if (closed.getAndSet(true)) {
+        if (rocksDb == null || closed.getAndSet(true)) {
             return;
         }
         rocksDb.cancelAllBackgroundWork(false);

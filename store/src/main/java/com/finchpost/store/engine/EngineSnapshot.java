@@ -38,6 +38,10 @@ public final class EngineSnapshot implements AutoCloseable {
         sequence = snapshot == null ? Long.MAX_VALUE : snapshot.getSequenceNumber();
     }
 
+    public Engine getEngine() {
+        return engine;
+    }
+
     /** Returns the sequence number of the last write that this view shows. */
     public long getSequence() {
         return sequence;

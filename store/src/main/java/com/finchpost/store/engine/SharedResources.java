@@ -2,7 +2,6 @@ package com.finchpost.store.engine;
 
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.BloomFilter;
@@ -60,15 +59,19 @@ final class SharedResources {
 
     /** Unlinks the extracted library once it is mapped. RocksDB's own loader leaks that file on SIGKILL. */
     private static void loadNativeLibrary() {
-        // zstd-jni resolves its functions in every loaded library, and RocksDB exports another version of them. Binding
-        // them first rules out a race that would mix the two.
-        var _ = Zstd.compressBound(0);
         try {
+            // zstd-jni resolves its functions in every loaded library, and RocksDB exports another version of them.
+            // Binding
+            // them first rules out a race that would mix the two.
+            var _ = Zstd.compressBound(0);
             Path directory = Files.createTempDirectory("finchpost-rocksdb");
-            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
-            Directories.deleteRecursively(directory);
-        } catch (IOException e) {
-            throw new UncheckedIOException("cannot extract the RocksDB native library", e);
+            try {
+                NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            } finally {
+                Directories.deleteRecursively(directory);
+            }
+        } catch (IOException | ExceptionInInitializerError e) {
+            throw (UnsatisfiedLinkError) new UnsatisfiedLinkError(e.getMessage()).initCause(e);
         }
         RocksDB.loadLibrary();
     }

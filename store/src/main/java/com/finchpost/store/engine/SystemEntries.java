@@ -3,7 +3,7 @@ package com.finchpost.store.engine;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.store.Durability;
-import com.finchpost.store.StoreException;
+import com.finchpost.store.IncompatibleStoreException;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +27,10 @@ public final class SystemEntries {
         if (format == null) {
             writeEntry(engine, FORMAT_KEY, new byte[] {FORMAT_VERSION, (byte) bucketBits});
         } else if (format[0] != FORMAT_VERSION && format[0] != LEAF_LOG_FORMAT_VERSION) {
-            throw new StoreException("store " + engine.directory + " has format " + format[0] + ", expected "
-                    + FORMAT_VERSION + " or " + LEAF_LOG_FORMAT_VERSION);
+            throw new IncompatibleStoreException("store " + engine.directory + " has format " + format[0]
+                    + ", expected " + FORMAT_VERSION + " or " + LEAF_LOG_FORMAT_VERSION);
         } else if (format[1] != bucketBits) {
-            throw new StoreException(
+            throw new IncompatibleStoreException(
                     "store " + engine.directory + " has bucket_bits " + format[1] + ", expected " + bucketBits);
         }
     }
