@@ -117,11 +117,11 @@ public final class Forwarder implements SectionSource {
         public byte[] verifyResponse(byte[] body) throws VerificationException {
             try (MemoryAccount workingMemory = memory.fork()) {
                 byte[] section = base == null ? body : base.decodeResponse(body, workingMemory);
-                // The decompressed content, and the values that are copied from it.
+                // The decompressed content, and first the values that are copied from it, then the new frame.
                 workingMemory.charge(2L * CompressedBlock.readContentLength(section, subQuery.getMaxAnswerBytes()));
                 BucketSection.verify(section, subQuery, bucketHash);
                 (SectionDifference.isDifference(body) ? differenceBytes : sectionBytes).add(body.length);
-                return CompressedBlock.compressIfUncompressed(section);
+                return CompressedBlock.recompress(section, subQuery.getMaxAnswerBytes());
             }
         }
 

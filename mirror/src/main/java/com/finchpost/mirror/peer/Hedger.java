@@ -10,6 +10,7 @@ import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.MemoryAccount;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -87,6 +88,9 @@ public final class Hedger {
         @GuardedBy("this")
         private boolean overloadReported;
 
+        /** Why a response did not fit in the client's memory, if one did not. */
+        private volatile @Nullable Throwable memoryRefusal;
+
         private final long lastResortNanos = scheduler.getNowNanos() + Service.LOOKUP.originTimeout.toNanos();
 
         Race(Plan<T> plan) {
@@ -105,7 +109,8 @@ public final class Hedger {
                     exhausted = pendingCount == 0;
                 }
                 if (exhausted) {
-                    result.completeExceptionally(new HttpException(503, "no other node supplied the data"));
+                    result.completeExceptionally(Objects.requireNonNullElseGet(
+                            memoryRefusal, () -> new HttpException(503, "no other node supplied the data")));
                 }
                 if (peer == null || sendRequest(peer)) {
                     return;
@@ -188,7 +193,7 @@ public final class Hedger {
             PeerOutcome outcome = PeerOutcome.VERIFIED;
             String detail = "";
             if (failure != null && MemoryAccount.isRefusal(failure)) {
-                return failWithoutBlame(failure);
+                return failWithoutBlame(peer, failure);
             } else if (response == null) {
                 outcome = PeerOutcome.FAILED;
                 detail = String.valueOf(failure);
@@ -202,16 +207,19 @@ public final class Hedger {
                     outcome = PeerOutcome.ofRejection(e);
                     detail = PeerOutcome.describeResponse(response) + ": " + e.getMessage();
                 } catch (MemoryAccount.RefusedException e) {
-                    return failWithoutBlame(e);
+                    return failWithoutBlame(peer, e);
                 }
             }
             peer.recordOutcome(Service.LOOKUP, outcome, detail);
             return outcome;
         }
 
-        /** The client lacks the memory for the response, so another node's response would fail too. */
-        private PeerOutcome failWithoutBlame(Throwable refusal) {
-            result.completeExceptionally(refusal);
+        /** The client lacks the memory for the response. Only an origin node's ends the race, because a mirror can inflate its own. */
+        private PeerOutcome failWithoutBlame(Peer peer, Throwable refusal) {
+            memoryRefusal = refusal;
+            if (peer.isOrigin()) {
+                result.completeExceptionally(refusal);
+            }
             return PeerOutcome.BUSY;
         }
     }

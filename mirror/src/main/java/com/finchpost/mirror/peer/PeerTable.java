@@ -4,6 +4,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
@@ -53,14 +54,13 @@ public final class PeerTable {
                         .filter(mirror -> mirror.id().equals(ownId))
                         .findFirst()
                         .orElse(null));
-        peersByUrl
-                .keySet()
-                .retainAll(Stream.concat(mirrors.stream(), origins.stream())
-                        .map(DirectoryEntry::url)
-                        .collect(Collectors.toSet()));
+        Set<String> listedUrls = Stream.concat(mirrors.stream(), origins.stream())
+                .map(DirectoryEntry::url)
+                .collect(Collectors.toSet());
+        peersByUrl.values().removeIf(peer -> !listedUrls.contains(peer.getUrl()) && !peer.isBanned());
     }
 
-    /** Returns the health record of {@code entry}, which lasts for as long as its URL is listed. */
+    /** Returns the health record of {@code entry}, which lasts for as long as its URL is listed or banned. */
     public Peer getPeer(DirectoryEntry entry) {
         Peer peer = findPeer(entry);
         return peer != null

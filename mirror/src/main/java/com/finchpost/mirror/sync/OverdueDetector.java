@@ -20,6 +20,9 @@ final class OverdueDetector {
     private static final long MAX_MANIFEST_LAG_MILLIS = 4_000;
     private static final long MAX_ROOT_LAG_MILLIS = 6_500;
 
+    /** Replaces that limit, on top of {@link #rootDelayMillis}, in a network that releases its roots later. */
+    private static final long ROOT_DELAY_MARGIN_MILLIS = 2_000;
+
     private final VersionChain chain;
     private final Clock wallClock;
     private @Nullable VersionHeader head;
@@ -32,6 +35,12 @@ final class OverdueDetector {
 
     /** The part of {@link #headAgeMillis} that is clock error: what remains when an origin node has nothing newer. */
     private long clockOffsetMillis;
+
+    /** By how much the root trailed the head at the last check. */
+    private long rootLagMillis;
+
+    /** The part of {@link #rootLagMillis} that remains when an origin node has nothing newer. */
+    private long rootDelayMillis;
 
     OverdueDetector(VersionChain chain, Clock wallClock) {
         this.chain = chain;
@@ -59,6 +68,7 @@ final class OverdueDetector {
     /** Records that an origin node has no newer manifest than the head. */
     void confirmHead() {
         clockOffsetMillis = headAgeMillis;
+        rootDelayMillis = rootLagMillis;
     }
 
     /** Returns a lower bound on cluster time that does not depend on the local wall clock, or 0 without a head. */
@@ -69,11 +79,16 @@ final class OverdueDetector {
     /** Returns topics as the newest manifest numbers them. */
     Set<Integer> findOverdueTopics(@Nullable SignedRoot root, long now) {
         Set<Integer> overdue = new TreeSet<>();
+        rootLagMillis = head == null || root == null
+                ? 0
+                : head.timestampMillis() - root.header().timestampMillis();
+        // A lag that an outage caused ends with the next root.
+        rootDelayMillis = Math.min(rootDelayMillis, rootLagMillis + versionIntervalMillis);
         if (head == null
                 || root == null
                 || now - headArrivalMillis > versionIntervalMillis + MANIFEST_TIMEOUT_MILLIS
                 || headAgeMillis - clockOffsetMillis > MAX_MANIFEST_LAG_MILLIS
-                || head.timestampMillis() - root.header().timestampMillis() > MAX_ROOT_LAG_MILLIS) {
+                || rootLagMillis > Math.max(MAX_ROOT_LAG_MILLIS, rootDelayMillis + ROOT_DELAY_MARGIN_MILLIS)) {
             overdue.add(Topics.GLOBAL);
         }
         for (int topic : chain.getNextVersions().keySet()) {

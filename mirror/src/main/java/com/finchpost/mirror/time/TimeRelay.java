@@ -4,12 +4,14 @@ import com.finchpost.mirror.peer.Hedger;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.Peer;
 import com.finchpost.mirror.peer.PeerTable;
+import com.finchpost.mirror.peer.Service;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.time.TimeSource;
 import com.finchpost.server.Metrics;
@@ -93,12 +95,37 @@ public final class TimeRelay implements TimeSource {
 
     /** Also rejects a path to which this mirror could not add its own batch, because clients would blame it. */
     TimeProof verifyProof(byte[] body, Hash batchRoot) throws VerificationException {
+        return checkDepth(decodeAuthenticProof(body, batchRoot));
+    }
+
+    /** Like {@link #verifyProof}, and bans the mirror at {@code url} for a forgery. An honest relay's path can be too long. */
+    TimeProof verifyUpstreamProof(String url, byte[] body, Hash batchRoot) throws VerificationException {
+        TimeProof proof;
+        try {
+            proof = decodeAuthenticProof(body, batchRoot);
+        } catch (VerificationException e) {
+            if (e.getReason().provesMisbehavior()) {
+                peers.getMirrors().stream()
+                        .filter(entry -> entry.url().equals(url))
+                        .forEach(entry -> peers.getPeer(entry)
+                                .recordOutcome(Service.LOOKUP, PeerOutcome.INVALID, e.getMessage()));
+            }
+            throw e;
+        }
+        return checkDepth(proof);
+    }
+
+    private TimeProof decodeAuthenticProof(byte[] body, Hash batchRoot) throws VerificationException {
         TimeProof proof = TimeProof.decode(body);
+        replica.selectTrustRoot(proof.time().keyEpoch()).verifyTime(proof, batchRoot);
+        return proof;
+    }
+
+    private static TimeProof checkDepth(TimeProof proof) throws VerificationException {
         if (proof.steps().size() > TimeProof.MAX_STEPS - MAX_BATCH_DEPTH) {
             throw VerificationException.malformed(
                     "the time proof has " + proof.steps().size() + " steps");
         }
-        replica.selectTrustRoot(proof.time().keyEpoch()).verifyTime(proof, batchRoot);
         return proof;
     }
 }

@@ -107,17 +107,17 @@ public final class TimeRouter implements TimeSource {
         return first;
     }
 
-    /** Bypasses the peers' health records: a mirror without a signer is still a good source of data. */
+    /** Only a forgery enters the peer's health record: a mirror without a signer is still a good source of data. */
     private CompletableFuture<TimeProof> requestProof(String url, Hash batchRoot) {
         return transport
                 .send(TimeRelay.createRequest(url, batchRoot).withTimeout(UPSTREAM_TIMEOUT))
-                .thenCompose(response -> verifyResponse(response, batchRoot));
+                .thenCompose(response -> verifyResponse(url, response, batchRoot));
     }
 
-    private CompletableFuture<TimeProof> verifyResponse(HttpResponse response, Hash batchRoot) {
+    private CompletableFuture<TimeProof> verifyResponse(String url, HttpResponse response, Hash batchRoot) {
         try {
             return response.status() == 200
-                    ? CompletableFuture.completedFuture(relay.verifyProof(response.body(), batchRoot))
+                    ? CompletableFuture.completedFuture(relay.verifyUpstreamProof(url, response.body(), batchRoot))
                     : failWithoutSigner();
         } catch (VerificationException e) {
             return CompletableFuture.failedFuture(e);

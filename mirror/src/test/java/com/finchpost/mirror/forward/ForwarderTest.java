@@ -7,6 +7,7 @@ import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.KeyRange;
@@ -223,6 +224,32 @@ class ForwarderTest extends FleetTestBase {
                         .join()
                         .status())
                 .isEqualTo(429);
+    }
+
+    @Test
+    void holderThatInflatesItsResponseIsBypassed() throws Exception {
+        TestMirror holder = startHolder("holder", "europe");
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        // A block that claims 200,000 bytes of content.
+        holder.server()
+                .rewriteBodies(
+                        SectionHandler.PATH,
+                        _ -> new ByteWriter().writeU8(1).writeVarint(200_000).toByteArray());
+        mirror.server().getHttpServer().getMemoryBudget().setLimit(250_000);
+
+        assertThat(mirror.server().lookUpValue(TestOrigin.createKey(0, 0))).isEqualTo("review-0@1");
+    }
+
+    @Test
+    void zstdFrameOfAPeerIsNotRelayed() throws Exception {
+        String value = "review ".repeat(500);
+        sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, value)), true);
+        TestMirror mirror = startMirror("partial", "europe", List.of());
+        origin.getServer().rewriteBodies(SectionHandler.PATH, PaddedFrames::padSection);
+
+        assertThat(mirror.server().sendLookup(SCORE_QUERY, "").join().body())
+                .containsSequence(PaddedFrames.encodeSection(origin, SCORE_QUERY));
+        assertThat(mirror.server().lookUpValue(SCORE_KEY)).isEqualTo(value + "@2");
     }
 
     private static void checkAllCompanies(TestMirror mirror) throws VerificationException {

@@ -8,6 +8,8 @@ import com.finchpost.mirror.peer.Service;
 import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.mirror.storage.DeltaBatch;
+import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.version.SignedRoot;
@@ -90,6 +92,25 @@ class RefreshTest extends FleetTestBase {
 
         assertThat(peer.acceptsRequests(Service.LOOKUP)).isTrue();
         assertThat(origin.getServer().countRequests(SectionBatch.PATH)).isZero();
+    }
+
+    @Test
+    void zstdFrameOfABatchIsNotRelayed() throws Exception {
+        holder.server()
+                .rewriteBodies(
+                        SectionBatch.PATH,
+                        _ -> new ByteWriter()
+                                .writeU8(1)
+                                .writeVarintPrefixed(Bytes.wrap(
+                                        PaddedFrames.padSection(PaddedFrames.encodeSection(origin, SCORE_QUERY))))
+                                .toByteArray());
+
+        SignedRoot root = publishMutation(TestOrigin.createPut(SCORE_KEY, "review ".repeat(110)));
+        waitForRefreshCount(1);
+        mirror.replica().activate(root);
+
+        assertThat(mirror.server().sendLookup(SCORE_QUERY, "").join().body())
+                .containsSequence(PaddedFrames.encodeSection(origin, SCORE_QUERY));
     }
 
     /** Publishes a version on both mirrors, and returns its root, which neither has. */

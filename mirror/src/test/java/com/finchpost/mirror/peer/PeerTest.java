@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.PeerOutcome;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -55,5 +56,15 @@ class PeerTest {
         origin.recordOutcome(Service.FEED, PeerOutcome.INVALID, "a proxy's page");
 
         assertThat(origin.acceptsRequests(Service.REPAIR)).isTrue();
+    }
+
+    @Test
+    void banOutlastsTheDirectoryEntry() {
+        peer.recordOutcome(Service.LOOKUP, PeerOutcome.INVALID, "bad proof");
+
+        fleet.peers.setDirectory(List.of(), List.of());
+        fleet.peers.setDirectory(List.of(entry), List.of());
+
+        assertThat(fleet.peers.getPeer(entry).isBanned()).isTrue();
     }
 }

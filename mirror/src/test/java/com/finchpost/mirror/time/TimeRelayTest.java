@@ -85,6 +85,23 @@ class TimeRelayTest extends FleetTestBase {
         await().atMost(TIMEOUT).until(() -> requestTime(mirror, nonce).status() == 200);
     }
 
+    @Test
+    void upstreamThatForgesATimeProofIsBanned() throws Exception {
+        sealVersion(List.of(), true);
+        TestMirror forger = startMirror("forger", "europe", List.of());
+        TestMirror isolated = startMirror("isolated", "europe", List.of());
+        isolated.peers().setDirectory(isolated.peers().getMirrors(), List.of());
+        forger.server()
+                .rewriteBodies(
+                        "/v1/time",
+                        _ -> TestOrigin.signTime(new Hash(0, 0, 0, 0)).join().encode());
+
+        await().atMost(TIMEOUT).until(() -> {
+            isolated.timeRouter().probeRoutes(List.of("forger"));
+            return isolated.peers().getPeer(forger.entry()).isBanned();
+        });
+    }
+
     private static HttpResponse requestTime(TestMirror mirror, Hash nonce) {
         return mirror.server()
                 .sendGet("/v1/time?nonce=" + BinaryParameters.encode(nonce.toByteArray()))

@@ -11,6 +11,7 @@ import com.finchpost.replica.feed.MirrorAuthenticator;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.SlotSchedule;
 import com.finchpost.server.HttpException;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,8 +98,9 @@ final class OriginPolicy implements FeedPolicy {
     }
 
     @Override
-    public void admitSubscriber(FeedCredential credential) {
-        var _ = requireSigner(credential);
+    @CanIgnoreReturnValue
+    public String admitSubscriber(FeedCredential credential) {
+        return requireSigner(credential).id();
     }
 
     @Override

@@ -62,6 +62,11 @@ public final class CompressedBlock {
         }
     }
 
+    /** Encodes the content of a peer's {@code block} again. Decoders differ in which malformed frames they accept. */
+    public static byte[] recompress(byte[] block, int maxContentBytes) throws VerificationException {
+        return encode(decode(block, maxContentBytes));
+    }
+
     /** Returns the content of {@code block}, which must hold nothing else. */
     public static byte[] decode(byte[] block, int maxContentBytes) throws VerificationException {
         ByteReader reader = new ByteReader(block);

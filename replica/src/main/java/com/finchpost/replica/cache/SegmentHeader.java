@@ -19,7 +19,8 @@ record SegmentHeader(int sequence, long salt, long createdMillis, long oldestVer
     static final int BYTES = 4 * Integer.BYTES + 3 * Long.BYTES;
 
     private static final int MAGIC = 0x46505046;
-    private static final int FORMAT = 1;
+    /** Format 1 has the same layout, but may hold zstd frames that a peer encoded. */
+    private static final int FORMAT = 2;
 
     static SegmentHeader decodeHeader(ByteBuffer encoded) throws IOException {
         encoded.position(2 * Integer.BYTES);

@@ -35,7 +35,7 @@ public final class FeedServer {
     private static final long ROOT_DELAY_MILLIS = 200;
 
     /** A subscriber has one long poll per path, so it cannot occupy the server's request slots. */
-    private record PollKey(FeedCredential credential, String path) {}
+    private record PollKey(String subscriberKey, String path) {}
 
     private record Poll(BooleanSupplier condition, CompletableFuture<Boolean> completion) {}
 
@@ -110,17 +110,17 @@ public final class FeedServer {
     private CompletableFuture<Response> handleAnnouncementRequest(Request request) {
         FeedCredential credential = FeedCredential.parseRequest(request);
         AnnouncementQuery query = AnnouncementQuery.parseRequest(request);
-        policy.admitSubscriber(credential);
-        return awaitCondition(new PollKey(credential, Announcement.PATH), () -> query.isSatisfiedBy(announcement))
+        String subscriberKey = policy.admitSubscriber(credential);
+        return awaitCondition(new PollKey(subscriberKey, Announcement.PATH), () -> query.isSatisfiedBy(announcement))
                 .thenApply(_ -> countResponse(announcementResponse, announcementBytes));
     }
 
     private CompletableFuture<Response> handlePayloadRequest(Request request) {
         FeedCredential credential = FeedCredential.parseRequest(request);
         PayloadQuery query = PayloadQuery.parseRequest(request);
-        policy.admitSubscriber(credential);
+        String subscriberKey = policy.admitSubscriber(credential);
         return awaitCondition(
-                        new PollKey(credential, PayloadQuery.PATH),
+                        new PollKey(subscriberKey, PayloadQuery.PATH),
                         () -> !query.longPoll()
                                 || !log.readBatch(query.firstVersions(), 0).isEmpty())
                 .thenCompose(_ -> policy.readBatch(credential, query.firstVersions()))

@@ -8,6 +8,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.server.HttpException;
 import com.google.common.hash.Hashing;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -52,7 +53,7 @@ public final class SubscriberTable implements FeedPolicy {
     private final FeedLog log;
     private final LongSupplier nanoTime;
     private final MirrorAuthenticator authenticator;
-    private final Map<FeedCredential, Subscriber> subscribers = new HashMap<>();
+    private final Map<String, Subscriber> subscribers = new HashMap<>();
     private int capacity = MAX_CAPACITY;
     private long windowStartNanos;
     private long windowStartBytes;
@@ -84,11 +85,14 @@ public final class SubscriberTable implements FeedPolicy {
     }
 
     @Override
-    public void admitSubscriber(FeedCredential credential) {
-        double rank = computeRank(credential, authenticator.findSigner(credential));
+    @CanIgnoreReturnValue
+    public String admitSubscriber(FeedCredential credential) {
+        DirectoryEntry signer = authenticator.findSigner(credential);
+        String key = computeKey(credential, signer);
+        double rank = computeRank(credential, signer);
         synchronized (this) {
             updateCapacity();
-            Subscriber subscriber = subscribers.computeIfAbsent(credential, _ -> new Subscriber());
+            Subscriber subscriber = subscribers.computeIfAbsent(key, _ -> new Subscriber());
             subscriber.rank = rank;
             subscriber.lastRequestNanos = nanoTime.getAsLong();
             if (subscribers.size() > capacity) {
@@ -99,14 +103,15 @@ public final class SubscriberTable implements FeedPolicy {
                         .values()
                         .remove(Collections.max(subscribers.values(), Comparator.comparingDouble(entry -> entry.rank)));
             }
-            getSubscriber(credential);
+            getSubscriber(key);
         }
+        return key;
     }
 
     @Override
     public synchronized CompletableFuture<List<Payload>> readBatch(
             FeedCredential credential, Map<Integer, Long> firstVersions) {
-        Subscriber subscriber = getSubscriber(credential);
+        Subscriber subscriber = getSubscriber(computeKey(credential, authenticator.findSigner(credential)));
         long appendedBytes = log.getAppendedBytes();
         // The allowance for evicted versions expires with them.
         subscriber.chargedBytes =
@@ -120,12 +125,17 @@ public final class SubscriberTable implements FeedPolicy {
         return CompletableFuture.completedFuture(batch);
     }
 
-    private Subscriber getSubscriber(FeedCredential credential) {
-        Subscriber subscriber = subscribers.get(credential);
+    private Subscriber getSubscriber(String key) {
+        Subscriber subscriber = subscribers.get(key);
         if (subscriber == null) {
             throw new HttpException(429, "the feed is at its limit of " + capacity + " subscribers");
         }
         return subscriber;
+    }
+
+    /** An unverified claim of an id must not share the state of that mirror. */
+    private static String computeKey(FeedCredential credential, @Nullable DirectoryEntry signer) {
+        return signer == null ? credential.formatHeaderValue() : signer.id();
     }
 
     /** Unlisted and delisted mirrors rank after all others. */

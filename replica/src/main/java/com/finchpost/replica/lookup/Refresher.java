@@ -186,7 +186,12 @@ public final class Refresher implements AutoCloseable {
         if (CompressedBlock.readContentLength(section, query.getMaxAnswerBytes())
                 <= SectionDifference.MAX_CONTENT_BYTES) {
             BucketSection.verify(section, query, bucketHash);
-            if (cache.putSection(refresh.bucket(), bucketHash, section)) {
+            // The cache compresses the content itself; see CompressedBlock.recompress.
+            if (cache.putSection(
+                    refresh.bucket(),
+                    bucketHash,
+                    CompressedBlock.encodeUncompressed(
+                            CompressedBlock.decode(section, SectionDifference.MAX_CONTENT_BYTES)))) {
                 refreshCount.increment();
             }
         }

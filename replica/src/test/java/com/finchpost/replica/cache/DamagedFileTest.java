@@ -3,8 +3,10 @@ package com.finchpost.replica.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.files.DurableFiles;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -62,7 +64,13 @@ class DamagedFileTest extends CacheTestBase {
         Path segment = listFiles().getFirst();
         byte[] bytes = Files.readAllBytes(segment);
         Files.write(directory.resolve("00000009.segment"), bytes);
-        bytes[7] = 2;
+        // An intact header of format 1, whose entries may hold a peer's zstd frames.
+        bytes[7] = 1;
+        int checksumOffset = SegmentHeader.BYTES - Integer.BYTES;
+        ByteBuffer.wrap(bytes)
+                .putInt(
+                        checksumOffset,
+                        Hashing.crc32c().hashBytes(bytes, 0, checksumOffset).asInt());
         Files.write(segment, bytes);
         Files.writeString(Files.createDirectory(directory.resolve("other")).resolve("notes.txt"), "text");
 

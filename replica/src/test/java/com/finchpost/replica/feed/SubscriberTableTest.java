@@ -69,6 +69,22 @@ class SubscriberTableTest {
                 .hasMessageContaining("copies");
     }
 
+    @Test
+    void allValidSignaturesOfAMirrorAreOneSubscriber() {
+        FeedCredential credential = FeedFixtures.signCredential("mirror-0", "self");
+        String signature = credential.signature();
+
+        // The last base64 character has four unused bits.
+        for (int unusedBits = 0; unusedBits < 4; unusedBits++) {
+            table.admitSubscriber(new FeedCredential(
+                    "mirror-0", signature.substring(0, 85) + (char) (signature.charAt(85) + unusedBits)));
+        }
+
+        assertThat(table.getSubscriberCount()).isOne();
+        assertThat(table.admitSubscriber(FeedFixtures.signCredential("mirror-0", "other")))
+                .isNotEqualTo(table.admitSubscriber(credential));
+    }
+
     /** Lets each mirror poll twice, and returns those whose second poll is admitted. */
     private List<DirectoryEntry> subscribeAll(List<DirectoryEntry> mirrors) {
         mirrors.forEach(this::trySubscribe);

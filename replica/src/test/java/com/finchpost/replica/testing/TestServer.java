@@ -29,12 +29,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.UnaryOperator;
 
 /** A loopback server whose behaviour a test can change while it runs. */
 public final class TestServer implements AutoCloseable {
     private final HttpServer server;
     private final HttpTransport transport;
     private final Map<String, LongAdder> requestCounts = new ConcurrentHashMap<>();
+    private final Map<String, UnaryOperator<byte[]>> rewritesByPath = new ConcurrentHashMap<>();
     private volatile Fault fault = Fault.NONE;
 
     /** Faults of every route but {@code /v1/shards}, so that a faulty node still claims to be ready. */
@@ -57,7 +59,12 @@ public final class TestServer implements AutoCloseable {
                             .increment();
                     return route.path().equals(ReadyShards.PATH)
                             ? handler.handle(request)
-                            : applyFault(handler, request);
+                            : applyFault(handler, request).thenApply(response -> {
+                                UnaryOperator<byte[]> rewrite = rewritesByPath.get(route.path());
+                                return rewrite == null || response.getStatus() != 200
+                                        ? response
+                                        : response.withBody(rewrite.apply(response.getBody()));
+                            });
                 }));
         transport = server.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
         server.start();
@@ -77,6 +84,11 @@ public final class TestServer implements AutoCloseable {
 
     public void setFault(Fault newFault) {
         fault = newFault;
+    }
+
+    /** Passes the body of each successful response of {@code path} through {@code rewrite}. */
+    public void rewriteBodies(String path, UnaryOperator<byte[]> rewrite) {
+        rewritesByPath.put(path, rewrite);
     }
 
     public long countRequests(String path) {
