@@ -72,7 +72,7 @@ public interface ReplicatedLog extends AutoCloseable {
      */
     void requestPurge(long index);
 
-    /** Returns the index through which this node's disk holds no entry, or 0 while it holds a checkpoint in transit. */
+    /** Returns the index through which this node's disk holds no entry, or -1 while it holds a checkpoint in transit. */
     long getPurgedIndex() throws IOException;
 
     /** Calls {@link StateMachine#handlePeerRequest} on a member, which may be this node. */

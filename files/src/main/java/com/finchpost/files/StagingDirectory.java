@@ -3,6 +3,7 @@ package com.finchpost.files;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -44,6 +45,23 @@ public final class StagingDirectory implements AutoCloseable {
     public synchronized void moveTo(Path target) throws IOException {
         DurableFiles.syncTree(contentDirectory);
         DurableFiles.renamePath(contentDirectory, target);
+    }
+
+    /** Like {@link #moveTo}, for a {@code target} that has other files. A signal waits for the last rename. */
+    public synchronized void mergeInto(Path target) throws IOException {
+        DurableFiles.syncTree(contentDirectory);
+        moveEntries(contentDirectory, target);
+    }
+
+    private static void moveEntries(Path source, Path target) throws IOException {
+        for (Path entry : MoreFiles.listFiles(source)) {
+            Path destination = target.resolve(entry.getFileName());
+            if (Files.isDirectory(destination)) {
+                moveEntries(entry, destination);
+            } else {
+                DurableFiles.renamePath(entry, destination);
+            }
+        }
     }
 
     @Override

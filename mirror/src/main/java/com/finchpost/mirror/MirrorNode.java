@@ -147,7 +147,10 @@ public final class MirrorNode implements AutoCloseable {
         server.start();
         synchronizer.start();
         if (config.url() != null) {
-            resources.register(Thread.ofVirtual().start(() -> enroller.updateEntry(peers))::interrupt);
+            resources.register(Thread.ofVirtual()
+                    .start(() -> enroller.updateEntry(
+                            peers,
+                            () -> replica.getTrustChain().roots().getLast().getKeyEpoch()))::interrupt);
         }
     }
 

@@ -5,8 +5,10 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.origin.setup.NetworkRestorer;
+import java.io.Console;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -52,9 +54,15 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     @Option(
             names = "--min-version",
             paramLabel = "VERSION",
-            description = "Accept any complete version from this one on, and wait for no mirror. Default: require an"
-                    + " offer from every mirror, and take the newest.")
+            description =
+                    "The last version that you know the origin signed. Default: confirm the recovered version on the terminal.")
     private @Nullable Long minVersion;
+
+    @Option(
+            names = "--discard-after-version",
+            paramLabel = "VERSION",
+            description = "Recover this version, and lose the later writes that mirrors or the survivor's log have.")
+    private @Nullable Long discardAfterVersion;
 
     @Option(
             names = "--min-key-epoch",
@@ -79,9 +87,10 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
                         mirrorUrls,
                         !acceptDataLoss,
                         minVersion,
+                        discardAfterVersion,
                         minKeyEpoch,
                         supersedeRunningOrigin)
-                .restoreNetwork(directory, epochOptions.loadFactory());
+                .restoreNetwork(directory, epochOptions.loadFactory(), RestoreCommand::confirmVersion);
         getOutput()
                 .printf(
                         "The backup has version %d. Recovered version %d, signed at %s. The next version is %d.%n",
@@ -92,5 +101,16 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
         getOutput().println("Earlier credentials and invitations are void; use the new admin.json.");
         NetworkCommand.printStartInstructions(network, new NetworkFiles(directory), getOutput());
         return 0;
+    }
+
+    @SuppressWarnings("SystemConsoleNull") // Since JDK 25 the console is again null without a terminal.
+    private static boolean confirmVersion(long version, Instant signingTime) {
+        Console console = System.console();
+        String answer = console == null
+                ? null
+                : console.readLine(
+                        "finchpost: recovered version %d, signed at %s. Any later write is lost. Continue? [y/N] ",
+                        version, signingTime);
+        return answer != null && answer.strip().matches("(?i)y|yes");
     }
 }

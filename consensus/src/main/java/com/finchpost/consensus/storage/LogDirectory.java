@@ -104,13 +104,13 @@ public final class LogDirectory implements AutoCloseable {
         return config.directory().resolveSibling(config.directory().getFileName() + ".transfer");
     }
 
-    /** Returns the index before the first segment, or 0 without a segment or with a checkpoint in transit. */
+    /** Returns the index before the first segment, 0 without a segment, or -1 without a log or with a checkpoint in transit. */
     public long findPurgedIndex() throws IOException {
         UUID historyId = getHistoryId();
         if (historyId == null
                 || !Files.isDirectory(getSegmentDirectory(historyId))
                 || DiskUsage.measureBytes(getTransferDirectory()) > 0) {
-            return 0;
+            return -1;
         }
         List<SegmentFile> segments = SegmentFile.listSegments(getSegmentDirectory(historyId));
         return segments.isEmpty() ? 0 : segments.getFirst().firstIndex() - 1;

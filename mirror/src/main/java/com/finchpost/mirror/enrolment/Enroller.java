@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,8 +41,9 @@ public final class Enroller {
         }
     }
 
-    /** The last statement that the origin accepted. */
-    record EnrolmentFile(int format, MirrorStatement statement) {
+    /** The last statement that the origin accepted, and the mirror's key epoch at that time; null means the first. */
+    record EnrolmentFile(
+            int format, MirrorStatement statement, @Nullable Long keyEpoch) {
         static final int FORMAT = 1;
 
         EnrolmentFile {
@@ -55,6 +57,7 @@ public final class Enroller {
     private final Clock clock;
     private final Path file;
     private volatile @Nullable String lastFailure;
+    private long keyEpoch = 1;
 
     public Enroller(MirrorConfig config, SigningKey key, HttpTransport transport, Clock clock) {
         this.config = config;
@@ -67,9 +70,9 @@ public final class Enroller {
     /** Sends the mirror's statement to the first origin node that can process it. Repeating the call is harmless. */
     public DirectoryEntry submitStatement(List<String> originUrls, @Nullable String invitationSecret)
             throws IOException, InterruptedException {
-        MirrorStatement accepted = readAcceptedStatement();
-        MirrorStatement statement =
-                createStatement(Math.max(clock.millis(), accepted == null ? 0 : accepted.sequence() + 1));
+        EnrolmentFile accepted = readAcceptedStatement();
+        MirrorStatement statement = createStatement(Math.max(
+                clock.millis(), accepted == null ? 0 : accepted.statement().sequence() + 1));
         byte[] body = EnrolmentRequest.sign(
                         statement, config.decodeTrustRoot().policy().networkId(), key, invitationSecret)
                 .encode();
@@ -79,7 +82,8 @@ public final class Enroller {
                 HttpResponse response = transport.fetchResponse(HttpRequest.post(url + EnrolmentRequest.PATH, body)
                         .withHeader("content-type", "application/json"));
                 if (response.status() == 200) {
-                    JsonFiles.writeFile(file, new EnrolmentFile(EnrolmentFile.FORMAT, statement));
+                    JsonFiles.writeFile(
+                            file, new EnrolmentFile(EnrolmentFile.FORMAT, statement, keyEpoch > 1 ? keyEpoch : null));
                     return DirectoryEntry.decode(Bytes.wrap(response.body()));
                 }
                 if (response.status() != 429 && response.status() < 500) {
@@ -93,13 +97,22 @@ public final class Enroller {
         throw new IOException("no origin node processed the enrolment: " + String.join("; ", failures));
     }
 
-    /** If the configuration has changed since the last accepted statement, sends a new one until it is accepted. */
-    public void updateEntry(PeerTable peers) {
+    /**
+     * Sends a statement until it is accepted, if the configuration has changed, and at each new key epoch, because a
+     * restored origin has the statements of its backup. Runs until the thread is interrupted.
+     */
+    public void updateEntry(PeerTable peers, LongSupplier keyEpochSupplier) {
         try {
-            for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
-                    !tryUpdateEntry(peers);
-                    delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
-                Thread.sleep(delayMillis);
+            while (true) {
+                keyEpoch = keyEpochSupplier.getAsLong();
+                for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
+                        !tryUpdateEntry(peers);
+                        delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
+                    Thread.sleep(delayMillis);
+                }
+                while (keyEpoch == keyEpochSupplier.getAsLong()) {
+                    Thread.sleep(MIN_RETRY_DELAY_MILLIS);
+                }
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
@@ -113,8 +126,11 @@ public final class Enroller {
 
     private boolean tryUpdateEntry(PeerTable peers) throws InterruptedException {
         try {
-            MirrorStatement accepted = readAcceptedStatement();
-            if (accepted == null || !accepted.equals(createStatement(accepted.sequence()))) {
+            EnrolmentFile accepted = readAcceptedStatement();
+            if (accepted == null
+                    || requireNonNullElse(accepted.keyEpoch(), 1L) < keyEpoch
+                    || !accepted.statement()
+                            .equals(createStatement(accepted.statement().sequence()))) {
                 submitStatement(
                         peers.getOrigins().stream().map(DirectoryEntry::url).toList(), null);
             }
@@ -140,9 +156,9 @@ public final class Enroller {
     }
 
     /** A missing or damaged file only causes one more statement. */
-    private @Nullable MirrorStatement readAcceptedStatement() {
+    private @Nullable EnrolmentFile readAcceptedStatement() {
         try {
-            return JsonFiles.readFile(file, EnrolmentFile.class).statement();
+            return JsonFiles.readFile(file, EnrolmentFile.class);
         } catch (IOException | IllegalArgumentException e) {
             return null;
         }

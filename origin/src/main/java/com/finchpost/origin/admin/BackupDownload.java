@@ -7,6 +7,7 @@ import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.store.engine.ManifestCheck;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -46,6 +47,7 @@ public final class BackupDownload {
                     requireNonNull(directory.toAbsolutePath().getParent()))) {
                 downloadFiles(reply, staging.getPath());
                 try {
+                    ManifestCheck.checkTableFilesListed(staging.getPath());
                     StoreVerifier.verifyDirectory(staging.getPath(), listener::handleVerificationProgress);
                 } catch (IOException e) {
                     String message = "the backup from " + reply.baseUrl() + " is damaged: " + e.getMessage();
@@ -56,6 +58,7 @@ public final class BackupDownload {
                     listener.handleDamage(message);
                     continue;
                 }
+                ManifestCheck.markAsCheckpoint(staging.getPath());
                 staging.moveTo(directory);
                 return;
             }

@@ -12,12 +12,13 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.engine.ManifestCheck;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ final class BackupCopy implements AutoCloseable {
             for (Path file : MoreFiles.listFiles(backupDirectory)) {
                 Files.copy(file, staging.getPath().resolve(file.getFileName()));
             }
+            ManifestCheck.checkTableFilesListed(staging.getPath());
             store = StateStore.open(staging.getPath());
             backupHead = store.readHead();
             backupTrustRoot = store.readControlState().listTrustRoots().getLast();
@@ -82,23 +84,27 @@ final class BackupCopy implements AutoCloseable {
     }
 
     /**
-     * Recovers the newest version of the newest key epoch, also from mirrors that enrolled after the backup.
+     * Recovers the newest offer that {@code sources} has fetched, also from mirrors that enrolled after the backup. After a
+     * failure the store is between versions, and another call resumes.
      *
-     * @param minVersion if not null, the oldest version to accept when mirrors cannot complete a newer one
+     * @param maxVersion if not null, later offers are ignored
      */
-    void rollForward(RestoreSources sources, @Nullable Long minVersion) throws IOException, InterruptedException {
+    void rollForward(RestoreSources sources, @Nullable Long maxVersion) throws IOException, InterruptedException {
         try (StoreSnapshot before = store.records().openSnapshot()) {
-            do {
-                recoverOfferedVersion(sources, minVersion);
-            } while (sources.addListedNodes(store));
+            recoverNewestOffer(sources, maxVersion);
             RemovalJournal.importRemovals(store, before);
         } catch (VerificationException e) {
             throw new IOException("this release cannot read the recovered removals: " + e.getMessage(), e);
         }
-        if (minVersion != null && getVersion() < minVersion) {
-            throw new IOException("the newest version that a mirror offers is " + getVersion()
-                    + ", but --min-version is " + minVersion);
-        }
+    }
+
+    /** Returns the newest offer up to {@code maxVersion}, if it is later than the records. */
+    Optional<VersionHeader> findNewerOffer(RestoreSources.Offers offers, @Nullable Long maxVersion) {
+        long heldKeyEpoch = recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
+        return offers.headers().stream()
+                .filter(header -> maxVersion == null || header.version() <= maxVersion)
+                .findFirst()
+                .filter(header -> header.keyEpoch() > heldKeyEpoch || header.version() > getVersion());
     }
 
     /** Closes the store, and makes it the directory {@code target}. */
@@ -113,38 +119,28 @@ final class BackupCopy implements AutoCloseable {
         staging.close();
     }
 
-    private void recoverOfferedVersion(RestoreSources sources, @Nullable Long minVersion)
+    private void recoverNewestOffer(RestoreSources sources, @Nullable Long maxVersion)
             throws IOException, InterruptedException {
-        RestoreSources.Offers offers = minVersion == null ? sources.awaitOffers() : sources.fetchOffers();
-        long keyEpoch = sources.getTrustRoots().getLast().getKeyEpoch();
-        if (offers.headers().isEmpty()) {
-            throw new IOException("no mirror supplied a signed version of key epoch " + keyEpoch
-                    + ", so the writes since the backup cannot be recovered");
-        }
-        long heldKeyEpoch = recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
-        if (heldKeyEpoch == keyEpoch && offers.getNewestVersion() <= getVersion()) {
-            return;
-        }
-        // A failed attempt leaves the store between versions, so only another offered version can follow it.
-        List<VersionHeader> candidates = offers.headers().stream()
-                .filter(header -> heldKeyEpoch < keyEpoch || header.version() >= getVersion())
-                .toList();
-        for (int index = 0; ; index++) {
-            try {
-                new StoreRestorer(sources.getTransport(), offers.sourceUrls())
-                        .restoreVersion(store.records(), candidates.get(index));
-                recovered = candidates.get(index);
+        for (RestoreSources.Offers offers = sources.getOffers(); ; offers = sources.fetchOffers()) {
+            if (offers.headers().isEmpty()) {
+                throw new IOException("no mirror supplied a signed version of key epoch "
+                        + sources.getTrustRoots().getLast().getKeyEpoch()
+                        + ", so the writes since the backup cannot be recovered");
+            }
+            VersionHeader target = findNewerOffer(offers, maxVersion).orElse(null);
+            if (target == null) {
                 return;
-            } catch (IOException e) {
-                if (index + 1 == candidates.size()) {
-                    throw e;
+            }
+            try {
+                new StoreRestorer(sources.getTransport(), offers.sourceUrls()).restoreVersion(store.records(), target);
+                recovered = target;
+                if (!sources.addListedNodes(store)) {
+                    return;
                 }
-                long olderVersion = candidates.get(index + 1).version();
-                if (minVersion == null || olderVersion < minVersion) {
-                    throw new IOException(
-                            "%s. To lose the writes after version %d instead, pass --min-version %d"
-                                    .formatted(e.getMessage(), olderVersion, olderVersion),
-                            e);
+            } catch (IOException e) {
+                // The directory is recovered before the buckets, and can list the holders of the missing ones.
+                if (!sources.addListedNodes(store)) {
+                    throw e;
                 }
             }
         }

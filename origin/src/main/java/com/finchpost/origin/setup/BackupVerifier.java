@@ -32,7 +32,7 @@ public final class BackupVerifier implements AutoCloseable {
             for (int attemptCount = 1; ; attemptCount++) {
                 long targetVersion = sources.fetchOffers().getNewestVersion();
                 try {
-                    copy.rollForward(sources, 0L);
+                    copy.rollForward(sources, null);
                     return copy.getVersion();
                 } catch (IOException e) {
                     if (attemptCount == MAX_ROLL_FORWARD_ATTEMPTS

@@ -3,8 +3,8 @@ package com.finchpost.origin.setup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.ReplicatedLog;
-import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
@@ -39,14 +39,18 @@ import java.util.stream.Stream;
 /** Creates a network's keys and its {@link NetworkFiles}. Only the first origin node gets data; the others copy it. */
 public final class NetworkCreator {
     private static final String OPERATOR_CREDENTIAL_NAME = "operator";
-    private static final String STAGING_DIRECTORY_NAME = ".importing";
 
     private final NetworkSpec spec;
-    private final NetworkFiles files;
+    private final Path directory;
     private final List<SigningKey> offlineKeys;
     private final ClusterSecret secret = ClusterSecret.generate();
     private final String operatorToken = Tokens.generateToken();
     private final ControlState control;
+
+    /** Creates the store of {@code firstNode}, whose data directory exists. */
+    interface StoreFactory<T> {
+        T createStore(NodeFiles firstNode) throws IOException;
+    }
 
     /** Prepares a new Raft group that signs with {@code onlineKey}, which the last of {@code trustRoots} names. */
     NetworkCreator(
@@ -57,7 +61,7 @@ public final class NetworkCreator {
             List<SigningKey> offlineKeys) {
         this.spec = spec;
         this.offlineKeys = offlineKeys;
-        files = new NetworkFiles(directory);
+        this.directory = directory;
 
         List<KeyEpoch> keyEpochs = new ArrayList<>();
         trustRoots
@@ -89,27 +93,20 @@ public final class NetworkCreator {
             Consumer<ImportProgress> progressListener)
             throws IOException {
         NetworkCreator creator = generateKeys(spec, directory);
-        NodeFiles staging = new NodeFiles(directory.resolve(STAGING_DIRECTORY_NAME));
-        DurableFiles.deleteRecursively(staging.directory());
-        ImportResult result;
-        try {
-            result = creator.createGenesis().buildStore(staging, records, rules, progressListener);
-            DurableFiles.createDirectories(creator.getFirstNode().directory());
-            DurableFiles.renamePath(
-                    staging.getDataDirectory(), creator.getFirstNode().getDataDirectory());
-        } finally {
-            DurableFiles.deleteRecursively(staging.directory());
-        }
-        creator.writeFiles(creator.control);
-        creator.formatLog();
-        return result;
+        return creator.writeNetwork(
+                creator.control,
+                firstNode -> creator.createGenesis().buildStore(firstNode, records, rules, progressListener));
     }
 
     /** Creates a network without its data. {@link Genesis#importOnNode} must follow on the first node's host. */
     public static void createWithoutImport(NetworkSpec spec, Path directory) throws IOException {
         NetworkCreator creator = generateKeys(spec, directory);
-        creator.writeFiles(creator.control);
-        JsonFiles.writePrivateFile(creator.getFirstNode().getGenesisFile(), creator.createGenesis());
+        try (StagingDirectory staging = new StagingDirectory(directory)) {
+            NetworkFiles files = new NetworkFiles(staging.getPath());
+            creator.writeFiles(files, creator.control);
+            JsonFiles.writePrivateFile(creator.getFirstNode(files).getGenesisFile(), creator.createGenesis());
+            staging.mergeInto(directory);
+        }
     }
 
     /** Checks that {@code directory} holds no network, and returns the files of the node that gets the data. */
@@ -129,11 +126,25 @@ public final class NetworkCreator {
         return control;
     }
 
-    NodeFiles getFirstNode() {
+    /** Moves the files into the directory only when all are complete, and returns the result of {@code storeFactory}. */
+    <T> T writeNetwork(ControlState initialState, StoreFactory<T> storeFactory) throws IOException {
+        try (StagingDirectory staging = new StagingDirectory(directory)) {
+            NetworkFiles files = new NetworkFiles(staging.getPath());
+            NodeFiles firstNode = getFirstNode(files);
+            writeFiles(files, initialState);
+            ReplicatedLog.format(
+                    OriginConfig.readFile(firstNode.getConfigFile()).toLogConfig());
+            T result = storeFactory.createStore(firstNode);
+            staging.mergeInto(directory);
+            return result;
+        }
+    }
+
+    private NodeFiles getFirstNode(NetworkFiles files) {
         return files.getNodeFiles(spec.origins().getFirst().id());
     }
 
-    void writeFiles(ControlState initialState) throws IOException {
+    private void writeFiles(NetworkFiles files, ControlState initialState) throws IOException {
         List<TrustRoot> trustRoots = initialState.listTrustRoots();
         for (int index = 0; index < offlineKeys.size(); index++) {
             KeyFiles.writeKey(files.getOfflineKeyFile(index + 1), offlineKeys.get(index));
@@ -163,11 +174,6 @@ public final class NetworkCreator {
                         spec.origins().stream().map(NodeSpec::url).toList(),
                         operatorToken,
                         spec.caCertificate()));
-    }
-
-    void formatLog() throws IOException {
-        ReplicatedLog.format(
-                OriginConfig.readFile(getFirstNode().getConfigFile()).toLogConfig());
     }
 
     private Genesis createGenesis() {

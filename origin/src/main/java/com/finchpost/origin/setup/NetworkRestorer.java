@@ -3,7 +3,6 @@ package com.finchpost.origin.setup;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.files.DurableFiles;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.KeyEpoch;
@@ -15,6 +14,7 @@ import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param extraMirrorUrls sources besides the mirrors that the directory lists
  * @param rollForward false loses every write since the backup, takedowns included
- * @param minVersion the oldest version to accept; null requires an offer from every mirror, and takes the newest
+ * @param minVersion the oldest version to accept; null requires an offer from every mirror, and a confirmation
+ * @param discardAfterVersion the version to recover although mirrors or the survivor's log have later writes
  * @param minKeyEpoch the oldest key epoch to continue from; null requires an offer from every mirror
  * @param supersedeRunningOrigin whether to proceed although the old origin runs or signs
  */
@@ -42,6 +44,7 @@ public record NetworkRestorer(
         List<String> extraMirrorUrls,
         boolean rollForward,
         @Nullable Long minVersion,
+        @Nullable Long discardAfterVersion,
         @Nullable Long minKeyEpoch,
         boolean supersedeRunningOrigin) {
     /**
@@ -57,8 +60,13 @@ public record NetworkRestorer(
         checkArgument(rollForward || minVersion == null, "--min-version and --accept-data-loss exclude each other");
     }
 
-    /** Writes the {@link NetworkFiles} into {@code directory}. The backup is not modified. */
-    public Result restoreNetwork(Path directory, Function<TrustRoot, NextEpoch> nextEpochFactory)
+    /**
+     * Writes the {@link NetworkFiles} into {@code directory}. The backup is not modified.
+     *
+     * @param confirmation whether the operator accepts a version and its signing time as the old origin's last
+     */
+    public Result restoreNetwork(
+            Path directory, Function<TrustRoot, NextEpoch> nextEpochFactory, BiPredicate<Long, Instant> confirmation)
             throws IOException, InterruptedException {
         NetworkCreator.checkUnused(spec, directory);
         try (RestoreSources sources = new RestoreSources(spec, extraMirrorUrls)) {
@@ -71,20 +79,114 @@ public record NetworkRestorer(
                 createNextEpoch(sources.getTrustRoots(), nextEpochFactory);
                 checkOriginStopped(sources);
                 copy.verifyContents((_, _) -> {});
-                if (rollForward) {
-                    copy.rollForward(sources, minVersion);
-                } else {
-                    var _ = sources.fetchOffers();
-                }
-                checkNothingNewer(copy, sources);
-                checkOriginStopped(sources);
-                List<TrustRoot> trustRoots = sources.getTrustRoots();
-                return writeNetwork(copy, directory, trustRoots, createNextEpoch(trustRoots, nextEpochFactory));
+                SurvivorLog log =
+                        new SurvivorLog(backupDirectory, copy.getStore().readHead());
+                do {
+                    if (rollForward) {
+                        rollCopyForward(copy, sources, log);
+                    } else {
+                        var _ = sources.fetchOffers();
+                    }
+                    checkLogRecovered(copy, sources, log);
+                    checkNothingNewer(copy, sources);
+                    confirmVersion(copy, confirmation);
+                    checkOriginStopped(sources);
+                } while (!supersedeRunningOrigin && isBehindOffers(copy, sources.getOffers()));
+                return writeNetwork(
+                        copy, directory, sources, createNextEpoch(sources.getTrustRoots(), nextEpochFactory));
             }
         }
     }
 
-    /** No signature says that a version was the last. Only all mirrors together, or the operator, can confirm it. */
+    private void rollCopyForward(BackupCopy copy, RestoreSources sources, SurvivorLog log)
+            throws IOException, InterruptedException {
+        while (true) {
+            RestoreSources.Offers offers = sources.awaitOffers();
+            try {
+                copy.rollForward(sources, discardAfterVersion);
+                if (!isBehindOffers(copy, sources.awaitOffers()) || supersedeRunningOrigin) {
+                    return;
+                }
+            } catch (IOException e) {
+                // A mirror can have become ready, or have caught up, during the attempt.
+                if (supersedeRunningOrigin || sources.awaitOffers().equals(offers)) {
+                    throw new IOException(
+                            e.getMessage()
+                                    + describeLogRecovery(copy, sources, log)
+                                    + describeOlderOffers(copy, sources),
+                            e);
+                }
+            }
+            // An origin that still signs always has a later version.
+            checkOriginStopped(sources);
+        }
+    }
+
+    private boolean isBehindOffers(BackupCopy copy, RestoreSources.Offers offers) {
+        return rollForward && copy.findNewerOffer(offers, discardAfterVersion).isPresent();
+    }
+
+    private String describeOlderOffers(BackupCopy copy, RestoreSources sources) {
+        RestoreSources.Offers offers = sources.getOffers();
+        return copy.findNewerOffer(offers, discardAfterVersion)
+                .map(failed -> copy.findNewerOffer(offers, failed.version() - 1)
+                        .map(VersionHeader::version)
+                        .orElse(copy.getVersion()))
+                .map(NetworkRestorer::describeDiscard)
+                .orElse("");
+    }
+
+    private static String describeDiscard(long version) {
+        return ". To lose the writes after version %d instead, pass --discard-after-version %d"
+                .formatted(version, version);
+    }
+
+    private void checkLogRecovered(BackupCopy copy, RestoreSources sources, SurvivorLog log) throws IOException {
+        if (discardAfterVersion == null
+                && log.hasChangesAfter(copy.getSigningTime().toEpochMilli())) {
+            throw new IOException("the log beside %s has writes after version %d, which may have been acknowledged%s%s"
+                    .formatted(
+                            backupDirectory,
+                            copy.getVersion(),
+                            describeLogRecovery(copy, sources, log),
+                            describeDiscard(copy.getVersion())));
+        }
+    }
+
+    /** Returns no advice if the log ends before an offered version: that node would sign a second history. */
+    private static String describeLogRecovery(BackupCopy copy, RestoreSources sources, SurvivorLog log) {
+        return log.hasChangesAfter(copy.getSigningTime().toEpochMilli())
+                        && sources.getOffers().headers().stream()
+                                .allMatch(header -> log.reachesTimestamp(header.timestampMillis()))
+                ? ". To keep the writes in the survivor's log, do not restore: start that node, start its peers with an empty"
+                        + " data/, and run 'finchpost origin override-gate' for each, the survivor first"
+                : "";
+    }
+
+    /** No signature says that a version was the last, and every mirror can lack a later one. Only the operator knows. */
+    private void confirmVersion(BackupCopy copy, BiPredicate<Long, Instant> confirmation) throws IOException {
+        long version = copy.getVersion();
+        if (minVersion != null && version < minVersion) {
+            throw new IOException(
+                    "the newest version that a mirror offers is " + version + ", but --min-version is " + minVersion);
+        }
+        if (discardAfterVersion != null && version != discardAfterVersion) {
+            throw new IOException("the nearest available version is " + version + ", but --discard-after-version is "
+                    + discardAfterVersion);
+        }
+        if (!isVersionStated() && !confirmation.test(version, copy.getSigningTime())) {
+            throw new IOException(
+                    ("found version %d, signed at %s; any later write would be lost. If the old origin stopped at that"
+                                    + " time, or no copy of a later version exists, confirm with --min-version %d")
+                            .formatted(version, copy.getSigningTime(), version));
+        }
+    }
+
+    private boolean isVersionStated() {
+        return !rollForward || minVersion != null || discardAfterVersion != null;
+    }
+
+    /** A mirror that offers nothing can hold a later version or key epoch than all others. */
     private void checkNothingNewer(BackupCopy copy, RestoreSources sources) throws IOException {
         long keyEpoch = sources.getTrustRoots().getLast().getKeyEpoch();
         if (minKeyEpoch != null && keyEpoch < minKeyEpoch) {
@@ -93,7 +195,7 @@ public record NetworkRestorer(
                             .formatted(keyEpoch, minKeyEpoch));
         }
         List<String> missingUrls = sources.listMissingMirrors();
-        if (!missingUrls.isEmpty() && (minKeyEpoch == null || (rollForward && minVersion == null))) {
+        if (!missingUrls.isEmpty() && (minKeyEpoch == null || !isVersionStated())) {
             throw new IOException(
                     ("found key epoch %d and version %d, signed at %s, but %d mirror(s) offer no version and may"
                                     + " hold a newer one. Repeat the command when they run, or state what the origin last signed with %s."
@@ -124,16 +226,21 @@ public record NetworkRestorer(
         return next;
     }
 
-    private Result writeNetwork(BackupCopy copy, Path directory, List<TrustRoot> trustRoots, NextEpoch next)
+    private Result writeNetwork(BackupCopy copy, Path directory, RestoreSources sources, NextEpoch next)
             throws IOException {
         StateStore store = copy.getStore();
         long recoveredMillis = copy.getSigningTime().toEpochMilli();
         long nowMillis = Math.max(System.currentTimeMillis(), recoveredMillis);
-        long version = Math.max(nowMillis + VERSION_MARGIN, copy.getVersion() + 1);
+        // A recovery resets the clients' floors, and the stolen key can have signed any number.
+        List<VersionHeader> offers = next.trustRoot().policy().recovery()
+                ? List.of()
+                : sources.getOffers().headers();
+        long version = computeVersionBound(copy, offers, nowMillis);
         NetworkCreator creator = new NetworkCreator(
                 spec,
                 directory,
-                Stream.concat(trustRoots.stream(), Stream.of(next.trustRoot())).toList(),
+                Stream.concat(sources.getTrustRoots().stream(), Stream.of(next.trustRoot()))
+                        .toList(),
                 next.onlineKey(),
                 List.of());
         ControlState control =
@@ -145,11 +252,23 @@ public record NetworkRestorer(
         }
         // The timestamp is not this machine's, which would hold cluster time ahead if its clock were fast.
         store.writeInitialState(control, version, recoveredMillis);
-        DurableFiles.createDirectories(creator.getFirstNode().getDataDirectory());
-        copy.moveTo(creator.getFirstNode().getStoreDirectory());
-        creator.writeFiles(control);
-        creator.formatLog();
+        creator.writeNetwork(control, firstNode -> {
+            copy.moveTo(firstNode.getStoreDirectory());
+            return firstNode;
+        });
         return new Result(copy.getBackupVersion(), copy.getVersion(), copy.getSigningTime(), version + 1);
+    }
+
+    /** Returns a number above every signed version. After a restore on a fast clock, those exceed {@code now + margin}. */
+    private static long computeVersionBound(BackupCopy copy, List<VersionHeader> offers, long nowMillis) {
+        long margin = offers.stream()
+                .mapToLong(header -> header.version() - header.timestampMillis())
+                .reduce(
+                        Math.max(
+                                VERSION_MARGIN,
+                                copy.getVersion() - copy.getSigningTime().toEpochMilli()),
+                        Math::max);
+        return offers.stream().mapToLong(VersionHeader::timestampMillis).reduce(nowMillis, Math::max) + margin + 1;
     }
 
     /** The recovered directory shows the splits since the backup. */

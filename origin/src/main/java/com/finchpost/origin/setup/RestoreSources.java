@@ -13,10 +13,10 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
-import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +45,15 @@ final class RestoreSources implements AutoCloseable {
     /** The mirrors that may hold the newest version: those of the latest directory but the delisted, and the extra ones. */
     private List<String> expectedUrls = List.of();
 
-    /** The mirrors that offered a version at the last {@link #fetchOffers}. */
-    private Set<String> offeringUrls = Set.of();
+    // These three accumulate over every fetch, so that a failed request withdraws no offer.
+    private final Set<VersionHeader> offeredHeaders = new HashSet<>();
+    private final Set<String> sourceUrls = new LinkedHashSet<>();
+
+    /** The mirrors that have sent their newest manifest. A served root can be several versions older. */
+    private final Set<String> offeringUrls = new HashSet<>();
+
+    /** The mirrors for which {@link #awaitOffers} has timed out. */
+    private final Set<String> timedOutUrls = new HashSet<>();
 
     /** The offers at which signing was last found to have stopped. */
     private @Nullable List<VersionHeader> finalHeaders;
@@ -73,7 +80,7 @@ final class RestoreSources implements AutoCloseable {
         return transport;
     }
 
-    /** Returns the backup's trust roots, and the later ones that a mirror had at the last {@link #addListedNodes}. */
+    /** Returns the backup's trust roots, and the later ones that a mirror has sent. */
     List<TrustRoot> getTrustRoots() {
         return trustRoots;
     }
@@ -105,35 +112,44 @@ final class RestoreSources implements AutoCloseable {
         }
     }
 
-    /** A version of an earlier key epoch is no offer, whatever its number: that key may have signed on after a rotation. */
+    /** Asks every mirror, and returns the offers of this and all earlier calls. */
     Offers fetchOffers() throws InterruptedException {
         FanOutClient fanOutClient = createFanOutClient();
+        trustRoots = fanOutClient.extendTrustChain(trustRoots);
         Map<String, VersionHeader> served = fanOutClient.fetchServedVersions(trustRoots);
         Map<String, VersionHeader> applied = fanOutClient.fetchAppliedVersions(trustRoots);
-        offeringUrls = Sets.union(served.keySet(), applied.keySet());
+        for (Map<String, VersionHeader> headersByUrl : List.of(served, applied)) {
+            sourceUrls.addAll(headersByUrl.keySet());
+            offeredHeaders.addAll(headersByUrl.values());
+        }
+        offeringUrls.addAll(applied.keySet());
+        return getOffers();
+    }
+
+    /** A version of an earlier key epoch is no offer, whatever its number: that key may have signed on after a rotation. */
+    Offers getOffers() {
         return new Offers(
-                Stream.concat(served.values().stream(), applied.values().stream())
+                offeredHeaders.stream()
                         .filter(header ->
                                 header.keyEpoch() == trustRoots.getLast().getKeyEpoch())
-                        .distinct()
                         .sorted(Comparator.comparingLong(VersionHeader::version).reversed())
                         .toList(),
-                List.copyOf(offeringUrls));
+                List.copyOf(sourceUrls));
     }
 
     /** Returns the offers once every expected mirror makes one, or after {@link #READINESS_TIMEOUT}. */
     Offers awaitOffers() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();
         Offers offers = fetchOffers();
-        while (!offeringUrls.containsAll(expectedUrls) && System.nanoTime() - deadlineNanos < 0) {
+        while (!timedOutUrls.containsAll(listMissingMirrors()) && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
-            trustRoots = createFanOutClient().extendTrustChain(trustRoots);
             offers = fetchOffers();
         }
+        timedOutUrls.addAll(listMissingMirrors());
         return offers;
     }
 
-    /** Returns the expected mirrors that offered no version at the last {@link #fetchOffers}. */
+    /** Returns the expected mirrors that have not offered their newest version. */
     List<String> listMissingMirrors() {
         return expectedUrls.stream().filter(url -> !offeringUrls.contains(url)).toList();
     }

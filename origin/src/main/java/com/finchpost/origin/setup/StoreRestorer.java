@@ -22,18 +22,22 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Rolls a whole store, such as a restored backup, forward to one version that other nodes still have. */
 public final class StoreRestorer {
-    /** A node that answers nothing but "busy" for this many consecutive requests is given up. */
-    private static final int MAX_BUSY_RESPONSES = 100;
+    /** How long busy and failing sources are retried without progress. Outlasts the restart of a mirror's proxy. */
+    private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(20);
+
+    /** The same for sources that lack the data: a version's deltas arrive after its manifest. */
+    private static final Duration UNAVAILABLE_TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
     private static final Duration TIME_SLICE = Duration.ofMinutes(1);
 
     private final RepairRunner runner;
     private final List<String> sourceUrls;
-    private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
+    private final Map<String, PeerOutcome> lastOutcomes = new ConcurrentHashMap<>();
 
     /** Creates a restorer. The nodes at {@code sourceUrls} are untrusted, and each may hold only some shards. */
     public StoreRestorer(HttpTransport transport, List<String> sourceUrls) {
@@ -48,7 +52,7 @@ public final class StoreRestorer {
      * @throws IOException if no source supplies some part; the store is then between versions, and another call resumes
      */
     public void restoreVersion(MerkleStore store, VersionHeader header) throws IOException, InterruptedException {
-        failureCounts.clear();
+        lastOutcomes.clear();
         TopTree stored;
         try (StoreSnapshot snapshot = store.openSnapshot()) {
             stored = snapshot.getTopTree(TreeId.DATA);
@@ -83,31 +87,37 @@ public final class StoreRestorer {
         return runner.getTransferredBytes();
     }
 
+    /** A source whose last request failed is asked only once no other has the data, since it can cost a timeout. */
     private void completeJob(RepairJob job, String partName, VersionHeader header)
             throws IOException, InterruptedException {
-        Queue<String> idleUrls = new ConcurrentLinkedQueue<>(sourceUrls.stream()
-                .filter(url -> failureCounts.getOrDefault(url, 0) < MAX_BUSY_RESPONSES)
-                .toList());
-        Queue<String> retryUrls = new ConcurrentLinkedQueue<>();
+        Queue<String> idleUrls =
+                new ConcurrentLinkedQueue<>(selectSources(PeerOutcome.VERIFIED, PeerOutcome.UNAVAILABLE));
+        AtomicLong progressNanos = new AtomicLong(System.nanoTime());
         RepairSource.Selector selector = () -> {
             String url = idleUrls.poll();
             return url == null
                     ? null
                     : new RepairSource(url, result -> {
-                        PeerOutcome outcome = result.outcome();
-                        if (outcome == PeerOutcome.VERIFIED) {
-                            failureCounts.remove(url);
+                        lastOutcomes.put(url, result.outcome());
+                        if (result.outcome() == PeerOutcome.VERIFIED) {
+                            progressNanos.set(System.nanoTime());
                             idleUrls.add(url);
-                        } else if (outcome != PeerOutcome.UNAVAILABLE
-                                && failureCounts.merge(url, getFailureWeight(outcome), Integer::sum)
-                                        < MAX_BUSY_RESPONSES) {
-                            retryUrls.add(url);
                         }
                     });
         };
-        while (!runner.runJob(job, selector, TIME_SLICE)) {
-            idleUrls.addAll(retryUrls);
-            retryUrls.clear();
+        for (long roundStartNanos = System.nanoTime();
+                !runner.runJob(job, selector, TIME_SLICE);
+                roundStartNanos = System.nanoTime()) {
+            // Measured to the start of the round, so that one request timeout does not use up the retries.
+            long stalledNanos = roundStartNanos - progressNanos.get();
+            if (idleUrls.isEmpty()) {
+                if (stalledNanos < FAILURE_TIMEOUT.toNanos()) {
+                    idleUrls.addAll(selectSources(PeerOutcome.BUSY, PeerOutcome.FAILED));
+                }
+                if (stalledNanos < UNAVAILABLE_TIMEOUT.toNanos()) {
+                    idleUrls.addAll(selectSources(PeerOutcome.UNAVAILABLE));
+                }
+            }
             if (idleUrls.isEmpty()) {
                 throw new IOException("none of " + sourceUrls.size() + " sources supplied " + partName + " of version "
                         + header.version());
@@ -116,12 +126,9 @@ public final class StoreRestorer {
         }
     }
 
-    /** Returns how many busy responses {@code outcome} counts as. */
-    private static int getFailureWeight(PeerOutcome outcome) {
-        return switch (outcome) {
-            case INVALID -> MAX_BUSY_RESPONSES;
-            case FAILED -> MAX_BUSY_RESPONSES / 2;
-            default -> 1;
-        };
+    private List<String> selectSources(PeerOutcome... outcomes) {
+        return sourceUrls.stream()
+                .filter(url -> List.of(outcomes).contains(lastOutcomes.getOrDefault(url, PeerOutcome.VERIFIED)))
+                .toList();
     }
 }

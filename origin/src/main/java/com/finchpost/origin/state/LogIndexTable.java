@@ -16,6 +16,9 @@ public final class LogIndexTable {
 
     /** Returns a version such that it and all earlier ones have no entry after {@code index}, or 0. */
     public static long findVersionThrough(StoreReader store, long index) {
+        if (index < 0) {
+            return 0;
+        }
         return store.scanMetadata(PREFIX, createKey(index), 1).values().stream()
                 .mapToLong(version -> Longs.fromByteArray(version.array()))
                 .findFirst()
@@ -39,10 +42,11 @@ public final class LogIndexTable {
         store.putMetadata(PURGE_INDEX_KEY, encodeLong(index));
     }
 
-    /** A restored network starts a new log. */
-    static void clear(WriteTransaction store) {
+    /** A restored network starts a new log, which has no entry of {@code version} or an earlier one. */
+    static void clear(WriteTransaction store, long version) {
         store.deleteMetadataPrefix(PREFIX);
         store.deleteMetadata(PURGE_INDEX_KEY);
+        store.putMetadata(createKey(0), encodeLong(version));
     }
 
     /** Keys descend with the index, so that a scan finds the nearest earlier row. */

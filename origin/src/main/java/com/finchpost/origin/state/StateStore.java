@@ -11,6 +11,7 @@ import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.store.Durability;
 import com.finchpost.store.MerkleStore;
+import com.finchpost.store.PurgeRequest;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
@@ -81,7 +82,11 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout) implemen
     public void writeInitialState(ControlState control, long version, long timestampMillis) {
         try (WriteTransaction transaction = records.beginTransaction()) {
             ControlTables.writeChanges(transaction, readControlState(), control);
+            long purgeVersion = PurgeRequest.readVersion(transaction);
             transaction.clearBuckets(TreeId.DIRECTORY, 0, 1);
+            if (purgeVersion > 0) {
+                transaction.apply(TreeId.DIRECTORY, PurgeRequest.createMutation(purgeVersion));
+            }
             control.diffDirectory(ControlState.EMPTY)
                     .forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
             OutcomeTable outcomes = version == 0
@@ -95,7 +100,7 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout) implemen
                             VersionManifest.NO_PREVIOUS,
                             outcomes)
                     .write(transaction);
-            LogIndexTable.clear(transaction);
+            LogIndexTable.clear(transaction, version);
             LogFormat.write(transaction, LogFormat.LATEST);
             transaction.commit(Durability.SYNC);
         }

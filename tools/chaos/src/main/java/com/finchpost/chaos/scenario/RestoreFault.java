@@ -177,9 +177,13 @@ record RestoreFault(
                         extraUrls,
                         !recovery,
                         minimum == null || recovery ? null : minimum.version(),
+                        null,
                         minimum == null ? null : minimum.keyEpoch(),
                         false)
-                .restoreNetwork(target.directory(), current -> NextEpoch.generate(current, offlineKeys, recovery))
+                .restoreNetwork(
+                        target.directory(),
+                        current -> NextEpoch.generate(current, offlineKeys, recovery),
+                        (_, _) -> true)
                 .nextVersion();
     }
 

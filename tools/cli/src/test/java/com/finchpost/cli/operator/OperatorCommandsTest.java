@@ -244,7 +244,7 @@ class OperatorCommandsTest {
                 "restore --backup @backup --spec @network.json --directory @restored --trust-root @next.trust --online-key @online.key";
         assertThat(executeCommand(restore).errors()).contains("1 trusted signatures, expected 2");
         runCommand("keys sign --offline-key @network/offline/offline-3.key @next.trust");
-        runCommand(restore);
+        runCommand(restore + " --min-version " + takedownVersion);
         long lastOldVersion = mirror.getReplica().getLatestVersion();
         origins.close();
         origins = new OriginCluster(directory.resolve("restored")).startNodes(spec);

@@ -34,15 +34,19 @@ import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.store.Durability;
+import com.finchpost.store.PurgeRequest;
+import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.LoopbackPorts;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -51,10 +55,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The loss of an origin, and its aftermath, with one origin node and real mirrors. */
 class RestoreTest {
@@ -65,6 +74,7 @@ class RestoreTest {
             " --offline-key @network/offline/offline-1.key --offline-key @network/offline/offline-2.key";
     private static final String RESTORE =
             "restore --backup @backup --spec @network.json --directory @restored" + OFFLINE_KEYS;
+    private static final String CONFIRMED_RESTORE = RESTORE + " --min-version 1";
     private static final String PUT =
             "{\"op\": \"put\", \"company\": \"shop.example\", \"key\": \"review/10\", \"value\": \"defamatory\"}";
     private static final String DELETE = "{\"op\": \"delete\", \"company\": \"shop.example\", \"key\": \"review/10\"}";
@@ -75,6 +85,7 @@ class RestoreTest {
     private final Map<String, MirrorNode> mirrors = new HashMap<>();
     private NetworkSpec spec;
     private OriginCluster origin;
+    private volatile Function<String, @Nullable Response> interceptor = _ -> null;
 
     @TempDir
     private Path directory;
@@ -110,7 +121,7 @@ class RestoreTest {
         awaitMirror("first", writeEdit("takedown", DELETE, ADMIN));
         origin.stopNodes();
 
-        runCommand(RESTORE + " --mirror " + oldSigner);
+        runCommand(CONFIRMED_RESTORE + " --mirror " + oldSigner);
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
     }
@@ -132,7 +143,7 @@ class RestoreTest {
         startMirror("current", Duration.ofSeconds(400));
         awaitMirror("first", 1);
 
-        runCommand(RESTORE);
+        runCommand(CONFIRMED_RESTORE);
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
     }
@@ -157,9 +168,148 @@ class RestoreTest {
                         .errors())
                 .contains("is 1, but --min-key-epoch is 2");
         startMirror("current", Duration.ZERO);
-        runCommand(RESTORE);
+        runCommand(CONFIRMED_RESTORE);
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void recoveredVersionNeedsConfirmationBecauseEveryMirrorCanLackATakedown() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        mirrors.get("first").close(Duration.ZERO);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        origin.stopNodes();
+        startMirror("first", Duration.ZERO);
+
+        OriginFixture.assertFails(executeCommand(RESTORE), "signed at", "confirm with --min-version");
+        OriginFixture.assertFails(
+                executeCommand(RESTORE + " --min-version " + takedownVersion), "but --min-version is");
+        assertThat(directory.resolve("restored")).isEmptyDirectory();
+    }
+
+    @Test
+    void failedRepairRequestsAreRetried() throws Exception {
+        startMirrorProxy();
+        loseOriginAfterTakedown();
+        AtomicInteger requestCount = new AtomicInteger();
+        interceptor = path ->
+                path.startsWith("/v1/repair/") && requestCount.incrementAndGet() <= 5 ? Response.ofText(502, "") : null;
+
+        runCommand(CONFIRMED_RESTORE);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void versionThatOnlyOneResponseOffersIsRecovered() throws Exception {
+        startMirrorProxy();
+        Map<String, Response> olderResponses = loseOriginAfterTakedown();
+        olderResponses.put(ReadPaths.MANIFEST, Response.ofText(502, ""));
+        AtomicBoolean offered = new AtomicBoolean();
+        interceptor =
+                path -> path.equals(ReadPaths.MANIFEST) && !offered.getAndSet(true) ? null : olderResponses.get(path);
+
+        runCommand(CONFIRMED_RESTORE);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void versionThatIsFirstOfferedDuringTheRollForwardIsRecovered() throws Exception {
+        startMirrorProxy();
+        Map<String, Response> olderResponses = loseOriginAfterTakedown();
+        interceptor = path -> {
+            if (path.startsWith("/v1/repair/")) {
+                interceptor = _ -> null;
+            }
+            return olderResponses.get(path);
+        };
+
+        runCommand(CONFIRMED_RESTORE);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void onlyHolderOfTheBucketsMayHaveEnrolledAfterTheBackup() throws Exception {
+        startMirrorProxy();
+        runCommand("backup --output @backup" + ADMIN);
+        joinMirror("later", ADMIN);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        awaitMirror("first", takedownVersion);
+        awaitMirror("later", takedownVersion);
+        origin.stopNodes();
+        interceptor = path -> path.matches("/v1/repair/(missing|matches|records)") ? Response.ofText(404, "") : null;
+
+        runCommand(CONFIRMED_RESTORE);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void survivorWhoseLogIsAheadIsRestoredOnlyIfMirrorsSupplyThoseWrites() throws Exception {
+        loseOriginAfterTakedown();
+        // After a power loss or a burst, a store is several versions behind its log.
+        Path store = directory.resolve("network/origin/data/store");
+        DurableFiles.deleteRecursively(store);
+        Files.move(directory.resolve("backup"), store);
+        String restore = RESTORE.replace("@backup", "@network/origin/data/store");
+
+        OriginFixture.assertFails(
+                executeCommand(restore + " --accept-data-loss"), "has writes after version", "override-gate");
+        runCommand(restore + " --min-version 1");
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void nextVersionExceedsThoseOfAnEarlierRestoreOnAFastClock() throws Exception {
+        SigningKey key = rotateToKnownKey();
+        runCommand("backup --output @backup" + ADMIN);
+        origin.stopNodes();
+        VersionHeader served = getServedHeader("first");
+        long highVersion = System.currentTimeMillis() + Duration.ofHours(25).toMillis();
+        SignedRoot root = SignedRoot.sign(
+                new VersionHeader(
+                        served.networkId(),
+                        served.keyEpoch(),
+                        highVersion,
+                        served.timestampMillis(),
+                        served.bucketBits(),
+                        served.dataRoot(),
+                        served.directoryRoot()),
+                key);
+
+        String output = runCommand(RESTORE + " --accept-data-loss --mirror " + startRootServer(() -> root));
+
+        assertThat(parseVersion(output.lines().findFirst().orElseThrow())).isGreaterThan(highVersion);
+    }
+
+    @Test
+    void purgeRequestAndMirrorQuotaSinceTheBackupAreKept() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        mirrors.get("first").close(Duration.ZERO);
+        Path configFile = directory.resolve("first/mirror.json");
+        long quotaBytes = 3L << 30;
+        JsonFiles.writeFile(
+                configFile, JsonFiles.readFile(configFile, ObjectNode.class).put("disk_quota_bytes", quotaBytes));
+        startMirror("first", Duration.ZERO);
+        Callable<Boolean> hasQuota = () ->
+                origin.admin.fetchOverview().mirrors().getFirst().enrolment().diskQuotaBytes() == quotaBytes;
+        await().atMost(TIMEOUT).until(hasQuota);
+        long purgeVersion = origin.admin.requestPurge();
+        awaitMirror("first", purgeVersion + 1);
+        origin.stopNodes();
+
+        runCommand(CONFIRMED_RESTORE);
+
+        try (StateStore store = StateStore.open(directory.resolve("restored/origin/data/store"));
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            assertThat(PurgeRequest.readVersion(snapshot)).isEqualTo(purgeVersion);
+        }
+        origin = startOrigin("restored");
+        await().atMost(TIMEOUT).until(hasQuota);
+        runCommand("review spread --purged --wait 90 " + purgeVersion + RESTORED_ADMIN);
     }
 
     @Test
@@ -173,7 +323,7 @@ class RestoreTest {
         awaitMirror(
                 "first", parseVersion(runCommand("review add --allow-reused-id other.example --value fair" + ADMIN)));
         origin.stopNodes();
-        runCommand(RESTORE);
+        runCommand(CONFIRMED_RESTORE);
         origin = startOrigin("restored");
 
         for (String put : List.of(PUT, putAfterBackup, putOfRemovedCompany)) {
@@ -196,7 +346,7 @@ class RestoreTest {
         assertThat(executeCommand(conditionalWrite + ADMIN).output()).contains("refused");
         awaitMirror("first", writeEdit("enabling", PUT.replace("10", "11").replace("defamatory", "fair"), ADMIN));
         origin.stopNodes();
-        runCommand(RESTORE);
+        runCommand(CONFIRMED_RESTORE);
         origin = startOrigin("restored");
 
         assertThat(writeEdit("put", PUT, RESTORED_ADMIN)).isEqualTo(putVersion);
@@ -228,7 +378,7 @@ class RestoreTest {
     }
 
     @Test
-    void versionThatNoMirrorCompletesIsGivenUpOnlyWithMinVersion() throws Exception {
+    void versionThatNoMirrorCompletesIsGivenUpOnlyExplicitly() throws Exception {
         SigningKey key = rotateToKnownKey();
         runCommand("backup --output @backup" + ADMIN);
         VersionHeader beforeEdit = getServedHeader("first");
@@ -248,8 +398,11 @@ class RestoreTest {
                 key);
         String restore = RESTORE + " --mirror " + startRootServer(() -> incomplete);
 
-        assertThat(executeCommand(restore).errors()).contains("version 1000000", "pass --min-version");
-        runCommand(restore + " --min-version " + takedownVersion);
+        for (String options : List.of("", " --min-version " + takedownVersion)) {
+            assertThat(executeCommand(restore + options).errors())
+                    .contains("version 1000000", "pass --discard-after-version");
+        }
+        runCommand(restore + " --discard-after-version " + mirrors.get("first").getServedVersion());
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
     }
@@ -473,8 +626,55 @@ class RestoreTest {
                                 runtime.getExecutor(),
                                 _ -> Response.ofText(
                                         200, rootSource.call().getEncoded().toUtf8())));
+        server.getRouter()
+                .get(
+                        ReadPaths.MANIFEST,
+                        TrafficClass.CLIENT,
+                        Handler.ofBlocking(
+                                runtime.getExecutor(),
+                                _ -> Response.ofText(200, fetchFromMirror("first", ReadPaths.MANIFEST))));
         server.start();
         return server.getLocalUrl();
+    }
+
+    /** Returns the responses for the root and the manifest between the backup and the takedown, by path. */
+    private Map<String, Response> loseOriginAfterTakedown() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        awaitMirror("first", writeEdit("other", PUT.replace("shop", "other"), ADMIN));
+        Map<String, Response> responses = new HashMap<>();
+        for (String path : List.of(ReadPaths.ROOT, ReadPaths.MANIFEST)) {
+            responses.put(path, Response.ofText(200, fetchFromMirror("first", path)));
+        }
+        awaitMirror("first", writeEdit("takedown", DELETE, ADMIN));
+        origin.stopNodes();
+        return responses;
+    }
+
+    /** Puts a proxy at the first mirror's URL, which forwards each request for which {@link #interceptor} returns null. */
+    private void startMirrorProxy() throws IOException {
+        int port = URI.create(mirrors.get("first").getUrl()).getPort();
+        mirrors.get("first").close(Duration.ZERO);
+        Path configFile = directory.resolve("first/mirror.json");
+        String address = "127.0.0.1:" + LoopbackPorts.findFreePort();
+        Files.writeString(configFile, Files.readString(configFile).replace("\"127.0.0.1:" + port, "\"" + address));
+        HttpServer server = HttpServer.create(ServerConfig.ofLoopback(port), directory.resolve("proxy"), runtime);
+        resources.register(server::close);
+        Handler handler = Handler.ofBlocking(runtime.getExecutor(), request -> {
+            Response intercepted = interceptor.apply(request.path());
+            if (intercepted != null) {
+                return intercepted;
+            }
+            String url = "http://" + address + request.path() + "?" + request.query();
+            HttpResponse response = transport.fetchResponse(
+                    request.method().equals("GET") ? HttpRequest.get(url) : HttpRequest.post(url, request.body()));
+            return Response.ofBinary(response.body()).withStatus(response.status());
+        });
+        server.getRouter()
+                .get(ReadPaths.ROOT, TrafficClass.CLIENT, handler)
+                .get(ReadPaths.MANIFEST, TrafficClass.CLIENT, handler);
+        server.getRouter().post("/v1/repair/{method}", TrafficClass.REPAIR, 1 << 20, handler);
+        server.start();
+        startMirror("first", Duration.ZERO);
     }
 
     /** Returns the version of the acknowledgement. */
