@@ -374,6 +374,11 @@ paths:
       tags: [origin]
       summary: Replace the set of origin nodes; idempotent
       security: [token: [operator]]
+      parameters:
+        - name: expected_ids
+          in: query
+          description: The current members' ids, sorted and separated by commas. Status 409 if the members are neither these nor the requested ones.
+          schema: {type: string}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Membership'}}}
@@ -387,6 +392,12 @@ paths:
       tags: [origin]
       summary: Let this node vote without its absent peers, which can lose writes (consensus.md)
       security: [token: [operator]]
+      parameters:
+        - name: Finchpost-Secret-Proof
+          in: header
+          required: true
+          description: HMAC-SHA256 of the credential's `token_hash`, in hexadecimal. The key is the 64 characters of `cluster.secret`.
+          schema: {type: string}
       responses:
         '204': {description: Applied}
         4XX: {$ref: '#/components/responses/Refused'}

@@ -14,6 +14,7 @@ import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.setup.Genesis;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.origin.setup.NodeReplacement;
@@ -24,12 +25,14 @@ import com.finchpost.server.NodeRuntime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -152,7 +155,9 @@ public final class OriginCommand extends PrintingCommand {
             while (!hasCopiedData(client, node)) {
                 Thread.sleep(POLL_INTERVAL);
             }
-            client.changeMembers(replacement.membership(), MEMBERSHIP_TIMEOUT);
+            // Another replacement can have completed during the wait.
+            replacement = NodeReplacement.planReplacement(client.fetchOverview(), oldId, node);
+            client.changeMembers(replacement.previousMembers(), replacement.membership(), MEMBERSHIP_TIMEOUT);
             List<String> urls = replacement.membership().origins().stream()
                     .map(NodeAddress::url)
                     .toList();
@@ -171,12 +176,20 @@ public final class OriginCommand extends PrintingCommand {
                     "Let a restarted node vote without waiting for absent peers. If its disk is old, acknowledged writes can be lost.")
     void overrideGate(
             @Mixin AdminOptions options,
+            @Option(
+                            names = "--cluster-secret",
+                            paramLabel = "FILE",
+                            description =
+                                    "Any origin node's cluster.secret. Default: that in offline/node-template beside admin.json.")
+                    @Nullable
+                    Path secretFile,
             @Parameters(paramLabel = "URL", description = "The waiting node, as in admin.json.") String url)
             throws IOException, InterruptedException {
         List<String> origins = options.readConfig().origins();
         checkArgument(origins.contains(url), "%s is not one of %s", url, origins);
         try (AdminClient client = options.openClient()) {
-            client.overrideGate(url);
+            client.overrideGate(
+                    url, secretFile == null ? readDefaultSecret(options) : ClusterSecret.readFile(secretFile));
         }
         getOutput().println(url + " no longer waits for absent peers.");
     }
@@ -187,6 +200,15 @@ public final class OriginCommand extends PrintingCommand {
             return status.id().equals(node.id()) && status.log().gateState() != LogStatus.GateState.AWAITING_CHECKPOINT;
         } catch (IOException _) {
             return false;
+        }
+    }
+
+    private static ClusterSecret readDefaultSecret(AdminOptions options) throws IOException {
+        try {
+            return new NetworkFiles(options.file.resolveSibling(".")).readClusterSecret();
+        } catch (NoSuchFileException e) {
+            throw new IOException(
+                    e.getFile() + " does not exist; pass an origin node's cluster.secret as --cluster-secret", e);
         }
     }
 }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The paths and JSON bodies of the admin API; see docs/operator.md. */
@@ -26,9 +27,16 @@ public final class AdminApi {
     static final String MEMBERS_PATH = "/v1/admin/members";
     static final String GATE_OVERRIDE_PATH = "/v1/admin/gate-override";
     static final String BACKUPS_PATH = "/v1/admin/backups";
+    static final String EXPECTED_IDS_PARAMETER = "expected_ids";
+    static final String SECRET_PROOF_HEADER = "finchpost-secret-proof";
     static final int BACKUP_CHUNK_BYTES = 4 << 20;
 
     private AdminApi() {}
+
+    /** Returns the value of {@link #EXPECTED_IDS_PARAMETER}. */
+    static String formatIds(List<Member> members) {
+        return members.stream().map(Member::id).sorted().collect(Collectors.joining(","));
+    }
 
     /** The control state without private keys. Only an operator gets {@code credentials} and {@code invitations}. */
     public record Overview(

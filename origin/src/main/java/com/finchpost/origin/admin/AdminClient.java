@@ -1,6 +1,8 @@
 package com.finchpost.origin.admin;
 
+import com.finchpost.consensus.Member;
 import com.finchpost.origin.OriginStatus;
+import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.NextEpoch;
@@ -89,10 +91,14 @@ public final class AdminClient implements AutoCloseable {
                 FAILOVER_TIMEOUT);
     }
 
-    /** Retries until the added nodes have copied the data, for at most {@code timeout}. */
-    public void changeMembers(AdminApi.Membership membership, Duration timeout)
+    /** Is refused if the group has changed from {@code expectedMembers}. Retries until the added nodes have copied the data, for at most {@code timeout}. */
+    public void changeMembers(List<Member> expectedMembers, AdminApi.Membership membership, Duration timeout)
             throws IOException, InterruptedException {
-        postJson(AdminApi.MEMBERS_PATH, membership, timeout);
+        postJson(
+                AdminApi.MEMBERS_PATH + "?" + AdminApi.EXPECTED_IDS_PARAMETER + "="
+                        + AdminApi.formatIds(expectedMembers),
+                membership,
+                timeout);
     }
 
     /** Makes every node erase what has been removed so far, and returns the version through which they will. */
@@ -118,8 +124,11 @@ public final class AdminClient implements AutoCloseable {
         return Json.decode(postJson(ShardEndpoints.CANCEL_PATH, Map.of()).body().array(), ShardStatus.class);
     }
 
-    public void overrideGate(String baseUrl) throws IOException, InterruptedException {
-        sendRequest(HttpRequest.post(baseUrl + AdminApi.GATE_OVERRIDE_PATH, new byte[0]), REQUEST_TIMEOUT);
+    public void overrideGate(String baseUrl, ClusterSecret secret) throws IOException, InterruptedException {
+        sendRequest(
+                HttpRequest.post(baseUrl + AdminApi.GATE_OVERRIDE_PATH, new byte[0])
+                        .withHeader(AdminApi.SECRET_PROOF_HEADER, secret.createProof(Tokens.hashToken(config.token()))),
+                REQUEST_TIMEOUT);
     }
 
     /** Downloads and verifies a checkpoint, and makes it the new {@code directory}. */

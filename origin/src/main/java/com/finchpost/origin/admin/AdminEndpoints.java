@@ -2,6 +2,7 @@ package com.finchpost.origin.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.consensus.Member;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.ClusterSecret;
@@ -52,8 +53,8 @@ public final class AdminEndpoints {
     }
 
     private Response getOverview(Request request) throws InterruptedException {
-        boolean isOperator = state.authenticate(request, Credential.Role.VIEWER).role() == Credential.Role.OPERATOR;
-        state.awaitCurrentState();
+        boolean isOperator =
+                state.authenticateAfterBarrier(request, Credential.Role.VIEWER).role() == Credential.Role.OPERATOR;
         ControlState control = state.requireControl();
         return JsonBodies.createResponse(new AdminApi.Overview(
                 control.keyEpochs().stream().map(KeyEpoch::trustRoot).toList(),
@@ -69,7 +70,7 @@ public final class AdminEndpoints {
     }
 
     private Response executeCommand(Request request) throws InterruptedException {
-        Credential operator = state.authenticate(request, Credential.Role.OPERATOR);
+        Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         OperatorCommand command = JsonBodies.decodeRequest(request, OperatorCommand.class);
         if (command instanceof OperatorCommand.AddCredential(Credential added)
                 && added.role() == Credential.Role.VIEWER) {
@@ -80,7 +81,7 @@ public final class AdminEndpoints {
     }
 
     private Response rotateKey(Request request) throws InterruptedException {
-        Credential operator = state.authenticate(request, Credential.Role.OPERATOR);
+        Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         AdminApi.KeyChange change = JsonBodies.decodeRequest(request, AdminApi.KeyChange.class);
         KeyEpoch next = JsonBodies.validateInput(() -> KeyEpoch.of(
                 KeyEpoch.parseTrustRoot(change.trustRoot()), SigningKey.parsePrivate(change.onlineKey()), secret));
@@ -90,23 +91,40 @@ public final class AdminEndpoints {
 
     /** Both steps are idempotent, so a caller that times out while a new node copies the data repeats the request. */
     private Response changeMembers(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.OPERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         AdminApi.Membership membership = JsonBodies.decodeRequest(request, AdminApi.Membership.class);
         if (membership.members().stream().noneMatch(member -> member.id().equals(config.id()))) {
             throw new HttpException(503, "a node cannot remove itself; send the request to a remaining node");
+        }
+        List<Member> current = state.log().getStatus().members();
+        String currentIds = AdminApi.formatIds(current);
+        String expectedIds = request.getParameter(AdminApi.EXPECTED_IDS_PARAMETER);
+        if (expectedIds != null
+                && !currentIds.equals(expectedIds)
+                && !currentIds.equals(AdminApi.formatIds(membership.members()))) {
+            throw new HttpException(
+                    409,
+                    "the members have changed from %s to %s; repeat the command".formatted(expectedIds, currentIds));
         }
         try {
             state.log().changeMembers(membership.members()).get();
         } catch (ExecutionException e) {
             throw new HttpException(503, requireNonNull(e.getCause()).getMessage());
         }
-        state.commitCommand(new ControlCommand.SetOrigins(membership.origins()));
+        // Without a requester: a revocation since the first step must not leave the directory inconsistent.
+        var command = new ControlCommand.SetOrigins(membership.origins());
+        state.commitCommand(command, null, CommandIds.deriveId(request, command));
         return Response.ofNoContent();
     }
 
-    /** A gated node has no quorum, so this accepts the credentials that its own disk knows. */
+    /** A gated node has no quorum, and its disk can predate a revocation, so the caller must also have the cluster secret. */
     private Response overrideGate(Request request) {
-        Authenticator.requireRole(request, state.machine().getControl(), Credential.Role.OPERATOR);
+        Credential operator =
+                Authenticator.requireRole(request, state.machine().getControl(), Credential.Role.OPERATOR);
+        if (!secret.isValidProof(operator.tokenHash(), request.getHeader(AdminApi.SECRET_PROOF_HEADER))) {
+            throw new HttpException(
+                    403, "overriding the gate needs this network's cluster.secret besides an operator's token");
+        }
         try {
             state.log().overrideGate();
         } catch (IllegalStateException e) {

@@ -1,10 +1,10 @@
 package com.finchpost.origin.admin;
 
 import com.finchpost.files.DurableFiles;
-import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
@@ -29,13 +29,19 @@ public final class BackupEndpoints {
     /** An abandoned checkpoint would keep deleted records on disk. */
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
+    /** Outlasts the longest version interval. */
+    private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(12);
+
     private final ReplicatedState state;
+    private final SignedVersionWatch signedVersions;
     private final Path directory;
     private final Map<String, Download> downloads = new ConcurrentHashMap<>();
 
     private record Download(AdminApi.Backup backup, long lastUseNanos) {}
 
-    public BackupEndpoints(ReplicatedState state, Path directory) throws IOException {
+    public BackupEndpoints(ReplicatedState state, SignedVersionWatch signedVersions, Path directory)
+            throws IOException {
+        this.signedVersions = signedVersions;
         this.state = state;
         this.directory = directory;
         DurableFiles.deleteRecursively(directory);
@@ -62,11 +68,17 @@ public final class BackupEndpoints {
     }
 
     private Response createBackup(Request request) throws IOException, InterruptedException {
-        state.authenticate(request, Credential.Role.OPERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         state.machine().getStoreHealth().findProblem().ifPresent(problem -> {
             throw new HttpException(503, problem);
         });
-        state.awaitCurrentState();
+        // A command is acknowledged when it is applied, but stored only by the next seal.
+        if (!signedVersions
+                .waitForVersion(signedVersions.getVersion() + 1, SEAL_TIMEOUT)
+                .join()) {
+            throw new HttpException(
+                    503, "this origin node has sealed no version for " + SEAL_TIMEOUT.toSeconds() + " s");
+        }
         String id = UUID.randomUUID().toString();
         state.machine().commitThrough(Long.MAX_VALUE);
         state.requireStore().createCheckpoint(directory.resolve(id));
@@ -79,8 +91,8 @@ public final class BackupEndpoints {
         return JsonBodies.createResponse(backup);
     }
 
-    private Response readChunk(Request request) throws IOException {
-        Authenticator.requireRole(request, state.requireControl(), Credential.Role.OPERATOR);
+    private Response readChunk(Request request) throws IOException, InterruptedException {
+        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         Download download = downloads.computeIfPresent(
                 request.getPathParameter("id"), (_, known) -> new Download(known.backup(), System.nanoTime()));
         String fileName = request.getPathParameter("file");

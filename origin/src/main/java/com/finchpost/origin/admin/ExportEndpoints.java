@@ -2,7 +2,6 @@ package com.finchpost.origin.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.JournalPartitions;
@@ -72,7 +71,7 @@ public final class ExportEndpoints {
     }
 
     private Response openExport(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         StoreSnapshot snapshot = state.openCurrentSnapshot();
         var export = new RecordApi.Export(
                 UUID.randomUUID().toString(), StateHead.read(snapshot).version());
@@ -80,8 +79,8 @@ public final class ExportEndpoints {
         return JsonBodies.createResponse(export);
     }
 
-    private Response getPage(Request request) {
-        Authenticator.requireRole(request, state.requireControl(), Credential.Role.MODERATOR);
+    private Response getPage(Request request) throws InterruptedException {
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         String id = request.getPathParameter("id");
         long cursor = request.requireLongParameter("cursor");
         if (cursor >= END_CURSOR) {

@@ -68,7 +68,7 @@ public final class OriginPurge {
     }
 
     private Response requestPurge(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.OPERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         state.requireLogFormat(LogFormat.MODERATION);
         return JsonBodies.createResponse(new Requested(Longs.fromByteArray(state.commitEntry(new LogEntry.Purge()))));
     }

@@ -75,7 +75,7 @@ public final class RecordEndpoints {
     }
 
     private Response getCompany(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         CompanyId company = JsonBodies.validateInput(() -> CompanyId.parse(request.getPathParameter("company")));
         try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
             return JsonBodies.createResponse(summarizeCompany(snapshot, company));
@@ -83,7 +83,7 @@ public final class RecordEndpoints {
     }
 
     private Response readAuditTrail(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         var start = new AuditTrail.Position(
                 request.getLongParameter("timestamp_millis", 0), request.getLongParameter("chunk_index", 0));
         String companyText = request.getParameter("company");
@@ -100,7 +100,7 @@ public final class RecordEndpoints {
     }
 
     private Response recordNames(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         List<String> names =
                 JsonBodies.decodeRequest(request, RecordApi.NameList.class).names();
         LogEntry entry = JsonBodies.validateInput(() -> new LogEntry.Names(names.stream()
@@ -114,7 +114,7 @@ public final class RecordEndpoints {
     }
 
     private Response selectRemovedKeys(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         List<RecordApi.CompanyKey> keys =
                 JsonBodies.decodeRequest(request, RecordApi.KeyList.class).keys();
         try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
@@ -126,7 +126,7 @@ public final class RecordEndpoints {
     }
 
     private Response selectNewReviews(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         List<RecordApi.CompanyKey> keys =
                 JsonBodies.decodeRequest(request, RecordApi.KeyList.class).keys();
         List<RecordApi.NewReview> reviews = new ArrayList<>();
@@ -144,8 +144,7 @@ public final class RecordEndpoints {
     }
 
     private Response getLogFormat(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.MODERATOR);
-        state.awaitCurrentState();
+        state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         return JsonBodies.createResponse(
                 new RecordApi.LogFormatReply(state.machine().getLogFormat()));
     }

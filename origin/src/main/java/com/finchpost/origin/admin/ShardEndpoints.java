@@ -33,8 +33,7 @@ public record ShardEndpoints(ReplicatedState state, ShardSplitter splitter) {
     }
 
     private Response getStatus(Request request) throws InterruptedException {
-        state.authenticate(request, Credential.Role.VIEWER);
-        state.awaitCurrentState();
+        state.authenticateAfterBarrier(request, Credential.Role.VIEWER);
         return JsonBodies.createResponse(splitter.getStatus());
     }
 
@@ -56,8 +55,7 @@ public record ShardEndpoints(ReplicatedState state, ShardSplitter splitter) {
     }
 
     private Credential authorizeChange(Request request) throws InterruptedException {
-        Credential operator = state.authenticate(request, Credential.Role.OPERATOR);
-        state.awaitCurrentState();
+        Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         state.requireLogFormat(LogFormat.SPLITS);
         return operator;
     }

@@ -6,14 +6,17 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.DurableFiles;
 import com.finchpost.protocol.note.SigningKey;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.HexFormat;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The key that all origin nodes share. It encrypts the online key, so that the key can travel through the log to nodes
@@ -41,6 +44,17 @@ public final class ClusterSecret {
 
     public void writeFile(Path file) throws IOException {
         DurableFiles.writePrivateFile(file, (hexKey + "\n").getBytes(UTF_8));
+    }
+
+    /** Returns a proof that the holder of one credential has this secret. It reveals nothing of the secret. */
+    public String createProof(String tokenHash) {
+        return Hashing.hmacSha256(hexKey.getBytes(UTF_8))
+                .hashString(tokenHash, UTF_8)
+                .toString();
+    }
+
+    public boolean isValidProof(String tokenHash, @Nullable String proof) {
+        return proof != null && MessageDigest.isEqual(createProof(tokenHash).getBytes(UTF_8), proof.getBytes(UTF_8));
     }
 
     String encryptKey(SigningKey key) {

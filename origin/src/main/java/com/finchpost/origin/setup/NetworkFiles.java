@@ -1,6 +1,8 @@
 package com.finchpost.origin.setup;
 
 import com.finchpost.origin.config.NodeFiles;
+import com.finchpost.origin.control.ClusterSecret;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** The layout of the operator's network directory. */
@@ -25,5 +27,9 @@ public record NetworkFiles(Path directory) {
 
     public NodeFiles getNodeFiles(String nodeId) {
         return new NodeFiles(directory.resolve(nodeId));
+    }
+
+    public ClusterSecret readClusterSecret() throws IOException {
+        return ClusterSecret.readFile(NodeProvisioner.getTemplateFiles(this).getClusterSecretFile());
     }
 }

@@ -91,7 +91,7 @@ public final class NodeProvisioner {
         JsonFiles.writeFile(files.getConfigFile(), template.withNode(node.id(), ".", node.server(), cluster));
     }
 
-    private static NodeFiles getTemplateFiles(NetworkFiles network) {
+    static NodeFiles getTemplateFiles(NetworkFiles network) {
         return new NodeFiles(network.getOfflineDirectory().resolve("node-template"));
     }
 }

@@ -3,6 +3,7 @@ package com.finchpost.origin.setup;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.Member;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  *
  * @param membership the group afterwards
  */
-public record NodeReplacement(NodeSpec newNode, AdminApi.Membership membership) {
+public record NodeReplacement(NodeSpec newNode, List<Member> previousMembers, AdminApi.Membership membership) {
     public static NodeReplacement planReplacement(AdminApi.Overview overview, String oldId, NodeSpec newNode) {
         checkArgument(
                 !oldId.equals(newNode.id()),
@@ -38,6 +39,7 @@ public record NodeReplacement(NodeSpec newNode, AdminApi.Membership membership) 
                 remaining.size() == overview.members().size() - 1, "origin node '%s' already exists", newNode.id());
         return new NodeReplacement(
                 newNode,
+                overview.members(),
                 new AdminApi.Membership(
                         Stream.concat(remaining.stream(), Stream.of(newNode.toMember()))
                                 .toList(),
@@ -48,11 +50,14 @@ public record NodeReplacement(NodeSpec newNode, AdminApi.Membership membership) 
                                 .toList()));
     }
 
-    /** Writes the new node's directory, unless it exists, and returns it. */
+    /** Writes the new node's directory, unless it was written for an equal {@code newNode}, and returns it. */
     public Path writeNodeDirectory(NetworkFiles network) throws IOException {
         NodeFiles files = network.getNodeFiles(newNode.id());
-        if (!Files.exists(files.getConfigFile())) {
+        Path specFile = files.directory().resolve("node-spec.json");
+        if (!Files.exists(specFile)
+                || !JsonFiles.readFile(specFile, NodeSpec.class).equals(newNode)) {
             NodeProvisioner.load(network).writeNodeDirectory(files, newNode, membership.members());
+            JsonFiles.writeFile(specFile, newNode);
         }
         return files.directory();
     }

@@ -37,9 +37,8 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
         }
     }
 
-    /** Returns a snapshot, which the caller closes, of a version that has every acknowledged write. */
-    public StoreSnapshot openCurrentSnapshot() throws InterruptedException {
-        awaitCurrentState();
+    /** Returns a snapshot, which the caller closes, of the latest sealed version. Call {@link #authenticateAfterBarrier} first. */
+    public StoreSnapshot openCurrentSnapshot() {
         machine.commitThrough(Long.MAX_VALUE);
         MerkleStore records = requireStore().records();
         records.waitForBackgroundCommit();
@@ -63,7 +62,17 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
                 .orElseThrow(() -> new HttpException(503, "this origin node is fetching a checkpoint"));
     }
 
-    /** Checks a request's credential. Without a quorum the credentials may be outdated, so that is status 503. */
+    /**
+     * Waits until the state has every acknowledged write and revocation, and checks the request's credential. The wait
+     * appends a log entry, so an earlier check keeps anonymous requests from causing one.
+     */
+    public Credential authenticateAfterBarrier(Request request, Credential.Role required) throws InterruptedException {
+        authenticate(request, required);
+        awaitCurrentState();
+        return authenticate(request, required);
+    }
+
+    /** Can miss a recent revocation, so it suffices only if the request's log entry names the credential. */
     public Credential authenticate(Request request, Credential.Role required) {
         requireQuorum();
         return Authenticator.requireRole(request, requireControl(), required);

@@ -124,7 +124,8 @@ class ReleasedDataTest {
         Path adminFile = resolvePath("network/admin.json");
         try (AdminClient admin = new AdminClient(JsonFiles.readFile(adminFile, AdminConfig.class))) {
             // The replicated directory still has the fixture's ports.
-            admin.changeMembers(new AdminApi.Membership(admin.fetchOverview().members(), origins), TIMEOUT);
+            var members = admin.fetchOverview().members();
+            admin.changeMembers(members, new AdminApi.Membership(members, origins), TIMEOUT);
             MirrorNode mirror = startMirror(runtime);
             await().atMost(TIMEOUT)
                     .until(() -> mirror.isSynced()

@@ -150,7 +150,9 @@ record DiskLoss(List<Fate> lagging, List<Fate> current) implements Fault {
                     if (state == LogStatus.GateState.AWAITING_PEERS) {
                         run.history.countEvent(
                                 "overrides of the vote gate with a majority of damaged disks (documented limit)");
-                        admin.overrideGate(run.cluster.getNode(id).url());
+                        admin.overrideGate(
+                                run.cluster.getNode(id).url(),
+                                run.cluster.getNetworkFiles().readClusterSecret());
                     }
                     problem = state == LogStatus.GateState.OPEN ? problem : id + " is " + state;
                 }

@@ -100,7 +100,7 @@ final class MembershipScenarios {
                         : "it has no checkpoint");
         long startTime = HistoryWriter.readTime();
         try (AdminClient admin = run.openAdminClient()) {
-            admin.changeMembers(replacement.membership(), CHANGE_TIMEOUT);
+            admin.changeMembers(replacement.previousMembers(), replacement.membership(), CHANGE_TIMEOUT);
         }
         run.recordDirectoryChange("origin", oldNode.toAddress(), false, startTime);
         run.recordDirectoryChange("origin", replacement.newNode().toAddress(), true, startTime);

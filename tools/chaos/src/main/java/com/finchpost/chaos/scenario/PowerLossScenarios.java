@@ -181,7 +181,9 @@ final class PowerLossScenarios {
         }
         try (AdminClient admin = run.openAdminClient()) {
             for (String node : majority) {
-                admin.overrideGate(run.cluster.getNode(node).url());
+                admin.overrideGate(
+                        run.cluster.getNode(node).url(),
+                        run.cluster.getNetworkFiles().readClusterSecret());
             }
         }
         run.waiter.awaitWrite();

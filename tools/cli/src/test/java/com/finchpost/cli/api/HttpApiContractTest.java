@@ -248,8 +248,10 @@ class HttpApiContractTest {
                     overview.invitations().getFirst().getId()));
             client.executeCommand(new OperatorCommand.SetDelisted("joined", true, 0));
             client.executeCommand(new OperatorCommand.RevokeMirror("joined"));
-            client.changeMembers(new AdminApi.Membership(overview.members(), overview.origins()), TIMEOUT);
-            client.overrideGate(cluster.getNode("origin-0").url());
+            client.changeMembers(
+                    overview.members(), new AdminApi.Membership(overview.members(), overview.origins()), TIMEOUT);
+            client.overrideGate(
+                    cluster.getNode("origin-0").url(), cluster.getNetworkFiles().readClusterSecret());
             client.downloadBackup(directory.resolve("backup"), (_, _) -> {});
         }
         runSuccessfully(
