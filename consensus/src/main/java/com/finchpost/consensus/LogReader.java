@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -56,7 +57,7 @@ public final class LogReader {
                 FileVisitOption.FOLLOW_LINKS)) {
             return files.map(LogSegmentPath::matchLogSegment)
                     .filter(Objects::nonNull)
-                    .sorted()
+                    .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
                     .toList();
         }
     }

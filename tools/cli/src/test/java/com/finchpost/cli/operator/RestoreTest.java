@@ -248,6 +248,9 @@ class RestoreTest {
 
     @Test
     void survivorWhoseLogIsAheadIsRestoredOnlyIfMirrorsSupplyThoseWrites() throws Exception {
+        // A new term starts a second log segment.
+        origin.stopNodes();
+        origin.startNodes(spec);
         loseOriginAfterTakedown();
         // After a power loss or a burst, a store is several versions behind its log.
         Path store = directory.resolve("network/origin/data/store");
