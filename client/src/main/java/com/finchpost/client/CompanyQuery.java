@@ -4,12 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
-import com.finchpost.protocol.company.CompanyHost;
+import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
-import com.finchpost.protocol.tree.RecordKey;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class CompanyQuery {
     private static final RangeResult NO_REVIEWS = new RangeResult(List.of(), null);
 
-    private final List<String> hosts;
+    private final List<CompanyId> hosts;
     private final int reviewCount;
     private final Query query;
 
@@ -31,11 +30,11 @@ public final class CompanyQuery {
                 companies.size(),
                 CompanyKeys.MAX_BATCH_COMPANIES);
         checkArgument(reviewCount >= 0, "reviewCount is %s; expected at least 0", reviewCount);
-        this.hosts = companies.stream().map(CompanyHost::normalize).toList();
+        this.hosts = companies.stream().map(CompanyId::parse).toList();
         this.reviewCount = reviewCount;
         List<KeyRange> ranges = new ArrayList<>();
-        for (String host : hosts) {
-            Hash partitionHash = RecordKey.hashPartition(host);
+        for (CompanyId host : hosts) {
+            Hash partitionHash = host.partitionHash();
             ranges.add(CompanyKeys.createScoreRange(partitionHash));
             if (reviewCount > 0) {
                 KeyRange firstPage = CompanyKeys.createReviewRange(partitionHash, reviewCount);
@@ -52,11 +51,11 @@ public final class CompanyQuery {
     public List<CompanyPage> extractPages(QueryResult result) {
         Iterator<RangeResult> ranges = result.results().iterator();
         List<CompanyPage> pages = new ArrayList<>(hosts.size());
-        for (String host : hosts) {
+        for (CompanyId host : hosts) {
             RangeResult score = ranges.next();
             RangeResult reviews = reviewCount > 0 ? ranges.next() : NO_REVIEWS;
             pages.add(new CompanyPage(
-                    host,
+                    host.toString(),
                     result.root().getVersion(),
                     Instant.ofEpochMilli(result.root().header().timestampMillis()),
                     score.findFirstValue().map(Bytes::toUtf8).orElse(null),

@@ -1,12 +1,11 @@
 package com.finchpost.origin.state;
 
-import static com.google.common.collect.ImmutableSet.toImmutableSet;
-
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.ReservedPartitions;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
@@ -18,7 +17,6 @@ import com.google.common.collect.ImmutableSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The partitions of the data tree in which the origin keeps a journal, so that mirrors carry it through a restore. Each
@@ -26,11 +24,9 @@ import java.util.stream.IntStream;
  * part of the log format.
  */
 public final class JournalPartitions {
-    /** 25 hours, which exceeds {@link OutcomeTable#RETENTION}. */
-    private static final int PARTITION_COUNT = 1500;
 
-    static final JournalPartitions OUTCOMES = new JournalPartitions("outcomes");
-    static final JournalPartitions REMOVALS = new JournalPartitions("removals");
+    static final JournalPartitions OUTCOMES = new JournalPartitions(ReservedPartitions.OUTCOMES);
+    static final JournalPartitions REMOVALS = new JournalPartitions(ReservedPartitions.REMOVALS);
 
     private final ImmutableSet<Hash> partitions;
 
@@ -38,14 +34,12 @@ public final class JournalPartitions {
         void acceptRecord(long version, Bytes value) throws VerificationException;
     }
 
-    private JournalPartitions(String name) {
-        partitions = IntStream.range(0, PARTITION_COUNT)
-                .mapToObj(index -> RecordKey.hashPartition("finchpost " + name + " " + index))
-                .collect(toImmutableSet());
+    private JournalPartitions(ImmutableSet<Hash> partitions) {
+        this.partitions = partitions;
     }
 
     public static boolean isJournalPartition(Hash partitionHash) {
-        return OUTCOMES.partitions.contains(partitionHash) || REMOVALS.partitions.contains(partitionHash);
+        return ReservedPartitions.isReserved(partitionHash);
     }
 
     ImmutableSet<Hash> getPartitions() {
@@ -53,7 +47,7 @@ public final class JournalPartitions {
     }
 
     Hash selectPartition(long timestampMillis) {
-        return partitions.asList().get((int) (Duration.ofMillis(timestampMillis).toMinutes() % PARTITION_COUNT));
+        return partitions.asList().get((int) (Duration.ofMillis(timestampMillis).toMinutes() % partitions.size()));
     }
 
     /** Returns the puts that append {@code values} as the records of {@code version}. */
@@ -72,7 +66,12 @@ public final class JournalPartitions {
         TrieNode records = store.findPartition(TreeId.DATA, partition);
         for (int rank = 0; records != null && rank < records.leafCount(); rank++) {
             TrieLeaf leaf = TrieSearch.getLeaf(records, rank);
-            long version = new ByteReader(leaf.key().sortKey().array()).readLong();
+            byte[] sortKey = leaf.key().sortKey().array();
+            if (sortKey.length != Long.BYTES + Short.BYTES || sortKey[0] != 0) {
+                // Release 0.5.0 accepted writes to these partitions.
+                continue;
+            }
+            long version = new ByteReader(sortKey).readLong();
             if (version > afterVersion) {
                 consumer.acceptRecord(version, store.readValue(TreeId.DATA, leaf));
             }

@@ -86,21 +86,21 @@ final class WriteBatcher {
         var _ = state.log()
                 .append(encoded)
                 .thenApply(Outcome::decodeAll)
-                .whenCompleteAsync(
-                        (outcomes, failure) -> {
-                            int offset = 0;
-                            for (Submission submission : batch) {
-                                int end = offset + submission.transactions().size();
-                                if (failure == null) {
-                                    submission.outcomes().complete(outcomes.subList(offset, end));
-                                } else {
-                                    submission.outcomes().completeExceptionally(failure);
-                                }
-                                offset = end;
-                            }
-                            appendNextBatch();
-                        },
-                        executor);
+                // whenCompleteAsync skips its action if the pool fails to start a thread, which would leak the append
+                // slot.
+                .whenComplete((outcomes, failure) -> executor.execute(() -> {
+                    int offset = 0;
+                    for (Submission submission : batch) {
+                        int end = offset + submission.transactions().size();
+                        if (failure == null) {
+                            submission.outcomes().complete(outcomes.subList(offset, end));
+                        } else {
+                            submission.outcomes().completeExceptionally(failure);
+                        }
+                        offset = end;
+                    }
+                    appendNextBatch();
+                }));
     }
 
     /** Returns the next entry's submissions, all of one credential, or none after giving up the caller's append slot. */

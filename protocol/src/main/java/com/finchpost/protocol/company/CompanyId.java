@@ -1,5 +1,7 @@
 package com.finchpost.protocol.company;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.RecordKey;
 import com.google.common.base.CharMatcher;
@@ -18,7 +20,12 @@ public record CompanyId(Hash partitionHash, @Nullable String name) {
     /** Throws {@link IllegalArgumentException} if {@code input} is no host name, URL or hash. */
     public static CompanyId parse(String input) {
         if (input.length() == 2 * Hash.BYTES && HEX_DIGITS.matchesAllOf(input)) {
-            return new CompanyId(Hash.read(HexFormat.of().parseHex(input), 0), null);
+            Hash hash = Hash.read(HexFormat.of().parseHex(input), 0);
+            checkArgument(
+                    !ReservedPartitions.isReserved(hash),
+                    "company hash %s is reserved for a journal of the origin",
+                    input);
+            return new CompanyId(hash, null);
         }
         String name = CompanyHost.normalize(input);
         return new CompanyId(RecordKey.hashPartition(name), name);

@@ -5,15 +5,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.company.CompanyMemberDeserializer;
 import com.finchpost.protocol.company.CompanyRecord;
 import com.finchpost.protocol.tree.Mutation;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /** One step of a transaction. {@link #toMutation} validates it. */
 public record Operation(
         Kind op,
-        @JsonAlias("company_hash") String company,
+
+        @JsonAlias("company_hash") @JsonDeserialize(using = CompanyMemberDeserializer.class)
+        String company,
+
         @Nullable String key,
         @Nullable String value) {
     public enum Kind {

@@ -5,12 +5,16 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.company.CompanyMemberDeserializer;
 import com.finchpost.protocol.tree.RecordKey;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
 
 /** A condition on one record before a transaction applies: whether it {@code exists}, or its exact {@code value}. */
 public record Precondition(
-        @JsonAlias("company_hash") String company,
+        @JsonAlias("company_hash") @JsonDeserialize(using = CompanyMemberDeserializer.class)
+        String company,
+
         String key,
         @Nullable Boolean exists,
         @Nullable String value) {

@@ -6,7 +6,10 @@ import static com.finchpost.cli.operator.OriginFixture.formatRecord;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.write.Operation;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ObjectArrays;
 import java.io.File;
@@ -413,6 +416,36 @@ class ModeratorIntentTest {
         assertFails(
                 origin.runCommand("review", "add", "emoji.test", "--value=Fine.", "--reason", "😀".repeat(1001)),
                 "limit of 1000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"finchpost removals 0", "finchpost outcomes 1499"})
+    void hashOfAJournalPartitionIsRefused(String partitionKey) throws IOException {
+        String hash = new CompanyId(RecordKey.hashPartition(partitionKey), null).formatHash();
+
+        assertFails(
+                origin.runCommand("write", origin.writeFile(formatEdit(Operation.ofPut(hash, "score", "4")))),
+                "reserved");
+        assertFails(origin.runCommand("diff", origin.writeFile(formatRecord(hash, "score", "4"))), "reserved");
+    }
+
+    @Test
+    void companyAndCompanyHashOfALineMustAgree() throws IOException {
+        String hash = CompanyId.parse("both.test").formatHash();
+        for (List<String> members : Collections2.permutations(List.of(
+                "\"company\": \"both.test\"",
+                "\"company_hash\": \"" + hash + "\"",
+                "\"key\": \"score\", \"value\": \"4\""))) {
+            String record = "{" + String.join(", ", members) + "}";
+            String edit = "{\"operations\": [" + record.replace("{", "{\"op\": \"put\", ") + "]}";
+
+            origin.runSuccessfully("write", origin.writeFile(edit));
+            assertFails(
+                    origin.runCommand("write", origin.writeFile(edit.replace("both", "other"))), "different companies");
+            assertFails(
+                    origin.runCommand("diff", origin.writeFile(record.replace("both", "other"))),
+                    "different companies");
+        }
     }
 
     @Test

@@ -216,6 +216,44 @@ class TakedownTest {
         assertThat(origin.runSuccessfully("export")).contains("11-01", "07-02");
     }
 
+    @Test
+    void documentedWorkerTransactionAppliesForEachCompany() throws Exception {
+        origin.startNetwork(formatReviews(17, 18) + formatRecord("other.test", "review/17", "text"), "--ascending-ids");
+        String example = Iterables.find(
+                Files.readAllLines(Path.of("../../docs/database.md")), line -> line.startsWith("{\"id\""));
+
+        origin.runSuccessfully(
+                "write",
+                "--ascending-ids",
+                "--allow-missing",
+                origin.writeFile(example.replace("shop.example", COMPANY) + "\n"
+                        + example.replace("shop.example", "other.test")));
+
+        assertThat(origin.runSuccessfully("export")).doesNotContain("review/");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pendingReviewIsPublishedOnApprovalUnlessItWasRejected(boolean isRejected) throws Exception {
+        origin.startNetwork("");
+        Operation score = Operation.ofPut(COMPANY, "score", "4");
+        origin.runSuccessfully(
+                "write",
+                "--ascending-ids",
+                "--allow-missing",
+                origin.writeFile(
+                        isRejected ? formatEdit(Operation.ofDelete(COMPANY, "review/18"), score) : formatEdit(score)));
+
+        CommandResult approval = origin.runCommand(
+                "write",
+                "--ascending-ids",
+                "--allow-missing",
+                origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/18", "text"), score)));
+
+        assertThat(approval.exitCode()).isEqualTo(isRejected ? 1 : 0);
+        assertThat(origin.runSuccessfully("export")).hasLineCount(isRejected ? 1 : 2);
+    }
+
     /** The journal lists the keys of the first company, and has one wildcard for those of the second. */
     @ParameterizedTest
     @CsvSource({"1000000, 0", "2000001, 1"})

@@ -1,0 +1,111 @@
+package com.finchpost.cli.operator;
+
+import static com.finchpost.cli.operator.OriginFixture.assertFails;
+import static com.finchpost.cli.operator.OriginFixture.formatEdit;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.cli.CommandResult;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.admin.RecordApi;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.protocol.write.WriteResponse;
+import com.finchpost.protocol.write.WriteResult;
+import com.finchpost.server.HttpServer;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Response;
+import com.finchpost.server.Router;
+import com.finchpost.server.ServerConfig;
+import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.EventLoops;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands against a stub with the routes of release 0.5.0, which reports every key as removed. */
+class OriginStubTest {
+    private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
+    private final List<Transaction> receivedTransactions = new CopyOnWriteArrayList<>();
+    private volatile Function<String, Response> responseById = _ -> Response.ofText(401, "");
+    private HttpServer server;
+    private String configOption;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void startServer() throws IOException {
+        server = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime);
+        Router router = server.getRouter();
+        router.get(
+                "/v1/admin/companies/{company}",
+                TrafficClass.OPERATIONS,
+                _ -> JsonBodies.createResponse(new RecordApi.CompanySummary(1, 0, 0, null, null))
+                        .toFuture());
+        router.post(
+                "/v1/admin/removed-keys",
+                TrafficClass.OPERATIONS,
+                4096,
+                request -> Response.ofJson(200, request.body()).toFuture());
+        router.post(WriteRequest.PATH, TrafficClass.OPERATIONS, 4096, request -> {
+            receivedTransactions.addAll(
+                    Json.decode(request.body(), WriteRequest.class).transactions());
+            return responseById
+                    .apply(requireNonNull(receivedTransactions.getLast().id()))
+                    .toFuture();
+        });
+        server.start();
+        Path configFile = directory.resolve("admin.json");
+        JsonFiles.writeFile(configFile, new AdminConfig(1, List.of(server.getLocalUrl()), "token", null));
+        configOption = "--config=" + configFile;
+    }
+
+    @AfterEach
+    void stopServer() {
+        server.close(Duration.ZERO);
+        runtime.close();
+    }
+
+    @Test
+    void unknownOutcomeOfReviewAddNamesTheGeneratedId() {
+        // Status 401 ends the retries.
+        responseById = _ -> Response.ofText(receivedTransactions.size() == 1 ? 500 : 401, "");
+
+        CommandResult result = CommandResult.runCommand(
+                "review", "add", "shop.test", "--value=Fine.", "--allow-reused-id", configOption);
+
+        String key =
+                receivedTransactions.getFirst().listPreconditions().getFirst().key();
+        assertFails(result, "may or may not apply", key.replace("review/", "--id "));
+    }
+
+    @Test
+    void writeUsesPreconditionsAndReportsNoAmbiguousIdAsRefused() throws IOException {
+        responseById = id -> JsonBodies.createResponse(new WriteResponse(List.of(WriteResult.ofReusedId(id))));
+        Path edits = Files.writeString(
+                directory.resolve("edits.jsonl"),
+                formatEdit(
+                        Operation.ofPut("shop.test", "review/a", "a"), Operation.ofPut("shop.test", "review/b", "b")));
+
+        assertFails(
+                CommandResult.runCommand("write", "--id-prefix=repeat", edits, configOption),
+                "1 of 1 outcomes are unknown");
+        assertThat(receivedTransactions.getFirst().listPreconditions())
+                .map(Precondition::exists)
+                .containsExactly(true, true);
+    }
+}
