@@ -211,7 +211,10 @@ export class SelectionPolicy {
     if (search.isPaused()) {
       // An answer that still waits after the time search needs a proof that its node may be withholding.
       const resumeMillis =
-        search.pausedMillis + parameters.timeSearchMillis + parameters.minHedgeMillis;
+        Math.max(
+          search.pausedMillis + parameters.timeSearchMillis,
+          this.#time.computeWaitEndMillis(),
+        ) + parameters.minHedgeMillis;
       if (nowMillis < resumeMillis) return resumeMillis;
       search.resumeSearch(nowMillis);
     }

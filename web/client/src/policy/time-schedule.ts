@@ -6,9 +6,10 @@ import { NEVER, type Search } from './search.js';
 
 /**
  * The nodes that a time search asks. It first follows the lookups, on their connections. If those
- * nodes refuse or are late, it widens once, to mirrors of other operators and an origin node. It
- * never cancels an attempt to start another, and starts at most `timeMirrorCount + 2`, because a
- * client cannot tell whether a failed or cancelled request was sent.
+ * nodes refuse or are late, it widens once, to mirrors of other operators and an origin node, and
+ * then to every other origin node. It never cancels an attempt to start another, and asks at most
+ * `timeMirrorCount + 1` mirrors, because a client cannot tell whether a failed or cancelled request
+ * was sent.
  */
 export class TimeSchedule {
   constructor(
@@ -58,7 +59,7 @@ export class TimeSchedule {
 
   /** Returns when the search must be advanced again. */
   advanceSearch(search: Search): number {
-    const { actions, directory, latency, nowMillis, parameters } = this.context;
+    const { actions, directory, nowMillis } = this.context;
     const wasRefused = search.listFailures().some(({ failure }) => failure.kind === 'busy');
     const isIdle = search.isAwaited() && search.attemptsByUrl.size === 0;
     if (search.roundCount === 0 && (wasRefused || nowMillis >= search.hedgeDueMillis || isIdle)) {
@@ -66,24 +67,40 @@ export class TimeSchedule {
     }
     if (search.roundCount === 0) return search.hedgeDueMillis;
     if (!search.isAwaited() || search.hasReportedNoSigner) return NEVER;
-    // Mirrors can lie that they know no signer, so their refusal never shortens the wait for an origin node.
-    const isOriginPending = search.listAttempts().some(({ node }) => directory.isOrigin(node));
-    const waitMillis =
-      wasRefused && !isOriginPending ? latency.getLaterDelayMillis() : parameters.timeSearchMillis;
-    const dueMillis = Math.min(
-      search.awaitedMillis + parameters.timeSearchMillis,
-      Math.max(...search.listAttempts().map(({ startMillis }) => startMillis + waitMillis)),
-    );
+    const untriedOrigins = directory.origins.filter((origin) => search.isUntried(origin));
+    if (untriedOrigins.length > 0) {
+      // One origin node can sign while the others are down, cut off or restarting.
+      const isOriginPending = search.listAttempts().some(({ node }) => directory.isOrigin(node));
+      if (isOriginPending && nowMillis < search.originDueMillis) return search.originDueMillis;
+      for (const origin of untriedOrigins) this.#startChargedAttempt(search, origin);
+    }
+    const dueMillis = this.#computeTimeoutMillis(search);
     if (nowMillis < dueMillis) return dueMillis;
     search.hasReportedNoSigner = true;
     actions.push({ type: 'ReportNoSigner', searchId: search.id });
     return NEVER;
   }
 
+  /** Returns until when a time search that an answer awaits may still wait, or 0 if there is none. */
+  computeWaitEndMillis(): number {
+    const awaited = [...this.context.searchesById.values()].filter(
+      (search) => search.isAwaited() && !search.hasReportedNoSigner,
+    );
+    return Math.max(0, ...awaited.map((search) => this.#computeTimeoutMillis(search)));
+  }
+
+  /** Mirrors can lie that they know no signer, so no refusal shortens the wait for another node. */
+  #computeTimeoutMillis(search: Search): number {
+    const { nowMillis, parameters } = this.context;
+    const starts = search.listAttempts().map(({ startMillis }) => startMillis);
+    return starts.length > 0 ? Math.max(...starts) + parameters.attemptTimeoutMillis : nowMillis;
+  }
+
   /** These attempts use tokens, but do not wait for them, because the fallback is weaker than a proof. */
   #widenSearch(search: Search): void {
-    const { directory, parameters } = this.context;
+    const { directory, nowMillis, parameters } = this.context;
     search.roundCount++;
+    search.originDueMillis = nowMillis + parameters.laterHedgeMillis;
     while (search.attemptCount <= parameters.timeMirrorCount) {
       const operators = listAsked(search)
         .filter((node) => !directory.isOrigin(node))

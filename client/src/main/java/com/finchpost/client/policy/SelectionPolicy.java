@@ -208,7 +208,9 @@ public final class SelectionPolicy {
         long nowMillis = context.nowMillis;
         if (search.isPaused()) {
             // An answer that still waits after the time search needs a proof that its node may be withholding.
-            long resumeMillis = search.pausedMillis + parameters.timeSearchMillis() + parameters.minHedgeMillis();
+            long resumeMillis =
+                    Math.max(search.pausedMillis + parameters.timeSearchMillis(), time.computeWaitEndMillis())
+                            + parameters.minHedgeMillis();
             if (nowMillis < resumeMillis) {
                 return resumeMillis;
             }

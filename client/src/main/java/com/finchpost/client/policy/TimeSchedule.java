@@ -9,8 +9,9 @@ import java.util.stream.Stream;
 
 /**
  * The nodes that a time search asks. It first follows the lookups, on their connections. If those nodes refuse or are
- * late, it widens once, to mirrors of other operators and an origin node. It never cancels an attempt to start another, and
- * starts at most {@code timeMirrorCount + 2}, because a client cannot tell whether a failed or cancelled request was sent.
+ * late, it widens once, to mirrors of other operators and an origin node, and then to every other origin node. It never
+ * cancels an attempt to start another, and asks at most {@code timeMirrorCount + 1} mirrors, because a client cannot tell
+ * whether a failed or cancelled request was sent.
  */
 final class TimeSchedule {
     private final PolicyContext context;
@@ -82,17 +83,19 @@ final class TimeSchedule {
         if (!search.isAwaited() || search.hasReportedNoSigner) {
             return Search.NEVER;
         }
-        // Mirrors can lie that they know no signer, so their refusal never shortens the wait for an origin node.
-        boolean isOriginPending =
-                search.attemptsByUrl.values().stream().map(Attempt::node).anyMatch(context.directory::isOrigin);
-        long waitMillis =
-                wasRefused && !isOriginPending ? context.latency.getLaterDelayMillis() : parameters.timeSearchMillis();
-        long dueMillis = Math.min(
-                search.awaitedMillis + parameters.timeSearchMillis(),
-                search.attemptsByUrl.values().stream()
-                        .mapToLong(attempt -> attempt.startMillis() + waitMillis)
-                        .max()
-                        .orElse(context.nowMillis));
+        List<NodeAddress> untriedOrigins = context.directory.getOrigins().stream()
+                .filter(search::isUntried)
+                .toList();
+        if (!untriedOrigins.isEmpty()) {
+            // One origin node can sign while the others are down, cut off or restarting.
+            boolean isOriginPending =
+                    search.attemptsByUrl.values().stream().map(Attempt::node).anyMatch(context.directory::isOrigin);
+            if (isOriginPending && context.nowMillis < search.originDueMillis) {
+                return search.originDueMillis;
+            }
+            untriedOrigins.forEach(origin -> startChargedAttempt(search, origin));
+        }
+        long dueMillis = computeTimeoutMillis(search);
         if (context.nowMillis < dueMillis) {
             return dueMillis;
         }
@@ -101,9 +104,27 @@ final class TimeSchedule {
         return Search.NEVER;
     }
 
+    /** Returns until when a time search that an answer awaits may still wait, or 0 if there is none. */
+    long computeWaitEndMillis() {
+        return context.searchesById.values().stream()
+                .filter(search -> search.isAwaited() && !search.hasReportedNoSigner)
+                .mapToLong(this::computeTimeoutMillis)
+                .max()
+                .orElse(0);
+    }
+
+    /** Mirrors can lie that they know no signer, so no refusal shortens the wait for another node. */
+    private long computeTimeoutMillis(Search search) {
+        return search.attemptsByUrl.values().stream()
+                .mapToLong(attempt -> attempt.startMillis() + parameters.attemptTimeoutMillis())
+                .max()
+                .orElse(context.nowMillis);
+    }
+
     /** These attempts use tokens, but do not wait for them, because the fallback is weaker than a proof. */
     private void widenSearch(Search search) {
         search.roundCount++;
+        search.originDueMillis = context.nowMillis + parameters.laterHedgeMillis();
         while (search.attemptCount <= parameters.timeMirrorCount()) {
             List<String> operators = listAsked(search).stream()
                     .filter(node -> !context.directory.isOrigin(node))

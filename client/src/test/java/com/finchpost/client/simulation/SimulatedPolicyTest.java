@@ -155,7 +155,7 @@ class SimulatedPolicyTest {
 
     @ParameterizedTest
     @CsvSource({"r0, 0.2, 0", ", 0, 0", ", 0.5, 0", "r0, 0.2, 1000", ", 0.2, 1000"})
-    void startingClientInAnOriginOutageStartsAtMostSixTimeRequests(
+    void startingClientInAnOriginOutageAsksAtMostFiveMirrorsAndEachOriginNodeForTheTime(
             String region, double silentShare, int offlineMillis) {
         fleet.silentShare = silentShare;
         fleet.faultyShare = silentShare / 2;
@@ -172,7 +172,7 @@ class SimulatedPolicyTest {
                 }
             });
             assertThat(runLookup(createDevice(region), 15_000)).isNotNull();
-            assertThat(fleet.timeRequestCount).isBetween(5L, 6L);
+            assertThat(fleet.timeRequestCount - fleet.originCount).isBetween(4L, 5L);
         }
     }
 
@@ -191,8 +191,11 @@ class SimulatedPolicyTest {
             }
         }
         var noSigner = new PolicyAction.ReportNoSigner(1);
-        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 1_199)).doesNotContain(noSigner);
-        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 1_200)).contains(noSigner);
+        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 500))
+                .filteredOn(PolicyAction.StartAttempt.class::isInstance)
+                .hasSize(fleet.originCount - 1);
+        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 5_499)).doesNotContain(noSigner);
+        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 5_500)).contains(noSigner);
     }
 
     @ParameterizedTest
