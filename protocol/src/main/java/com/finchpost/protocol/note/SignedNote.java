@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A C2SP signed note with ASCII text. Decoding verifies no signature. Two notes are equal if their bytes are. */
@@ -32,7 +33,15 @@ public final class SignedNote {
     private final List<Signature> signatures;
     private final Bytes encoded;
 
-    private record Signature(String keyName, int keyId, Bytes value) {}
+    private record Signature(String keyName, int keyId, Bytes value) {
+        String formatLine() {
+            byte[] field = ByteBuffer.allocate(Integer.BYTES + value.array().length)
+                    .putInt(keyId)
+                    .put(value.array())
+                    .array();
+            return "— " + keyName + " " + Base64.getEncoder().encodeToString(field) + "\n";
+        }
+    }
 
     private SignedNote(String text, List<Signature> signatures, Bytes encoded) {
         this.text = text;
@@ -70,14 +79,23 @@ public final class SignedNote {
     public SignedNote addSignature(SigningKey key) {
         VerifierKey verifier = key.getVerifierKey();
         byte[] value = key.signMessage(text.getBytes(UTF_8));
-        byte[] field = ByteBuffer.allocate(Integer.BYTES + value.length)
-                .putInt(verifier.computeKeyId())
-                .put(value)
-                .array();
         List<Signature> extended = new ArrayList<>(signatures);
         extended.add(new Signature(verifier.name(), verifier.computeKeyId(), Bytes.wrap(value)));
-        String line = "— " + verifier.name() + " " + Base64.getEncoder().encodeToString(field) + "\n";
-        return new SignedNote(text, extended, Bytes.ofUtf8(encoded.toUtf8() + line));
+        return withSignatures(extended);
+    }
+
+    /** Returns the note with only the first signature line that names {@code key}. Verifies nothing. */
+    public SignedNote retainSignature(VerifierKey key) {
+        int keyId = key.computeKeyId();
+        return withSignatures(signatures.stream()
+                .filter(signature ->
+                        signature.keyId() == keyId && signature.keyName().equals(key.name()))
+                .limit(1)
+                .toList());
+    }
+
+    public int getSignatureCount() {
+        return signatures.size();
     }
 
     public Bytes getEncoded() {
@@ -135,6 +153,11 @@ public final class SignedNote {
     @Override
     public String toString() {
         return encoded.toUtf8();
+    }
+
+    private SignedNote withSignatures(List<Signature> newSignatures) {
+        String lines = newSignatures.stream().map(Signature::formatLine).collect(Collectors.joining());
+        return new SignedNote(text, newSignatures, Bytes.ofUtf8(text + "\n" + lines));
     }
 
     private static Signature parseSignature(String line) throws VerificationException {

@@ -40,7 +40,7 @@ public final class AcceptanceRules {
         } else {
             current.trustRoot().verifyRoot(root);
         }
-        return new VerifiedAnswer(root, answer.verifyProof(tree, query));
+        return new VerifiedAnswer(current.trustRoot().stripForeignSignatures(root), answer.verifyProof(tree, query));
     }
 
     /** Checks freshness and the version floor, raises the floor, and returns the state to persist. */
@@ -68,9 +68,9 @@ public final class AcceptanceRules {
         TrustChain required = new TrustChain(chain.skipThrough(state.trustRoot().getKeyEpoch()).roots().stream()
                 .takeWhile(next -> next.getKeyEpoch() <= root.header().keyEpoch())
                 .toList());
-        TrustRoot trustRoot = required.verifyFrom(state.trustRoot());
-        trustRoot.verifyRoot(root);
-        state = new TrustState(trustRoot, required.containsRecovery() ? null : state.floor());
+        TrustState adopted = state.followChain(required);
+        adopted.trustRoot().verifyRoot(root);
+        state = adopted;
         return state;
     }
 

@@ -63,6 +63,15 @@ public record TrustChain(List<TrustRoot> roots) {
     }
 
     public boolean containsRecovery() {
-        return roots.stream().anyMatch(root -> root.policy().recovery());
+        return findRecoveryEpoch() > 0;
+    }
+
+    /** Returns the key epoch of the last recovery, or 0. */
+    public long findRecoveryEpoch() {
+        return roots.stream()
+                .filter(root -> root.policy().recovery())
+                .mapToLong(TrustRoot::getKeyEpoch)
+                .max()
+                .orElse(0);
     }
 }

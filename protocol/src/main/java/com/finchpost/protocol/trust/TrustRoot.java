@@ -80,6 +80,26 @@ public record TrustRoot(TrustPolicy policy, SignedNote note) {
         }
     }
 
+    /**
+     * Returns {@code root}, which has passed {@link #verifyRoot}, as the origin encoded it. Anyone can append signature
+     * lines, so the received bytes must not be stored or passed on.
+     */
+    public SignedRoot stripForeignSignatures(SignedRoot root) {
+        return root.note().getSignatureCount() == 1
+                ? root
+                : new SignedRoot(root.header(), root.note().retainSignature(policy.onlineKey()));
+    }
+
+    /** Returns whether this epoch's threshold of offline keys signed {@code other}, whatever epochs lie between. */
+    public boolean hasEndorsed(TrustRoot other) {
+        try {
+            verifyOfflineSignatures(other.note);
+            return true;
+        } catch (VerificationException _) {
+            return false;
+        }
+    }
+
     public void verifyManifest(VersionManifest manifest) throws VerificationException {
         verifyOnlineSignature(manifest.header().networkId(), manifest.header().keyEpoch(), manifest.note());
     }
