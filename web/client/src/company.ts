@@ -1,4 +1,5 @@
 /** Finchpost's use of the generic records: a company's score and reviews. */
+import { base64urlnopad } from '@scure/base';
 import { decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
 import { normalizeCompanyHost } from './protocol/company-host.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
@@ -23,6 +24,15 @@ export function requireCompanyHost(input: string): string {
   if (host === undefined)
     throw new RangeError(`company ${JSON.stringify(input)} is not a valid host name`);
   return host;
+}
+
+/** @throws RangeError if `cursor` is text that is not base64url */
+export function decodeCursor(cursor: Uint8Array | string | undefined): Uint8Array | undefined {
+  try {
+    return typeof cursor === 'string' ? base64urlnopad.decode(cursor) : cursor;
+  } catch (cause) {
+    throw new RangeError(`cursor ${JSON.stringify(cursor)} is not base64url`, { cause });
+  }
 }
 
 /** The score's range, followed by the reviews' range unless `reviewLimit` is 0. */

@@ -1,6 +1,7 @@
 import {
   type CompanyRecords,
   createCompanyRanges,
+  decodeCursor,
   DEFAULT_REVIEW_LIMIT,
   requireCompanyHost,
   toCompanyRecords,
@@ -38,12 +39,15 @@ import { TrustStore } from './state/trust-store.js';
 import { type DeviceClock, readSystemClock } from './time/clock.js';
 import { KeyEpochMonitor } from './time/key-epoch-monitor.js';
 import { type ExternalClockReader, ProofStore } from './time/proof-store.js';
+import { type BootClock, ReadingCodec } from './time/stored-reading.js';
 import type { TimeSource } from './time/time-bound.js';
 import { TimeSynchronizer } from './time/time-synchronizer.js';
+import { awaitWithTimeout } from './wait.js';
 
 const IS_BROWSER = !('process' in globalThis);
 /** A silent mirror must not delay a short-lived process for long. */
 const PROBE_DRAIN_TIMEOUT_MS = 1000;
+const CHECK_DRAIN_TIMEOUT_MS = 2500;
 const CLOSE_TIMEOUT_MS = 3000;
 
 export interface ClientOptions {
@@ -68,6 +72,8 @@ export interface ClientOptions {
   readonly parameters?: Partial<PolicyParameters>;
   readonly fetch?: FetchFunction;
   readonly clock?: DeviceClock;
+  /** Carries the last time proof across processes, whatever happens to the wall clock meanwhile. */
+  readonly bootClock?: BootClock;
   /** Called for every rejected answer and failed request, including those of successful lookups. */
   readonly onAttemptFailure?: (failure: AttemptFailure) => void;
 }
@@ -75,8 +81,11 @@ export interface ClientOptions {
 export interface LookupOptions {
   /** Reviews per company: 20 by default, 0 for scores only. A lookup has at most 128 records. */
   readonly reviewLimit?: number;
-  /** A `cursor` from an earlier result. Each page is verified at its own, current version. */
-  readonly cursor?: Uint8Array;
+  /**
+   * A `cursor` from an earlier result, or the base64url text that `JSON.stringify` made of it. Each
+   * page is verified at its own, current version.
+   */
+  readonly cursor?: Uint8Array | string;
   readonly signal?: AbortSignal;
 }
 
@@ -156,10 +165,11 @@ export class FinchpostClient {
       policyState,
     );
     const sessionHints = new HintStore(options.sessionStore ?? new MemoryStateStore());
+    const readings = new ReadingCodec(clock, options.bootClock);
     this.#time = new TimeSynchronizer(
       clock,
       trustStore,
-      new ProofStore(clock, hints, sessionHints, options.readExternalClocks),
+      new ProofStore(readings, hints, sessionHints, options.readExternalClocks),
       this.#searcher,
     );
     const adoptKeyEpoch = async ({ url }: NodeAddress) => {
@@ -172,7 +182,7 @@ export class FinchpostClient {
     };
     this.#keyEpochMonitor = new KeyEpochMonitor(
       config,
-      clock,
+      readings,
       this.#hints,
       adoptKeyEpoch,
       this.#closeController.signal,
@@ -217,7 +227,8 @@ export class FinchpostClient {
     companies: readonly string[],
     options: LookupOptions = {},
   ): Promise<CompanyAnswer> {
-    const { reviewLimit = DEFAULT_REVIEW_LIMIT, cursor, signal } = options;
+    const { reviewLimit = DEFAULT_REVIEW_LIMIT, signal } = options;
+    const cursor = decodeCursor(options.cursor);
     const hosts = companies.map(requireCompanyHost);
     const query = new Query(
       hosts.flatMap((host) => createCompanyRanges(host, reviewLimit, cursor)),
@@ -258,7 +269,8 @@ export class FinchpostClient {
   async revalidateAnswer<T extends AnswerMetadata>(answer: T): Promise<T | undefined> {
     const { keyEpoch, version, signedAt: timestamp } = answer;
     await this.trustStore.loadState();
-    const { trustRoot, floor } = this.trustStore.verifier;
+    const { trustRoot, floor, requiredRoot } = this.trustStore.verifier;
+    if (requiredRoot && keyEpoch < requiredRoot.keyEpoch) return undefined;
     if (keyEpoch !== trustRoot.keyEpoch || version < (floor?.version ?? 0n)) return undefined;
     const clock = this.#time.findClock({ keyEpoch, timestamp }, this.#minTimeSource);
     if (!clock) return undefined;
@@ -286,13 +298,14 @@ export class FinchpostClient {
 
   /** Cancels lookups, and waits briefly for probes, a key-epoch check and pending writes. */
   async close(): Promise<void> {
+    const deadlineMs = performance.now() + CLOSE_TIMEOUT_MS;
     this.#searcher.closeSearches(new Error('client is closed'));
     await Promise.all([
       this.#background.closeRequests(PROBE_DRAIN_TIMEOUT_MS),
-      this.#time.isSignerMissing() || this.#keyEpochMonitor.awaitCheck(CLOSE_TIMEOUT_MS),
+      this.#time.isSignerMissing() || this.#keyEpochMonitor.awaitCheck(CHECK_DRAIN_TIMEOUT_MS),
     ]);
     this.#closeController.abort(new Error('client is closed'));
-    await this.#hints.waitForWrites();
+    await awaitWithTimeout(this.#hints.waitForWrites(), deadlineMs - performance.now());
   }
 
   #searchAnswer(
@@ -307,7 +320,9 @@ export class FinchpostClient {
       return result && { result, rootAgeMs: result.ageMs };
     }, signal);
     this.#time.renewIfDue();
-    return answer;
+    return answer.catch((error: unknown) => {
+      throw this.trustStore.explainFailure(error);
+    });
   }
 
   #createTask(query: Query, tree: TreeName, minTimeSource = this.#minTimeSource) {

@@ -38,4 +38,5 @@ export {
   readSystemClock,
 } from './time/clock.js';
 export type { ExternalClockReader, ExternalClockReading } from './time/proof-store.js';
+export type { BootClock, BootTime } from './time/stored-reading.js';
 export type { TimeSource } from './time/time-bound.js';

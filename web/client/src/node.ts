@@ -3,8 +3,9 @@ import { parseClientConfig } from './config.js';
 import { type ClientOptions, FinchpostClient } from './finchpost-client.js';
 import { createNodeFetch } from './network/node-fetch.js';
 import { FileStateStore } from './state/file-state-store.js';
+import { readSystemBootTime } from './time/system-boot-clock.js';
 
-export { createNodeFetch, FileStateStore };
+export { createNodeFetch, FileStateStore, readSystemBootTime };
 
 /** Opens a client for the `client.json` at `configPath`, with its version floor in `statePath`. */
 export async function openClient(
@@ -16,6 +17,7 @@ export async function openClient(
   return FinchpostClient.openValidated(config, {
     store: new FileStateStore(statePath),
     fetch: createNodeFetch(config),
+    bootClock: options.clock ? undefined : readSystemBootTime,
     ...options,
   });
 }

@@ -198,3 +198,17 @@ describe('a directory refresh', { concurrency: true }, () => {
     });
   }
 });
+
+it('a cursor that has passed through JSON continues the page, and another value is refused', async () => {
+  const client = await new FakeFleet().openClient();
+  const lookupPage = async (cursor?: Uint8Array | string) =>
+    (await client.lookupCompanies(['shop.example'], { reviewLimit: 2, cursor })).companies[0];
+  const answer = await client.lookupCompanies(['shop.example'], { reviewLimit: 2 });
+  const { companies } = JSON.parse(JSON.stringify(answer)) as { companies: [{ cursor: string }] };
+  assert.deepEqual(
+    await lookupPage(companies[0].cursor),
+    await lookupPage(answer.companies[0]?.cursor),
+  );
+  await assert.rejects(lookupPage('not base64url'), RangeError);
+  await assert.rejects(lookupPage({ 0: 114 } as unknown as Uint8Array), TypeError);
+});

@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { it } from 'node:test';
+import { describe, it } from 'node:test';
 import { MemoryStateStore } from '../src/index.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
@@ -30,4 +30,61 @@ it('a client that keeps restarting leaves the holder of a stolen key after an ho
     fleet.listRequests('/v1/root').map(({ nodeId }) => nodeId),
     ['origin', 'origin'],
   );
+});
+
+describe('with every mirror on a stolen key', { concurrency: true }, () => {
+  function createDevice(mirrorCount: number) {
+    const [fleet, forged] = [new FakeFleet(mirrorCount), new FakeFleet()];
+    const store = new MemoryStateStore();
+    fleet.delegateMirrors(forged);
+    const recoverKey = () => fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
+    const lookupKeyEpoch = async (minutes: number, clockErrorMinutes = 0) => {
+      const elapsedMs = (fleet.timeOffsetMs = forged.timeOffsetMs = minutes * 60_000);
+      const timestamp = Date.now() + elapsedMs;
+      fleet.current = createVersion({ timestamp, epoch: fleet.trustRoots.length });
+      forged.current = createVersion({ version: 1000 + minutes, timestamp });
+      const answer = await fleet.lookupOnce({
+        store,
+        clock: new AdjustableClock(elapsedMs + clockErrorMinutes * 60_000).readClock,
+        bootClock: () => ({ bootId: 'first', uptimeMs: performance.now() + elapsedMs }),
+      });
+      return answer.keyEpoch;
+    };
+    return { fleet, recoverKey, lookupKeyEpoch };
+  }
+
+  it('the first check finds the recovery', async () => {
+    const { recoverKey, lookupKeyEpoch } = createDevice(200);
+    recoverKey();
+    await lookupKeyEpoch(0);
+    assert.equal(await lookupKeyEpoch(0), 2n);
+  });
+
+  it('a clock that is set back does not extend the interval', async () => {
+    const { recoverKey, lookupKeyEpoch } = createDevice(1);
+    await lookupKeyEpoch(0);
+    recoverKey();
+    await lookupKeyEpoch(61, -30);
+    assert.equal(await lookupKeyEpoch(61, -30), 2n);
+  });
+
+  it('a time proof of the recovery retires that key', async () => {
+    const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);
+    const { intercept: serveForged } = fleet;
+    fleet.intercept = (request) =>
+      request.nodeId !== 'origin' && request.path === '/v1/time'
+        ? new Response(null, { status: 429 })
+        : serveForged(request);
+    recoverKey();
+    assert.equal(await lookupKeyEpoch(0), 2n);
+  });
+
+  it('checks that reach no origin node back off', async () => {
+    const { fleet, lookupKeyEpoch } = createDevice(1);
+    const { intercept: serveForged } = fleet;
+    fleet.intercept = (request) => serveForged(request) ?? Promise.reject(new TypeError('refused'));
+    for (let minutes = 0; minutes < 60; minutes += 6) await lookupKeyEpoch(minutes);
+    // At 0, 6, 18 and 42 minutes.
+    assert.equal(fleet.listRequests('/v1/root').length, 4);
+  });
 });

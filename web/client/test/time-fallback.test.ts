@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 import { type ClientOptions, MemoryStateStore } from '../src/index.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createAddress, FakeFleet } from './support/fake-fleet.js';
@@ -107,6 +108,19 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
     await assert.rejects(device.lookupShop(), /device clock is at least \d+ s slow/);
   });
 
+  it('after a clock step between two processes of one boot', async () => {
+    const device = new Device();
+    const { fleet } = device;
+    const bootClock = () => ({ bootId: 'first', uptimeMs: performance.now() + fleet.timeOffsetMs });
+    await device.lookupShop({ bootClock });
+    device.stopSigners();
+    fleet.timeOffsetMs = 200_000;
+    device.clockErrorMs = -120_000;
+    assert.equal((await device.lookupShop({ bootClock })).timeSource, 'stored_proof');
+    fleet.timeOffsetMs = EXPIRY_MS;
+    await assert.rejects(device.lookupShop({ bootClock }), /stale/);
+  });
+
   it('after a restart, if a running client saw the clock step back', async () => {
     const device = new Device();
     const clock = new AdjustableClock();
@@ -120,6 +134,32 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
     device.fleet.timeOffsetMs = EXPIRY_MS;
     await assert.rejects(device.lookupShop(), /stale/);
   });
+});
+
+describe('a slow origin node is awaited before the fallback', { concurrency: true }, () => {
+  for (const silentCount of [0, 4]) {
+    it(`beside ${silentCount} silent ones`, async () => {
+      const device = new Device();
+      const { fleet } = device;
+      await device.lookupShop();
+      device.stopSigners();
+      const { intercept: serveFrozen, config } = fleet;
+      const silent = Array.from({ length: silentCount }, (_, index) =>
+        createAddress(`silent-${index}`),
+      );
+      fleet.config = { ...config, origins: [...config.origins, ...silent] };
+      fleet.intercept = (request) => {
+        if (request.nodeId.startsWith('silent')) return new Promise(() => undefined);
+        if (request.nodeId !== 'origin') return serveFrozen(request);
+        return setTimeout(request.path === '/v1/time' ? 2000 : 0, undefined);
+      };
+      fleet.timeOffsetMs = EXPIRY_MS;
+      fleet.current = createVersion({ version: 410, timestamp: Date.now() + EXPIRY_MS });
+      device.clockErrorMs = -120_000;
+      const { version, timeSource } = await device.lookupShop();
+      assert.deepEqual([version, timeSource], [410n, 'proof']);
+    });
+  }
 });
 
 describe('without a signer, a fresh root', { concurrency: true }, () => {

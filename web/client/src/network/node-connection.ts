@@ -11,7 +11,7 @@ import { UnknownEpochError, VerificationError } from '../protocol/verification-e
 import type { Verifier } from '../protocol/verifier.js';
 
 const MAX_GET_PARAMETER_LENGTH = 6000;
-const ROOT_TIMEOUT_MS = 2000;
+const ROOT_TIMEOUT_MS = 5000;
 
 export type FetchFunction = (url: string, init: RequestInit) => Promise<Response>;
 

@@ -77,10 +77,12 @@ export async function runQueryAttempt(
   for (;;) {
     const floor = sendsFloor ? trust.verifier.floor : undefined;
     const nonce = tree === 'data' ? time.getLookupNonce() : undefined;
+    // A stored floor of another key epoch is unverified, and may still have a mirror's signature lines.
+    const root = sendsRoot && floor?.keyEpoch === trust.verifier.trustRoot.keyEpoch && floor;
     const parameters = {
       q: base64urlnopad.encode(query.toBytes()),
       ...(floor && { min_version: String(floor.version) }),
-      ...(floor && sendsRoot && { root: base64urlnopad.encode(utf8ToBytes(floor.note.encoded)) }),
+      ...(root && { root: base64urlnopad.encode(utf8ToBytes(root.note.encoded)) }),
       ...(nonce && { nonce: base64urlnopad.encode(nonce.value) }),
     };
     const sent = context.clock();
@@ -113,9 +115,9 @@ export async function runQueryAttempt(
         .finally(() => (verificationMs = performance.now() - startedMs));
     });
     attempt.reportVerified();
-    if (nonce && timeProof) await time.recordAttachedProof(timeProof, nonce, signer.verifier);
+    if (nonce && timeProof) await time.recordAttachedProof(timeProof, nonce, signer);
     const clock = await time.awaitClock(
-      { root: answer.root, date, signer: signer.verifier, node, connection },
+      { root: answer.root, date, signer, node, connection },
       context.minTimeSource,
     );
     const minVersion = floor?.version ?? 0n;
@@ -153,8 +155,12 @@ async function tryAcceptAnswer(
   };
   // A floor that no lookup has returned could exclude the only reachable honest node.
   const raisesFloor = tree === 'data';
-  if (!raisesFloor) trustStore.checkAnswer(answer, signer.verifier, clock);
-  else if (!(await lock.runLocked(searchSignal, tryCommit))) return undefined;
+  if (!raisesFloor) {
+    trustStore.checkAnswer(answer, signer.verifier, clock);
+    await trustStore.adoptRecovery(signer.chain);
+  } else if (!(await lock.runLocked(searchSignal, tryCommit))) {
+    return undefined;
+  }
   // The process may have been paused while it stored the floor.
   checkFreshness(answer.root, clock());
   return { ageMs: Math.max(0, clock() - answer.root.timestamp), timeSource: source };

@@ -62,6 +62,7 @@ export function createPrefixRange(
   cursor?: Uint8Array,
 ): Range {
   const prefixBytes = utf8ToBytes(prefix);
+  if (cursor != null) checkBytes('cursor', cursor);
   if (cursor && compareBytes(cursor, prefixBytes) < 0) {
     throw new RangeError(`cursor sorts before the prefix "${prefix}"`);
   }
@@ -84,6 +85,7 @@ export function getBucketIndex(partitionHash: Uint8Array, bucketBits: number): n
 }
 
 function checkRange({ partitionHash, low, high, limit }: Range): void {
+  checkBytes('partitionHash', partitionHash);
   if (partitionHash.length !== HASH_LENGTH) {
     throw new RangeError(
       `partitionHash has ${partitionHash.length} bytes, expected ${HASH_LENGTH}`,
@@ -98,7 +100,16 @@ function checkRange({ partitionHash, low, high, limit }: Range): void {
 }
 
 function checkKeyLength(name: string, key: Uint8Array): void {
+  checkBytes(name, key);
   if (key.length > MAX_KEY_LENGTH) {
     throw new RangeError(`${name} has ${key.length} bytes, expected at most ${MAX_KEY_LENGTH}`);
   }
+}
+
+/** Any other value would compare as NaN, which passes every check of order. */
+function checkBytes(name: string, value: unknown): void {
+  // Not instanceof, which fails for an array from another realm.
+  const type = Object.prototype.toString.call(value);
+  if (type !== '[object Uint8Array]')
+    throw new TypeError(`${name} is ${type}, expected a Uint8Array`);
 }

@@ -24,6 +24,7 @@ interface NoteSignature {
   readonly keyName: string;
   readonly keyId: string;
   readonly signature: Uint8Array;
+  readonly line: string;
 }
 
 export interface SignedNote {
@@ -73,7 +74,7 @@ function parseSignatureLine(line: string): NoteSignature {
     throw new VerificationError('malformed', 'note has an invalid signature line');
   }
   const keyId = bytesToHex(bytes.subarray(0, KEY_ID_LENGTH));
-  return { keyName, keyId, signature: bytes.subarray(KEY_ID_LENGTH) };
+  return { keyName, keyId, signature: bytes.subarray(KEY_ID_LENGTH), line };
 }
 
 /** Returns the capture groups of `pattern`, which must match `text`. */
@@ -128,9 +129,7 @@ export class VerifierKey {
    * @throws VerificationError if any signature line that names this key is invalid
    */
   async hasSigned(note: SignedNote): Promise<boolean> {
-    const ownSignatures = note.signatures.filter(
-      ({ keyName, keyId }) => keyName === this.#name && keyId === this.#id,
-    );
+    const ownSignatures = this.#listOwnSignatures(note);
     for (const { signature } of ownSignatures) {
       const key = await this.#importKey();
       const text = new TextEncoder().encode(note.text);
@@ -139,6 +138,21 @@ export class VerifierKey {
       }
     }
     return ownSignatures.length > 0;
+  }
+
+  /**
+   * Returns `document`, which this key has signed, as its signer encoded it. Anyone can append
+   * signature lines, so the received bytes must not be stored or passed on.
+   */
+  stripForeignSignatures<T extends EpochDocument>(document: T): T {
+    const { text } = document.note;
+    const signatures = this.#listOwnSignatures(document.note).slice(0, 1);
+    const encoded = `${text}\n${signatures.map(({ line }) => `${line}\n`).join('')}`;
+    return { ...document, note: { encoded, text, signatures } };
+  }
+
+  #listOwnSignatures({ signatures }: SignedNote): NoteSignature[] {
+    return signatures.filter(({ keyName, keyId }) => keyName === this.#name && keyId === this.#id);
   }
 
   #importKey() {

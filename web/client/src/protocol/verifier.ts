@@ -31,13 +31,27 @@ export interface AuthenticAnswer {
  * state durable before it uses the answer.
  */
 export class Verifier {
+  /** The highest signed root accepted so far. */
+  readonly floor: SignedRoot | undefined;
+  /** The newest recovery that is known. It voids what the keys of earlier epochs signed. */
+  readonly recoveryEpoch: bigint;
+
+  /**
+   * @param requiredRoot a later trust root that every chain must contain. Until one has, `trustRoot`
+   * verifies only chains
+   */
   constructor(
     readonly trustRoot: TrustRoot,
-    /** The highest signed root accepted so far. */
-    readonly floor?: SignedRoot,
-    /** The newest recovery that is known. It voids what the keys of earlier epochs signed. */
-    readonly recoveryEpoch = trustRoot.isRecovery ? trustRoot.keyEpoch : 0n,
-  ) {}
+    floor?: SignedRoot,
+    recoveryEpoch = 0n,
+    readonly requiredRoot?: TrustRoot,
+  ) {
+    for (const root of [trustRoot, requiredRoot]) {
+      if (root?.isRecovery && root.keyEpoch > recoveryEpoch) recoveryEpoch = root.keyEpoch;
+    }
+    this.recoveryEpoch = recoveryEpoch;
+    this.floor = floor && floor.keyEpoch >= recoveryEpoch ? floor : undefined;
+  }
 
   /** Applies the rules whose outcome does not depend on the time or the floor. */
   async verifyAnswer(bytes: Uint8Array, query: Query, tree: TreeName): Promise<AuthenticAnswer> {
@@ -52,7 +66,8 @@ export class Verifier {
       query,
       tree === 'data' ? root.dataRoot : root.directoryRoot,
     );
-    return { root, results, trustRoot: this.trustRoot };
+    const { trustRoot } = this;
+    return { root: trustRoot.onlineKey.stripForeignSignatures(root), results, trustRoot };
   }
 
   /** Applies the rules that must hold at the moment of acceptance, and raises the floor. */
@@ -63,6 +78,7 @@ export class Verifier {
         `trust root of key epoch ${trustRoot.keyEpoch} was replaced during the lookup`,
       );
     }
+    this.checkNotRetired(root.keyEpoch);
     checkFreshness(root, clock());
     // Equality is valid: many lookups share one signed root.
     if (this.floor && root.version < this.floor.version) {
@@ -83,12 +99,32 @@ export class Verifier {
     for (const [index, successor] of followed.entries()) {
       await verifySuccessor(followed[index - 1] ?? this.trustRoot, successor);
     }
-    const recovery = followed.findLast((root) => root.isRecovery);
+    const { requiredRoot } = this;
+    const link = followed.find((root) => root.keyEpoch === requiredRoot?.keyEpoch);
+    if (link && link.note.text !== requiredRoot?.note.text) {
+      throw new VerificationError(
+        'bad_trust_chain',
+        `trust root ${link.keyEpoch} is not the configured or stored one`,
+      );
+    }
+    const recoveryEpoch = followed.findLast((root) => root.isRecovery)?.keyEpoch ?? 0n;
     return new Verifier(
       followed.at(-1) ?? this.trustRoot,
-      recovery ? undefined : this.floor,
-      recovery?.keyEpoch ?? this.recoveryEpoch,
+      this.floor,
+      recoveryEpoch > this.recoveryEpoch ? recoveryEpoch : this.recoveryEpoch,
+      link ? undefined : requiredRoot,
     );
+  }
+
+  /** Rejects a key epoch that the trust root or `requiredRoot` has retired. */
+  checkNotRetired(keyEpoch: bigint): void {
+    const minEpoch = (this.requiredRoot ?? this.trustRoot).keyEpoch;
+    if (keyEpoch < minEpoch) {
+      throw new VerificationError(
+        'old_epoch',
+        `key epoch is ${keyEpoch}, expected at least ${minEpoch}`,
+      );
+    }
   }
 
   /** Returns a time at which `nonce` had already been sent. */
@@ -109,11 +145,10 @@ export class Verifier {
         `network id is ${networkId}, expected ${expected.networkId}`,
       );
     }
-    if (keyEpoch !== expected.keyEpoch) {
+    this.checkNotRetired(keyEpoch);
+    if (keyEpoch > expected.keyEpoch) {
       const message = `key epoch is ${keyEpoch}, expected ${expected.keyEpoch}`;
-      throw keyEpoch > expected.keyEpoch
-        ? new UnknownEpochError(keyEpoch, message)
-        : new VerificationError('old_epoch', message);
+      throw new UnknownEpochError(keyEpoch, message);
     }
     if (!(await expected.onlineKey.hasSigned(note))) {
       throw new VerificationError('bad_signature', 'note has no signature by the online key');

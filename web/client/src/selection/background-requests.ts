@@ -6,6 +6,7 @@ import type { NodeEntry } from '../policy/node-directory.js';
 import type { ProbeEvent } from '../policy/policy-event.js';
 import { createPrefixRange, hashPartitionKey, Query } from '../protocol/query.js';
 import { MAX_NOTE_LENGTH } from '../protocol/signed-note.js';
+import { awaitWithTimeout } from '../wait.js';
 import { classifyFailure, isAttemptError } from './attempt-error.js';
 import type { Attempt } from './searcher.js';
 
@@ -62,12 +63,7 @@ export class BackgroundRequests {
 
   /** Lets a short-lived process complete its probes, for at most `timeoutMs`, and aborts the rest. */
   async closeRequests(timeoutMs: number): Promise<void> {
-    let timer;
-    await Promise.race([
-      Promise.all(this.#probes),
-      new Promise((resolve) => (timer = setTimeout(resolve, timeoutMs))),
-    ]);
-    clearTimeout(timer);
+    await awaitWithTimeout(Promise.all(this.#probes), timeoutMs);
     this.#isClosed = true;
     for (const controller of this.#controllers) controller.abort();
   }

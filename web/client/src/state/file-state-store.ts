@@ -1,29 +1,14 @@
-import { randomUUID } from 'node:crypto';
-import { mkdir, open, readdir, readFile, rename, rm } from 'node:fs/promises';
-import { dirname, join } from 'node:path';
-import { lock } from 'proper-lockfile';
+import { createHash, randomUUID } from 'node:crypto';
+import { mkdir, open, readdir, readFile, readlink, realpath, rename, rm } from 'node:fs/promises';
+import { basename, dirname, isAbsolute, join, sep } from 'node:path';
+import { acquireAdvisoryLock } from './advisory-lock.js';
 import { KeyedMutex } from './keyed-mutex.js';
 import type { ReleaseLock, StateStore, ValueUpdate } from './state-store.js';
 
 const FILE_FORMAT = 1;
-/** The retries outlast the time after which the lock of a paused or killed process is taken over. */
-const LOCK_OPTIONS = {
-  realpath: false,
-  stale: 5000,
-  retries: { retries: 300, minTimeout: 2, maxTimeout: 50, randomize: true },
-  onCompromised: () => undefined,
-};
 
 /** A file lock is polled and so unfair. Within a process, it is granted in arrival order. */
 const processMutex = new KeyedMutex<string>();
-
-/** Takes a lock that only avoids conflicts between processes. A paused process loses it unawares. */
-async function acquireAdvisoryLock(path: string): Promise<ReleaseLock> {
-  await mkdir(dirname(path), { recursive: true });
-  const releaseLock = await lock(path, LOCK_OPTIONS).catch(() => undefined);
-  // A lock that cannot be removed becomes stale.
-  return () => releaseLock?.().catch(() => undefined);
-}
 
 /**
  * A JSON file that processes update by compare-and-swap, so that no pause of any of them can undo
@@ -37,23 +22,30 @@ export class FileStateStore implements StateStore {
   /** The contents that this object last knew to be durable. */
   #durableText: string | undefined;
 
-  constructor(private readonly path: string) {}
+  #realPath: string | undefined;
+  /** The absolute path, with its symbolic links. */
+  readonly name: string;
+
+  constructor(path: string) {
+    this.name = joinPath(process.cwd(), path);
+  }
 
   async readValue(key: string): Promise<string | undefined> {
     return this.#parseValues(await this.#readText())[key];
   }
 
   async updateValue(key: string, update: ValueUpdate): Promise<void> {
-    const releaseMutex = await processMutex.acquireLock(this.path);
+    const releaseMutex = await processMutex.acquireLock(this.name);
     try {
+      const path = await this.#resolvePath();
       let text = await this.#readText();
       if (update(this.#parseValues(text)[key]) !== undefined) {
-        const releaseLock = await acquireAdvisoryLock(this.path);
+        const releaseLock = await acquireAdvisoryLock(path);
         text = await this.#replaceValue(key, update).finally(releaseLock);
       }
       // Also without a change: the process that wrote the value may be paused before its own fsync.
       if (text !== undefined && text !== this.#durableText) {
-        const directory = await open(dirname(this.path));
+        const directory = await open(dirname(path));
         await directory.sync().finally(() => directory.close());
         this.#durableText = text;
       }
@@ -63,9 +55,10 @@ export class FileStateStore implements StateStore {
   }
 
   async acquireLock(): Promise<ReleaseLock> {
-    const path = `${this.path}.acceptance`;
-    const releaseMutex = await processMutex.acquireLock(path);
-    const releaseLock = await acquireAdvisoryLock(path).catch(() => undefined);
+    const releaseMutex = await processMutex.acquireLock(`${this.name}.acceptance`);
+    const releaseLock = await this.#resolvePath()
+      .then((path) => acquireAdvisoryLock(`${path}.acceptance`))
+      .catch(() => undefined);
     return async () => {
       await releaseLock?.();
       await releaseMutex();
@@ -74,7 +67,8 @@ export class FileStateStore implements StateStore {
 
   /** Returns the file's new contents. */
   async #replaceValue(key: string, update: ValueUpdate): Promise<string | undefined> {
-    const directory = `${this.path}.pending`;
+    const path = await this.#resolvePath();
+    const directory = `${path}.pending`;
     await mkdir(directory, { recursive: true });
     const ownName = randomUUID();
     const pendingPath = join(directory, ownName);
@@ -88,10 +82,12 @@ export class FileStateStore implements StateStore {
       const values = this.#parseValues(currentText);
       const value = update(values[key]);
       if (value === undefined) return currentText;
-      const text = JSON.stringify({ format: FILE_FORMAT, values: { ...values, [key]: value } });
+      const newValues = { ...values, [key]: value };
+      const checksum = computeChecksum(newValues);
+      const text = JSON.stringify({ format: FILE_FORMAT, values: newValues, checksum });
       await file.writeFile(text);
       await file.sync();
-      await rename(pendingPath, this.path);
+      await rename(pendingPath, path);
       return text;
     } catch (error) {
       if (!isMissingFile(error)) throw error;
@@ -102,8 +98,13 @@ export class FileStateStore implements StateStore {
     return this.#replaceValue(key, update);
   }
 
-  #readText(): Promise<string | undefined> {
-    return readFile(this.path, 'utf8').catch((error: unknown) => {
+  /** All names of the file must share its locks, and a rename must not replace a symbolic link. */
+  async #resolvePath(): Promise<string> {
+    return (this.#realPath ??= await resolveLinks(this.name));
+  }
+
+  async #readText(): Promise<string | undefined> {
+    return readFile(await this.#resolvePath(), 'utf8').catch((error: unknown) => {
       if (isMissingFile(error)) return undefined;
       throw error;
     });
@@ -111,15 +112,43 @@ export class FileStateStore implements StateStore {
 
   #parseValues(text: string | undefined): Record<string, string> {
     if (text === undefined) return {};
-    const { format, values } = JSON.parse(text) as {
+    const { format, values, checksum } = JSON.parse(text) as {
       format?: number;
       values?: Record<string, string>;
+      checksum?: string;
     };
     if (format !== FILE_FORMAT || !values) {
-      throw new Error(`${this.path} is not a state file of format ${FILE_FORMAT}`);
+      throw new Error(`${this.name} is not a state file of format ${FILE_FORMAT}`);
+    }
+    // Release 0.5.0 writes no checksum, and drops one that it finds.
+    if (checksum !== undefined && checksum !== computeChecksum(values)) {
+      throw new Error(`${this.name} is corrupt: its checksum does not match its values`);
     }
     return values;
   }
+}
+
+function computeChecksum(values: Record<string, string>): string {
+  return createHash('sha256').update(JSON.stringify(values)).digest('base64url');
+}
+
+/** Unlike `resolve`, keeps `..`, whose meaning depends on the symbolic links before it. */
+function joinPath(directory: string, path: string): string {
+  return isAbsolute(path) ? path : directory + sep + path;
+}
+
+/** Like `realpath`, but the file, its directories or the target of a link may be missing. */
+async function resolveLinks(path: string): Promise<string> {
+  try {
+    return await realpath(path);
+  } catch (error) {
+    if (!isMissingFile(error) || dirname(path) === path) throw error;
+  }
+  const directory = await resolveLinks(dirname(path));
+  const target = await readlink(path).catch(() => undefined);
+  return target === undefined
+    ? join(directory, basename(path))
+    : resolveLinks(joinPath(directory, target));
 }
 
 function isMissingFile(error: unknown): boolean {

@@ -1,5 +1,8 @@
 /** Text values by key. Several clients, also in other tabs or processes, may share one store. */
 export interface StateStore {
+  /** Identifies the store in error messages, such as by its path. */
+  readonly name?: string;
+
   readValue(key: string): Promise<string | undefined>;
 
   /**

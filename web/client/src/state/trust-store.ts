@@ -1,17 +1,22 @@
-import { StorageError } from '../errors.js';
-import { utf8ToBytes } from '../protocol/bytes.js';
-import { parseSignedRoot } from '../protocol/signed-root.js';
-import { parseTrustRoot, type TrustRoot } from '../protocol/trust-root.js';
-import { VerificationError } from '../protocol/verification-error.js';
+import { LookupError, StorageError } from '../errors.js';
+import { type TrustRoot, verifyThreshold } from '../protocol/trust-root.js';
 import { type AuthenticAnswer, type UpperBoundClock, Verifier } from '../protocol/verifier.js';
 import type { StateStore } from './state-store.js';
+import {
+  encodeStoredTrust,
+  parseStoredTrust,
+  type StoredTrust,
+  verifyStoredTrust,
+} from './stored-trust.js';
 
 const STATE_KEY = 'trust';
-const STATE_FORMAT = 1;
+const KEY_REJECTIONS = ['old_epoch', 'bad_trust_chain'];
 
 /** Holds the current verifier, and makes each change of its trust root or floor durable. */
 export class TrustStore {
   #verifier: Verifier;
+  /** The stored text that `#verifier` last took over or wrote. */
+  #mergedText: string | undefined;
 
   private constructor(
     private readonly store: StateStore,
@@ -23,23 +28,35 @@ export class TrustStore {
   static async open(store: StateStore, configuredRoot: TrustRoot): Promise<TrustStore> {
     const trustStore = new TrustStore(store, configuredRoot);
     // Also if the configured root is newer: only the chain shows whether the floor is void.
-    trustStore.#verifier = (await trustStore.#readState()) ?? trustStore.#verifier;
+    await trustStore.#readState((stored) => stored);
     return trustStore;
   }
 
   /** Takes over what other clients of the store have accepted. */
-  async loadState(): Promise<void> {
-    const stored = await this.#readState();
-    this.#verifier = selectNewer(this.#verifier, stored);
+  loadState(): Promise<void> {
+    return this.#readState((stored) => this.#selectNewer(this.#verifier, stored));
   }
 
   get verifier(): Verifier {
     return this.#verifier;
   }
 
+  /** Returns `error`, or a `StorageError` if the stored trust root may be its cause. */
+  explainFailure(error: unknown): unknown {
+    const hasKeyRejection =
+      error instanceof LookupError &&
+      error.failures.some(({ reason }) => KEY_REJECTIONS.includes(reason));
+    if (!hasKeyRejection || !this.#verifier.requiredRoot) return error;
+    const { keyEpoch } = this.#toStoredTrust(this.#verifier).trustRoot;
+    const message =
+      `state may belong to another network, because no node linked its trust root of key epoch ` +
+      `${keyEpoch} to the configured one of key epoch ${this.configuredRoot.keyEpoch}`;
+    return this.#createError('use', new Error(`${message} (${error.message})`, { cause: error }));
+  }
+
   /** Applies the acceptance rules of `signer`, which verified `answer`, without raising the floor. */
   checkAnswer(answer: AuthenticAnswer, signer: Verifier, clock: UpperBoundClock): void {
-    this.#checkConfiguredEpoch(answer.root.keyEpoch);
+    this.#verifier.checkNotRetired(answer.root.keyEpoch);
     signer.acceptAnswer(answer, clock);
   }
 
@@ -52,15 +69,19 @@ export class TrustStore {
     chain: readonly TrustRoot[],
     clock: UpperBoundClock,
   ): Promise<void> {
-    this.#checkConfiguredEpoch(answer.root.keyEpoch);
     await this.#updateState(async (verifier) =>
       (await followChain(verifier, chain)).acceptAnswer(answer, clock),
     );
   }
 
-  /** Moves to the last key epoch of `chain`, which has signed a root, and resolves once that is durable. */
+  /** Moves to the last key epoch of `chain`, which has signed something, and resolves once that is durable. */
   async adoptChain(chain: readonly TrustRoot[]): Promise<void> {
     if (chain.length > 0) await this.#updateState((verifier) => followChain(verifier, chain));
+  }
+
+  /** Adopts `chain` only if it contains a recovery. A rotation can wait until an answer needs it. */
+  async adoptRecovery(chain: readonly TrustRoot[]): Promise<void> {
+    if (chain.some((root) => root.isRecovery)) await this.adoptChain(chain);
   }
 
   async #updateState(advance: (verifier: Verifier) => Promise<Verifier>): Promise<void> {
@@ -69,76 +90,102 @@ export class TrustStore {
     while (!(await this.#compareAndSet(base, await advance(base))));
   }
 
-  /**
-   * A newer configured trust root cannot simply replace the stored one, because only the chain
-   * between them tells whether a recovery voided the floor. It does retire the older keys.
-   */
-  #checkConfiguredEpoch(keyEpoch: bigint): void {
-    if (keyEpoch < this.configuredRoot.keyEpoch) {
-      throw new VerificationError(
-        'old_epoch',
-        `key epoch is ${keyEpoch}, expected at least ${this.configuredRoot.keyEpoch}`,
-      );
-    }
-  }
-
   /** Returns false, having loaded the newest state, if a change since `base` may forbid `next`. */
   async #compareAndSet(base: Verifier, next: Verifier): Promise<boolean> {
-    const text = JSON.stringify({
-      format: STATE_FORMAT,
-      trustRoot: next.trustRoot.note.encoded,
-      floor: next.floor?.note.encoded,
-      recoveryEpoch: next.recoveryEpoch ? String(next.recoveryEpoch) : undefined,
-    });
+    const baseState = this.#toStoredTrust(base);
+    const nextState = this.#toStoredTrust(next);
+    const text = encodeStoredTrust(nextState);
     const outcome = { hasConflict: false };
     try {
       await this.store.updateValue(STATE_KEY, (current) => {
-        const stored =
-          current === undefined || current === text ? undefined : this.#parseState(current);
+        const own = this.#toStoredTrust(this.#verifier);
+        const isKnown = current === undefined || current === text || current === this.#mergedText;
+        const stored = isKnown ? own : this.#parseState(current);
         // If the store was cleared or restored, the floor in memory holds and is written back.
-        const newest = (this.#verifier = selectNewer(this.#verifier, stored));
+        const newest = isAhead(stored, own) ? stored : own;
         // Decided here, because other clients could overtake the answer before a second update.
-        const isSameEpoch = [newest, next].every(
-          ({ trustRoot }) => trustRoot.note.encoded === base.trustRoot.note.encoded,
+        const isSameEpoch = [newest, nextState].every(
+          ({ trustRoot }) => trustRoot.note.text === baseState.trustRoot.note.text,
         );
-        outcome.hasConflict = isAhead(newest, base) && !(isSameEpoch && isAhead(next, newest));
+        outcome.hasConflict =
+          isAhead(newest, baseState) && !(isSameEpoch && isAhead(nextState, newest));
         return outcome.hasConflict || current === text ? undefined : text;
       });
     } catch (error) {
-      throw new StorageError('store the version floor', error);
+      throw this.#createError('store', error);
     }
-    if (!outcome.hasConflict) this.#verifier = selectNewer(next, this.#verifier);
-    return !outcome.hasConflict;
+    if (outcome.hasConflict) {
+      await this.loadState();
+      return false;
+    }
+    this.#verifier = this.#selectNewer(next, this.#verifier);
+    this.#mergedText = text;
+    return true;
   }
 
-  async #readState(): Promise<Verifier | undefined> {
+  async #readState(merge: (stored: Verifier) => Verifier): Promise<void> {
     try {
       const text = await this.store.readValue(STATE_KEY);
-      return text === undefined ? undefined : this.#parseState(text);
+      if (text === undefined || text === this.#mergedText) return;
+      this.#verifier = merge(await this.#createVerifier(this.#parseState(text)));
+      this.#mergedText = text;
     } catch (error) {
-      throw new StorageError('read the version floor', error);
+      throw this.#createError('read', error);
     }
   }
 
-  #parseState(text: string): Verifier {
-    const state = JSON.parse(text) as {
-      format: number;
-      trustRoot: string;
-      floor?: string;
-      recoveryEpoch?: string;
-    };
-    if (state.format !== STATE_FORMAT) {
-      throw new Error(`state has format ${state.format}, expected ${STATE_FORMAT}`);
+  /** Trusts the stored root only as far as the configured root, or a known successor, vouches for it. */
+  async #createVerifier(unverified: StoredTrust): Promise<Verifier> {
+    const { configuredRoot } = this;
+    const ownRoot = this.#verifier.trustRoot;
+    const trusted = ownRoot.keyEpoch > configuredRoot.keyEpoch ? ownRoot : configuredRoot;
+    const { trustRoot, floor, recoveryEpoch } = await verifyStoredTrust(unverified, trusted);
+    if (trustRoot.keyEpoch < configuredRoot.keyEpoch) {
+      return new Verifier(trustRoot, floor, recoveryEpoch, configuredRoot);
     }
-    const trustRoot = parseTrustRoot(utf8ToBytes(state.trustRoot));
-    const { networkId } = this.configuredRoot;
-    if (trustRoot.networkId !== networkId) {
-      throw new Error(`state belongs to network ${trustRoot.networkId}, expected ${networkId}`);
-    }
-    return new Verifier(
-      trustRoot,
-      state.floor === undefined ? undefined : parseSignedRoot(utf8ToBytes(state.floor)),
-      state.recoveryEpoch === undefined ? undefined : BigInt(state.recoveryEpoch),
+    const isEndorsed =
+      trustRoot.keyEpoch <= trusted.keyEpoch ||
+      (await verifyThreshold(trustRoot, trusted).then(
+        () => true,
+        () => false,
+      ));
+    return isEndorsed
+      ? new Verifier(trustRoot, floor, recoveryEpoch)
+      : new Verifier(trusted, floor, recoveryEpoch, trustRoot);
+  }
+
+  #parseState(text: string): StoredTrust {
+    const stored = parseStoredTrust(text);
+    checkNoConflict(stored.trustRoot, this.configuredRoot);
+    checkNoConflict(stored.trustRoot, this.#toStoredTrust(this.#verifier).trustRoot);
+    // A floor that a known recovery has voided must not look newer than the state in memory.
+    const { recoveryEpoch } = this.#verifier;
+    return { ...stored, floor: new Verifier(stored.trustRoot, stored.floor, recoveryEpoch).floor };
+  }
+
+  /** Returns what the store has or gets for `verifier`. */
+  #toStoredTrust({ trustRoot, floor, recoveryEpoch, requiredRoot }: Verifier): StoredTrust {
+    const isStored = requiredRoot && requiredRoot.keyEpoch > this.configuredRoot.keyEpoch;
+    return { trustRoot: isStored ? requiredRoot : trustRoot, floor, recoveryEpoch };
+  }
+
+  #selectNewer(first: Verifier, second: Verifier): Verifier {
+    return isAhead(this.#toStoredTrust(second), this.#toStoredTrust(first)) ? second : first;
+  }
+
+  #createError(verb: string, cause: unknown): StorageError {
+    const { name } = this.store;
+    return new StorageError(`${verb} the version floor${name ? ` in ${name}` : ''}`, cause);
+  }
+}
+
+function checkNoConflict(stored: TrustRoot, trusted: TrustRoot): void {
+  if (stored.networkId !== trusted.networkId) {
+    throw new Error(`state belongs to network ${stored.networkId}, expected ${trusted.networkId}`);
+  }
+  if (stored.keyEpoch === trusted.keyEpoch && stored.note.text !== trusted.note.text) {
+    throw new Error(
+      `state belongs to another network: it has other keys for key epoch ${stored.keyEpoch}`,
     );
   }
 }
@@ -149,12 +196,8 @@ function followChain(verifier: Verifier, chain: readonly TrustRoot[]): Promise<V
   return verifier.followTrustChain(successors, successors.at(-1)?.keyEpoch ?? keyEpoch);
 }
 
-function selectNewer(first: Verifier, second: Verifier | undefined): Verifier {
-  return second && isAhead(second, first) ? second : first;
-}
-
 /** Trust states are ordered by key epoch and then by floor, since a recovery may lower the floor. */
-function isAhead(left: Verifier, right: Verifier): boolean {
+function isAhead(left: StoredTrust, right: StoredTrust): boolean {
   const epochDifference = left.trustRoot.keyEpoch - right.trustRoot.keyEpoch;
   return (epochDifference || (left.floor?.version ?? 0n) - (right.floor?.version ?? 0n)) > 0;
 }

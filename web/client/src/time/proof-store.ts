@@ -1,5 +1,6 @@
 import type { HintStore } from '../state/hint-store.js';
-import type { DeviceClock } from './clock.js';
+import { awaitWithTimeout } from '../wait.js';
+import type { ReadingCodec, StoredReading } from './stored-reading.js';
 import type { TimeSample } from './time-bound.js';
 
 const PROOF_KEY = 'time';
@@ -16,10 +17,9 @@ export interface ExternalClockReading {
 /** Each reading must be taken after the call. */
 export type ExternalClockReader = () => Promise<readonly ExternalClockReading[]>;
 
-interface StoredProof {
+interface StoredProof extends StoredReading {
   readonly keyEpoch: string;
   readonly timestamp: number;
-  readonly wallMs: number;
 }
 
 interface SessionProof extends StoredProof {
@@ -27,12 +27,12 @@ interface SessionProof extends StoredProof {
   readonly clocks: readonly ExternalClockReading[];
 }
 
-/** Carries the last time proof across restarts: by an external clock, or else by the wall clock. */
+/** Carries the last time proof across restarts: by an external clock, the boot clock or else the wall clock. */
 export class ProofStore {
   #session: SessionProof | undefined;
 
   constructor(
-    private readonly clock: DeviceClock,
+    private readonly readings: ReadingCodec,
     private readonly hints: HintStore,
     private readonly sessionHints: HintStore,
     private readonly readExternalClocks?: ExternalClockReader,
@@ -43,7 +43,7 @@ export class ProofStore {
       this.hints.loadHint<StoredProof>(PROOF_KEY),
       this.sessionHints.loadHint<SessionProof>(CLOCKS_KEY),
     ]);
-    const now = this.clock();
+    const now = this.readings.clock();
     if (session) {
       for (const { clockId, monotonicMs } of await this.#readClocks()) {
         const start = session.clocks.find((clock) => clock.clockId === clockId);
@@ -54,12 +54,15 @@ export class ProofStore {
       }
     }
     if (!stored) return undefined;
-    const startMs = now.monotonicMs - (now.wallMs - stored.wallMs);
+    const startMs = this.readings.restoreReading(stored).monotonicMs;
     return { proof: decodeProof(stored, startMs), isCovered: false };
   }
 
   saveProof(proof: TimeSample): void {
-    this.hints.saveHint(PROOF_KEY, encodeProof(proof));
+    this.hints.saveHint(PROOF_KEY, {
+      ...encodeProof(proof),
+      ...this.readings.encodeReading(proof.reading),
+    });
     this.#saveSession(undefined);
   }
 
@@ -70,7 +73,7 @@ export class ProofStore {
     const linked = this.#session?.clocks ?? [];
     const findLinked = (id: string) => linked.find(({ clockId }) => clockId === id);
     if (!proof || readings.every(({ clockId }) => findLinked(clockId))) return;
-    const elapsedMs = this.clock().monotonicMs - proof.reading.monotonicMs;
+    const elapsedMs = this.readings.clock().monotonicMs - proof.reading.monotonicMs;
     const clocks = readings.map(
       ({ clockId, monotonicMs }) =>
         findLinked(clockId) ?? { clockId, monotonicMs: monotonicMs - elapsedMs },
@@ -85,12 +88,8 @@ export class ProofStore {
 
   async #readClocks(): Promise<readonly ExternalClockReading[]> {
     if (!this.readExternalClocks) return [];
-    let timer;
-    const readings = await Promise.race([
-      this.readExternalClocks().catch(() => []),
-      new Promise<[]>((resolve) => (timer = setTimeout(resolve, EXTERNAL_CLOCK_TIMEOUT_MS, []))),
-    ]);
-    clearTimeout(timer);
+    const pending = this.readExternalClocks().catch(() => []);
+    const readings = (await awaitWithTimeout(pending, EXTERNAL_CLOCK_TIMEOUT_MS)) ?? [];
     return readings.filter(({ monotonicMs }) => Number.isFinite(monotonicMs));
   }
 }

@@ -1,9 +1,12 @@
 import { base64urlnopad } from '@scure/base';
 import { ClockError, TransportError } from '../errors.js';
-import { type NodeConnection, requireSignedNote } from '../network/node-connection.js';
+import {
+  type CandidateTrust,
+  type NodeConnection,
+  requireSignedNote,
+} from '../network/node-connection.js';
 import type { NodeEntry } from '../policy/node-directory.js';
 import { decodeTimeProof, MAX_TIME_PROOF_LENGTH, NONCE_LENGTH } from '../protocol/time-proof.js';
-import type { Verifier } from '../protocol/verifier.js';
 import type { Searcher, TimeSearch } from '../selection/searcher.js';
 import type { TrustStore } from '../state/trust-store.js';
 import { type ClockReading, type DeviceClock, getElapsedMs, haveClocksDiverged } from './clock.js';
@@ -32,7 +35,7 @@ export interface PendingAnswer {
   readonly root: RootTime;
   readonly date: ServerDate | undefined;
   /** The verifier of the root's key epoch. */
-  readonly signer: Verifier;
+  readonly signer: CandidateTrust;
   readonly node: NodeEntry;
   readonly connection: NodeConnection;
 }
@@ -76,7 +79,7 @@ export class TimeSynchronizer {
     if (!this.#bound.isRenewalDue()) return;
     if (this.#bound.getCoveredProof() && nowMs < this.#nextRenewalMs) return;
     this.#nextRenewalMs = nowMs + RENEWAL_RETRY_MS;
-    this.#joinSearch(this.trustStore.verifier);
+    this.#joinSearch({ verifier: this.trustStore.verifier, chain: [] });
   }
 
   /** Returns the nonce for a lookup that will need a proof. The node relays it before the time request arrives. */
@@ -86,14 +89,14 @@ export class TimeSynchronizer {
   }
 
   /** Ignores an invalid proof, which may be of an adjacent key epoch. The time search then asks the same node. */
-  async recordAttachedProof(header: string, nonce: Nonce, verifier: Verifier): Promise<void> {
+  async recordAttachedProof(header: string, nonce: Nonce, signer: CandidateTrust): Promise<void> {
     let timestamp;
     try {
-      timestamp = await verifier.verifyTimeProof(base64urlnopad.decode(header), nonce.value);
+      timestamp = await signer.verifier.verifyTimeProof(base64urlnopad.decode(header), nonce.value);
     } catch {
       return;
     }
-    this.#recordProof(timestamp, nonce, verifier);
+    await this.#recordProof(timestamp, nonce, signer);
     this.#search?.cancelSearch();
   }
 
@@ -109,7 +112,7 @@ export class TimeSynchronizer {
   async awaitClock(answer: PendingAnswer, minSource: TimeSource): Promise<AnswerClock> {
     const { root, date, signer, node, connection } = answer;
     const bound = this.#bound;
-    bound.observeRecovery(signer.recoveryEpoch);
+    bound.observeRecovery(signer.verifier.recoveryEpoch);
     bound.observeRoot(root);
     let clock = bound.findProvenClock(root, false);
     // The first search may have been running since before this root's key epoch.
@@ -143,17 +146,17 @@ export class TimeSynchronizer {
     return fallback instanceof ClockError ? undefined : fallback;
   }
 
-  #joinSearch(verifier: Verifier): TimeSearch {
+  #joinSearch(trust: CandidateTrust): TimeSearch {
     if (!this.#search) {
       this.#search = this.searcher.startTimeSearch((connection) =>
-        this.#requestProof(connection, verifier),
+        this.#requestProof(connection, trust),
       );
       void this.#search.ended.then(() => (this.#search = undefined));
     }
     return this.#search;
   }
 
-  async #requestProof(connection: NodeConnection, verifier: Verifier): Promise<void> {
+  async #requestProof(connection: NodeConnection, trust: CandidateTrust): Promise<void> {
     const nonce = this.#getOrCreateNonce();
     const body = await requireSignedNote(async () => {
       const parameters = { nonce: base64urlnopad.encode(nonce.value) };
@@ -161,11 +164,10 @@ export class TimeSynchronizer {
       decodeTimeProof(bytes, nonce.value);
       return bytes;
     });
-    const [timestamp, signer] = await connection.verifyWithTrustChain(
-      { verifier, chain: [] },
-      (candidate) => candidate.verifyTimeProof(body, nonce.value),
+    const [timestamp, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
+      candidate.verifyTimeProof(body, nonce.value),
     );
-    this.#recordProof(timestamp, nonce, signer.verifier);
+    await this.#recordProof(timestamp, nonce, signer);
   }
 
   #getOrCreateNonce(): Nonce {
@@ -182,7 +184,10 @@ export class TimeSynchronizer {
     return (this.#sharedNonce = { value, created: now });
   }
 
-  #recordProof(timestamp: number, { created }: Nonce, { trustRoot }: Verifier): void {
+  /** A proof by a recovery's key retires the stolen key, whose roots it would otherwise show to be fresh. */
+  async #recordProof(timestamp: number, { created }: Nonce, signer: CandidateTrust): Promise<void> {
+    await this.trustStore.adoptRecovery(signer.chain);
+    const { trustRoot } = signer.verifier;
     this.#sharedNonce = undefined;
     this.#bound.recordProof({ keyEpoch: trustRoot.keyEpoch, timestamp, reading: created });
     void this.linkExternalClocks();

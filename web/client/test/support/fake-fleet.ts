@@ -3,6 +3,7 @@ import {
   type AttemptFailure,
   type ClientConfig,
   type ClientOptions,
+  type CompanyAnswer,
   type FetchFunction,
   FinchpostClient,
   MemoryStateStore,
@@ -61,6 +62,18 @@ export class FakeFleet {
       onAttemptFailure: (failure) => this.failures.push(failure),
       ...options,
     });
+  }
+
+  /** Looks up `shop.example` with a new client, as a short-lived process does. */
+  async lookupOnce(options: Partial<ClientOptions>): Promise<CompanyAnswer> {
+    const client = await this.openClient(options);
+    return client.lookupCompanies(['shop.example']).finally(() => client.close());
+  }
+
+  /** Makes every mirror serve the keys, the version and the time of `other`. */
+  delegateMirrors(other: FakeFleet): void {
+    this.intercept = (request) =>
+      request.nodeId === 'origin' ? undefined : other.serveHonestly(request);
   }
 
   listRequests(path: string): FakeRequest[] {

@@ -9,7 +9,6 @@ import com.finchpost.client.state.DirectoryCache;
 import com.finchpost.client.time.PendingAnswer;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.Limits;
-import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -17,7 +16,6 @@ import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.trust.VerifiedAnswer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -146,14 +144,7 @@ final class DirectoryMaintenance {
     private VerifiedAnswer fetchFreshAnswer(NodeAddress node, KeyRange range)
             throws AttemptException, InterruptedException {
         PendingAnswer pending = time.fetchAnswer(node, TreeId.DIRECTORY, Query.of(range), requestTimeout);
-        VerifiedAnswer answer = pending.getAnswer();
-        try {
-            AcceptanceRules.checkFreshness(
-                    answer.root().header(),
-                    time.awaitClock(pending).upperBound().millis());
-            return answer;
-        } catch (VerificationException e) {
-            throw AttemptException.ofRejection(e);
-        }
+        time.checkAnswer(pending);
+        return pending.getAnswer();
     }
 }

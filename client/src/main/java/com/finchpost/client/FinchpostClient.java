@@ -161,6 +161,8 @@ public final class FinchpostClient implements Closeable {
         QueryResult result;
         try (var task = new QueryTask(time, new AcceptanceLock(trust), tree, query)) {
             result = searcher.runLookup(task);
+        } catch (SearchFailedException e) {
+            throw trust.explainFailure(e);
         }
         maintenance.refreshIfDue(result.servedBy());
         keyEpochMonitor.checkIfDue(result.servedBy());

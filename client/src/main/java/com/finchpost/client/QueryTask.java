@@ -51,7 +51,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
         try {
             // A second answer must not raise the floor above the one that the search returns.
             if (accepted.isEmpty() && !closed) {
-                commitAnswer(attempt.getNode(), pending.getAnswer(), clock);
+                commitAnswer(pending, clock);
             }
             return accepted;
         } finally {
@@ -69,10 +69,11 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
         floorLock.releaseRetainedLock();
     }
 
-    private void commitAnswer(NodeAddress node, VerifiedAnswer answer, AnswerClock clock)
-            throws AttemptException, IOException {
+    private void commitAnswer(PendingAnswer pending, AnswerClock clock) throws AttemptException, IOException {
+        NodeAddress node = pending.getNode();
+        VerifiedAnswer answer = pending.getAnswer();
         try {
-            if (floorLock.tryAcceptAnswer(answer, clock.upperBound())) {
+            if (floorLock.tryAcceptAnswer(answer, pending.getChain(), clock.upperBound())) {
                 var result = new QueryResult(answer.root(), answer.results(), node, clock.source());
                 accepted = Optional.of(new Accepted<>(result, time.estimateAgeMillis(answer.root())));
                 return;

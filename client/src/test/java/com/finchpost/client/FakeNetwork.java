@@ -24,6 +24,7 @@ import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import com.google.common.base.Splitter;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -71,6 +72,9 @@ final class FakeNetwork {
         volatile Version pinnedVersion;
         volatile boolean ignoresMinVersion;
 
+        /** If set, the node serves this network's keys, versions and time. */
+        volatile FakeNetwork servedNetwork;
+
         Node(NodeAddress address) {
             this.address = address;
         }
@@ -88,8 +92,8 @@ final class FakeNetwork {
     private final Map<RecordKey, Bytes> records = new HashMap<>();
     private final Map<RecordKey, Bytes> directory = new HashMap<>();
     private ReferenceTree directoryTree;
-    private volatile TestNetwork keys = TestNetwork.create();
-    private final List<TrustRoot> trustRoots = new CopyOnWriteArrayList<>(List.of(keys.trustRoot()));
+    private volatile TestNetwork keys;
+    private final List<TrustRoot> trustRoots = new CopyOnWriteArrayList<>();
     volatile Version latest;
     volatile long timeOffsetMillis;
 
@@ -102,7 +106,12 @@ final class FakeNetwork {
     }
 
     FakeNetwork(DeviceClock clock) {
+        this(clock, TestNetwork.create());
+    }
+
+    FakeNetwork(DeviceClock clock, TestNetwork firstKeys) {
         this.clock = clock;
+        startEpoch(firstKeys);
         publishScore(1);
     }
 
@@ -137,16 +146,31 @@ final class FakeNetwork {
     }
 
     void startEpoch(boolean recovery) {
-        keys = TestNetwork.createEpoch(trustRoots.size() + 1L, recovery);
+        startEpoch(TestNetwork.createEpoch(trustRoots.size() + 1L, recovery));
+    }
+
+    void startEpoch(TestNetwork nextKeys) {
+        keys = nextKeys;
         trustRoots.add(keys.trustRoot());
     }
 
     /** Returns a builder whose configuration has the current trust root and mirrors. */
     ClientBuilder configureClient() {
-        return FinchpostClient.builder(createConfig(List.of(origin)))
+        return configureClient(List.of(origin));
+    }
+
+    ClientBuilder configureClient(List<Node> origins) {
+        return FinchpostClient.builder(createConfig(origins))
                 .region("near")
                 .inMemoryState()
                 .transport(new Transport());
+    }
+
+    /** Looks up {@link #COMPANY} with a new client, as a short-lived process does. */
+    static CompanyPage lookupOnce(ClientBuilder builder) throws IOException {
+        try (FinchpostClient client = builder.build()) {
+            return client.lookupCompany(COMPANY, 0).join();
+        }
     }
 
     ClientConfig createConfig(List<Node> origins) {
@@ -184,6 +208,11 @@ final class FakeNetwork {
     }
 
     HttpResponse serveHonestly(Request request) {
+        FakeNetwork served = request.node().servedNetwork;
+        return (served == null ? this : served).createResponse(request);
+    }
+
+    private HttpResponse createResponse(Request request) {
         Version version = request.node().pinnedVersion == null ? latest : request.node().pinnedVersion;
         Map<String, String> parameters = request.parameters();
         long minVersion = Long.parseLong(parameters.getOrDefault("min_version", "0"));

@@ -1,6 +1,5 @@
 package com.finchpost.client;
 
-import static com.finchpost.client.FakeNetwork.COMPANY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -11,18 +10,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 class KeyEpochTest {
     private final FakeNetwork network = new FakeNetwork();
+    private final FakeNetwork forgedNetwork = new FakeNetwork();
     private final AdjustableClock clock = new AdjustableClock();
 
+    @TempDir
+    private Path directory;
+
     @Test
-    void restartingClientLeavesTheHolderOfAStolenKeyAfterAnHour(@TempDir Path directory) throws IOException {
-        FakeNetwork.Node thief = network.addMirrors("near", 1).getFirst();
-        ClientBuilder builder = network.configureClient().clock(clock).stateFile(directory.resolve("state"));
+    void restartingClientLeavesTheHolderOfAStolenKeyAfterAnHour() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(1);
         lookupVersion(builder);
-        network.timeOffsetMillis = Duration.ofMinutes(61).toMillis();
-        thief.freezeAt(network.publishScore(1000));
-        network.startEpoch(true);
-        network.publishScore(2);
-        clock.advanceBoth(Duration.ofMinutes(61));
+        recoverAfter(Duration.ofMinutes(61));
 
         lookupVersion(builder);
 
@@ -30,9 +28,68 @@ class KeyEpochTest {
         assertThat(network.listAskedNodes("/v1/root")).containsExactly(network.origin, network.origin);
     }
 
-    private static long lookupVersion(ClientBuilder builder) throws IOException {
-        try (FinchpostClient client = builder.build()) {
-            return client.lookupCompany(COMPANY, 0).join().version();
+    @Test
+    void mirrorsOnTheStolenKeyDoNotCompleteTheCheck() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(200);
+        recoverAfter(Duration.ZERO);
+
+        lookupVersion(builder);
+
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @Test
+    void clockSetBackDoesNotExtendTheInterval() throws IOException {
+        clock.bootId = "first";
+        ClientBuilder builder = configureClientOfForgers(1);
+        lookupVersion(builder);
+        recoverAfter(Duration.ofMinutes(61));
+        clock.stepWall(Duration.ofMinutes(-30));
+
+        lookupVersion(builder);
+
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @Test
+    void timeProofOfARecoveryRetiresTheStolenKey() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(1);
+        network.mirrors.getFirst().behavior = (path, response) ->
+                (path.equals("/v1/time") ? FakeNetwork.BUSY : FakeNetwork.HONEST).respond(path, response);
+        recoverAfter(Duration.ZERO);
+
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @Test
+    void failedChecksBackOff() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(1);
+        network.origin.behavior = FakeNetwork.REFUSING;
+        for (int minutes = 0; minutes < 60; minutes += 6) {
+            forgedNetwork.timeOffsetMillis = Duration.ofMinutes(minutes).toMillis();
+            forgedNetwork.publishScore(1L + minutes);
+            lookupVersion(builder);
+            clock.advanceBoth(Duration.ofMinutes(6));
         }
+        // At 0, 6, 18 and 42 minutes.
+        assertThat(network.listAskedNodes("/v1/root")).hasSize(4);
+    }
+
+    private ClientBuilder configureClientOfForgers(int mirrorCount) {
+        network.addMirrors("near", mirrorCount).forEach(mirror -> mirror.servedNetwork = forgedNetwork);
+        return network.configureClient().clock(clock).stateFile(directory.resolve("state"));
+    }
+
+    private void recoverAfter(Duration elapsed) {
+        network.timeOffsetMillis = elapsed.toMillis();
+        forgedNetwork.timeOffsetMillis = elapsed.toMillis();
+        forgedNetwork.publishScore(1000);
+        network.startEpoch(true);
+        network.publishScore(2);
+        clock.advanceBoth(elapsed);
+    }
+
+    private static long lookupVersion(ClientBuilder builder) throws IOException {
+        return FakeNetwork.lookupOnce(builder).version();
     }
 }

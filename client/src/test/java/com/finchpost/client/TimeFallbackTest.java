@@ -1,6 +1,7 @@
 package com.finchpost.client;
 
 import static com.finchpost.client.FakeNetwork.COMPANY;
+import static com.finchpost.client.FakeNetwork.lookupOnce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,8 @@ import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -38,12 +41,6 @@ class TimeFallbackTest {
 
     private ClientBuilder configureClient() {
         return network.configureClient().clock(clock).stateFile(directory.resolve("state"));
-    }
-
-    private static CompanyPage lookupOnce(ClientBuilder builder) throws IOException {
-        try (FinchpostClient client = builder.build()) {
-            return client.lookupCompany(COMPANY, 0).join();
-        }
     }
 
     private void assertLookupFails(String messagePattern) {
@@ -125,6 +122,52 @@ class TimeFallbackTest {
         advanceTime(EXPIRY);
         clock.stepWall(Duration.ofHours(-1));
         assertLookupFails("device clock is at least \\d+ s slow");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4})
+    void slowOriginNodeIsAwaitedBeforeTheFallback(int silentOriginCount) throws IOException {
+        lookupOnce(configureClient());
+        stopSigners();
+        advanceTime(EXPIRY);
+        clock.stepWall(Duration.ofSeconds(-120));
+        network.publishScore(2);
+        network.origin.behavior = (path, response) -> new CompletableFuture<HttpResponse>()
+                .completeOnTimeout(response, path.equals("/v1/time") ? 2 : 0, TimeUnit.SECONDS);
+        List<Node> origins = new ArrayList<>(List.of(network.origin));
+        for (int index = 0; index < silentOriginCount; index++) {
+            origins.add(network.addNode("origin-" + index, "near"));
+            origins.getLast().behavior = FakeNetwork.SILENT;
+        }
+
+        CompanyPage page =
+                lookupOnce(network.configureClient(origins).clock(clock).stateFile(directory.resolve("state")));
+
+        assertThat(page.version()).isEqualTo(2);
+        assertThat(page.timeSource()).isEqualTo(TimeSource.PROOF);
+    }
+
+    @Test
+    void bootClockRevealsAClockStepBetweenProcesses() throws IOException {
+        clock.bootId = "first";
+        lookupOnce(configureClient());
+        stopSigners();
+        advanceTime(Duration.ofSeconds(200));
+        clock.stepWall(Duration.ofSeconds(-120));
+        assertThat(lookupOnce(configureClient()).timeSource()).isEqualTo(TimeSource.STORED_PROOF);
+        advanceTime(Duration.ofSeconds(110));
+        assertLookupFails("1 stale");
+    }
+
+    @Test
+    void bootClockOfAnotherBootIsIgnored() throws IOException {
+        clock.bootId = "first";
+        lookupOnce(configureClient());
+        stopSigners();
+        clock.bootId = "second";
+        clock.advanceBoth(Duration.ofDays(1));
+        clock.stepWall(Duration.ofDays(-1));
+        assertThat(lookupOnce(configureClient()).timeSource()).isEqualTo(TimeSource.STORED_PROOF);
     }
 
     @Test

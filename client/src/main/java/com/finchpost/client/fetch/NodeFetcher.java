@@ -1,6 +1,7 @@
 package com.finchpost.client.fetch;
 
 import com.finchpost.client.selection.AttemptException;
+import com.finchpost.client.state.TrustSnapshot;
 import com.finchpost.client.state.TrustStore;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.RejectionReason;
@@ -13,8 +14,10 @@ import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.trust.TrustState;
 import com.finchpost.protocol.trust.VerifiedAnswer;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.transport.HttpRequest;
@@ -23,6 +26,7 @@ import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import com.google.common.base.Ascii;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -35,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeFetcher {
     private static final Base64.Encoder BASE64URL = Base64.getUrlEncoder().withoutPadding();
+    private static final TrustChain EMPTY_CHAIN = new TrustChain(List.of());
     private static final int MAX_QUOTED_LENGTH = 200;
     private static final int STATUS_OK = 200;
     private static final int STATUS_BEHIND = 409;
@@ -52,9 +57,20 @@ public final class NodeFetcher {
     /** The node that first showed the newest root, and when. */
     private record RootSource(String url, long receiveNanos) {}
 
-    /** An answer, the {@code Date} header of its response, and the time that the response proves for the nonce. */
+    /** A snapshot, and the trust roots that lead to it but are not adopted yet. */
+    private record CandidateTrust(TrustSnapshot snapshot, TrustChain chain) {
+        TrustRoot getTrustRoot() {
+            return snapshot.state().trustRoot();
+        }
+    }
+
+    /**
+     * An answer, the unadopted trust roots up to its key epoch, the {@code Date} header of its response, and the time
+     * that the response proves for the nonce.
+     */
     public record FetchedAnswer(
             VerifiedAnswer answer,
+            TrustChain chain,
             @Nullable String dateHeader,
             @Nullable SignedTime provenTime) {}
 
@@ -71,23 +87,32 @@ public final class NodeFetcher {
     public FetchedAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, @Nullable Hash nonce, Duration timeout)
             throws AttemptException, InterruptedException {
         boolean sendsRoot = mayLackFloorRoot(node);
+        TrustChain chain = EMPTY_CHAIN;
         try {
-            // Each repetition adopts a newer key epoch or sets sendsRoot, so the node cannot prolong the loop.
+            // Each repetition voids the floor or sets sendsRoot, so the node cannot prolong the loop.
             while (true) {
-                SignedRoot floor = trust.getState().floor();
-                HttpResponse response = sendRequest(buildQueryRequest(node, tree, query, floor, sendsRoot, nonce)
+                TrustState requested = trust.getSnapshot().followChain(chain).state();
+                SignedRoot floor = requested.floor();
+                HttpResponse response = sendRequest(buildQueryRequest(node, tree, query, requested, sendsRoot, nonce)
                         .withTimeout(timeout));
                 if (response.status() != STATUS_BEHIND || floor == null) {
                     Answer answer = decodeRoot(Answer::decode, requireBody(response));
-                    adoptKeyEpoch(node, answer.getRoot(), timeout);
+                    CandidateTrust signer =
+                            resolveSigner(node, chain, answer.getRoot().header().keyEpoch(), timeout);
+                    TrustState state = signer.snapshot().state();
+                    VerifiedAnswer verified =
+                            new AcceptanceRules(state, InstantSource.system()).verifyAnswer(tree, query, answer);
                     return new FetchedAnswer(
-                            checkVersion(node, trust.verifyAnswer(tree, query, answer), floor),
+                            checkVersion(node, verified, floor, state.getFloorVersion()),
+                            signer.chain(),
                             response.getHeader("date"),
-                            verifyAttachedProof(response, nonce));
+                            verifyAttachedProof(response, nonce, signer));
                 }
                 SignedRoot served = decodeRoot(SignedRoot::decode, response.body());
-                adoptKeyEpoch(node, served, timeout);
-                boolean floorWasVoided = trust.getState().getFloorVersion() < floor.getVersion();
+                CandidateTrust candidate =
+                        extendChain(node, chain, served.header().keyEpoch(), timeout);
+                chain = candidate.chain();
+                boolean floorWasVoided = candidate.snapshot().state().getFloorVersion() < floor.getVersion();
                 if (sendsRoot && !floorWasVoided) {
                     throw AttemptException.ofBehind("behind: serves version " + served.getVersion()
                             + ", below the floor " + floor.getVersion());
@@ -110,8 +135,8 @@ public final class NodeFetcher {
             } catch (VerificationException e) {
                 throw describeForeignResponse(e);
             }
-            resolveTrustRoot(node, proof.time().keyEpoch(), timeout).verifyTime(proof, nonce);
-            return proof.time();
+            return verifyTime(
+                    proof, nonce, resolveSigner(node, EMPTY_CHAIN, proof.time().keyEpoch(), timeout));
         } catch (VerificationException e) {
             throw AttemptException.ofRejection(e);
         }
@@ -121,8 +146,10 @@ public final class NodeFetcher {
     public void adoptServedKeyEpoch(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
         try {
             SignedRoot root = SignedRoot.decode(fetchBody(node, ReadPaths.ROOT, SignedNote.MAX_BYTES, timeout));
-            adoptKeyEpoch(node, root, timeout);
-            trust.getState().trustRoot().verifyRoot(root);
+            CandidateTrust signer =
+                    resolveSigner(node, EMPTY_CHAIN, root.header().keyEpoch(), timeout);
+            signer.getTrustRoot().verifyRoot(root);
+            trust.adoptChain(signer.chain());
         } catch (VerificationException e) {
             throw AttemptException.ofRejection(e);
         }
@@ -144,18 +171,24 @@ public final class NodeFetcher {
     }
 
     /** Ignores an invalid proof, which may be of an adjacent key epoch. The time search then asks the same node. */
-    private @Nullable SignedTime verifyAttachedProof(HttpResponse response, @Nullable Hash nonce) {
+    private @Nullable SignedTime verifyAttachedProof(
+            HttpResponse response, @Nullable Hash nonce, CandidateTrust signer) {
         String header = response.getHeader(TimeProof.HEADER_NAME);
         if (nonce == null || header == null) {
             return null;
         }
         try {
-            TimeProof proof = TimeProof.decode(Base64.getUrlDecoder().decode(header));
-            trust.getState().trustRoot().verifyTime(proof, nonce);
-            return proof.time();
+            return verifyTime(TimeProof.decode(Base64.getUrlDecoder().decode(header)), nonce, signer);
         } catch (VerificationException | IllegalArgumentException _) {
             return null;
         }
+    }
+
+    /** A proof by a recovery's key retires the stolen key, whose roots it would otherwise show to be fresh. */
+    private SignedTime verifyTime(TimeProof proof, Hash nonce, CandidateTrust signer) throws VerificationException {
+        signer.getTrustRoot().verifyTime(proof, nonce);
+        trust.adoptRecovery(signer.chain());
+        return proof.time();
     }
 
     private boolean mayLackFloorRoot(NodeAddress node) {
@@ -165,10 +198,10 @@ public final class NodeFetcher {
                 && System.nanoTime() - source.receiveNanos() < ROOT_PROPAGATION_NANOS;
     }
 
-    private VerifiedAnswer checkVersion(NodeAddress node, VerifiedAnswer answer, @Nullable SignedRoot requestedFloor)
+    private VerifiedAnswer checkVersion(
+            NodeAddress node, VerifiedAnswer answer, @Nullable SignedRoot requestedFloor, long floorVersion)
             throws VerificationException {
         long version = answer.root().getVersion();
-        long floorVersion = trust.getState().getFloorVersion();
         if (requestedFloor != null && version < Math.min(requestedFloor.getVersion(), floorVersion)) {
             throw new VerificationException(
                     RejectionReason.ROLLBACK,
@@ -180,28 +213,23 @@ public final class NodeFetcher {
         return answer;
     }
 
-    private void adoptKeyEpoch(NodeAddress node, SignedRoot root, Duration timeout)
+    /** Returns the trust by which to verify a document of {@code keyEpoch}, without adopting it. */
+    private CandidateTrust resolveSigner(NodeAddress node, TrustChain known, long keyEpoch, Duration timeout)
             throws VerificationException, AttemptException, InterruptedException {
-        TrustRoot trusted = trust.getState().trustRoot();
-        if (root.header().keyEpoch() > trusted.getKeyEpoch()) {
-            trust.adoptChain(fetchChain(node, trusted, root.header().keyEpoch(), timeout), root);
+        CandidateTrust signer = extendChain(node, known, keyEpoch, timeout);
+        if (signer.snapshot().requiredRoot() != null) {
+            signer.snapshot().checkNotRetired(keyEpoch);
         }
-    }
-
-    /** Returns the trust root of {@code keyEpoch} without adopting it, or the client's own if that is not older. */
-    private TrustRoot resolveTrustRoot(NodeAddress node, long keyEpoch, Duration timeout)
-            throws VerificationException, AttemptException, InterruptedException {
-        TrustRoot trusted = trust.getState().trustRoot();
-        return keyEpoch > trusted.getKeyEpoch()
-                ? fetchChain(node, trusted, keyEpoch, timeout).roots().getLast()
-                : trusted;
+        return signer;
     }
 
     /** Verifies each page before requesting the next, so only the offline keys can make the chain long. */
-    private TrustChain fetchChain(NodeAddress node, TrustRoot trusted, long keyEpoch, Duration timeout)
+    private CandidateTrust extendChain(NodeAddress node, TrustChain known, long keyEpoch, Duration timeout)
             throws VerificationException, AttemptException, InterruptedException {
-        List<TrustRoot> roots = new ArrayList<>();
-        TrustRoot last = trusted;
+        TrustSnapshot current = trust.getSnapshot();
+        List<TrustRoot> roots =
+                new ArrayList<>(known.skipThrough(current.getKeyEpoch()).roots());
+        TrustSnapshot last = current.followChain(known);
         while (last.getKeyEpoch() < keyEpoch) {
             byte[] body = fetchBody(
                     node, ReadPaths.TRUST + "?after=" + last.getKeyEpoch(), TrustChain.MAX_ENCODED_BYTES, timeout);
@@ -213,23 +241,25 @@ public final class NodeFetcher {
                         RejectionReason.UNKNOWN_EPOCH,
                         "key epoch is " + keyEpoch + ", but the trust chain ends at " + last.getKeyEpoch());
             }
-            last = new TrustChain(page).verifyFrom(last);
+            if (page.getFirst().getKeyEpoch() <= last.getKeyEpoch()) {
+                throw new VerificationException(
+                        RejectionReason.BAD_TRUST_CHAIN,
+                        "trust root " + page.getFirst().getKeyEpoch() + " does not follow " + last.getKeyEpoch());
+            }
+            last = last.followChain(new TrustChain(page));
             roots.addAll(page);
         }
-        return new TrustChain(roots);
+        return new CandidateTrust(last, new TrustChain(roots));
     }
 
     private static HttpRequest buildQueryRequest(
-            NodeAddress node,
-            TreeId tree,
-            Query query,
-            @Nullable SignedRoot floor,
-            boolean sendsRoot,
-            @Nullable Hash nonce) {
+            NodeAddress node, TreeId tree, Query query, TrustState state, boolean sendsRoot, @Nullable Hash nonce) {
+        SignedRoot floor = state.floor();
         String parameters = "q=" + BASE64URL.encodeToString(query.encode());
         if (floor != null) {
             parameters += "&min_version=" + floor.getVersion();
-            if (sendsRoot) {
+            // A stored floor of another key epoch is unverified, and may still have a mirror's signature lines.
+            if (sendsRoot && floor.header().keyEpoch() == state.trustRoot().getKeyEpoch()) {
                 parameters +=
                         "&root=" + BASE64URL.encodeToString(floor.getEncoded().array());
             }

@@ -29,7 +29,10 @@ final class FailureSummary {
                                 cause,
                                 entries.getFirst().getKey().id(),
                                 entries.getFirst().getValue().getMessage())));
-        return new SearchFailedException(message.toString());
+        boolean hasKeyRejection = failuresByNode.values().stream()
+                .flatMap(failure -> failure.getRejection().stream())
+                .anyMatch(reason -> reason == RejectionReason.OLD_EPOCH || reason == RejectionReason.BAD_TRUST_CHAIN);
+        return new SearchFailedException(message.toString(), hasKeyRejection);
     }
 
     private static String nameCause(AttemptException failure) {

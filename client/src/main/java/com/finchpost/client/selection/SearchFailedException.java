@@ -6,7 +6,15 @@ import java.io.IOException;
 public final class SearchFailedException extends IOException {
     private static final long serialVersionUID = 1L;
 
-    SearchFailedException(String message) {
+    private final boolean hasKeyRejection;
+
+    SearchFailedException(String message, boolean hasKeyRejection) {
         super(message);
+        this.hasKeyRejection = hasKeyRejection;
+    }
+
+    /** Returns whether a node's key epoch or trust chain was rejected. */
+    public boolean hasKeyRejection() {
+        return hasKeyRejection;
     }
 }

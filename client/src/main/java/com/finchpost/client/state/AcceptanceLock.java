@@ -3,6 +3,7 @@ package com.finchpost.client.state;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.VerifiedAnswer;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,13 +35,13 @@ public final class AcceptanceLock {
     }
 
     /** Returns true once {@code answer} is accepted and durable, or false if a concurrent lookup has overtaken it. */
-    public boolean tryAcceptAnswer(VerifiedAnswer answer, InstantSource clock)
+    public boolean tryAcceptAnswer(VerifiedAnswer answer, TrustChain chain, InstantSource clock)
             throws VerificationException, IOException {
         Closeable retained = retainedLock.getAndSet(null);
         Closeable lock = retained == null ? trust.acquireLock() : retained;
         boolean accepted = false;
         try {
-            trust.acceptAnswer(answer, clock);
+            trust.acceptAnswer(answer, chain, clock);
             accepted = true;
         } catch (VerificationException e) {
             // Both checks passed when the answer was fetched, so the node is not at fault.

@@ -67,6 +67,12 @@ public final class StateFile {
             return new StateFile(path.toRealPath());
         }
         Path directory = requireNonNull(path.toAbsolutePath().getParent());
+        if (Files.isSymbolicLink(path)) {
+            if (!Files.notExists(path)) {
+                throw new IOException("state file " + path + " is a symbolic link that cannot be resolved");
+            }
+            return open(directory.resolve(Files.readSymbolicLink(path)));
+        }
         DurableFiles.createDirectories(directory);
         return new StateFile(directory.toRealPath().resolve(path.getFileName()));
     }

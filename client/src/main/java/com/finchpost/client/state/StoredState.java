@@ -37,9 +37,21 @@ record StoredState(
                 LegacySelection.EMPTY);
     }
 
+    /** Verifies every signature whose key the file names, so that a damaged floor is refused and not lowered. */
     TrustState decodeTrustState() throws VerificationException {
-        return new TrustState(
-                TrustRoot.decode(trustRoot.getBytes(UTF_8)),
-                floor == null ? null : SignedRoot.decode(floor.getBytes(UTF_8)));
+        TrustRoot root = TrustRoot.decode(trustRoot.getBytes(UTF_8));
+        SignedRoot signedFloor = floor == null ? null : SignedRoot.decode(floor.getBytes(UTF_8));
+        long floorEpoch =
+                signedFloor == null ? root.getKeyEpoch() : signedFloor.header().keyEpoch();
+        if (floorEpoch < Math.max(1, recoveryEpoch) || floorEpoch > root.getKeyEpoch()) {
+            throw VerificationException.malformed(
+                    "the key epochs of the recovery (%s), the floor (%s) and the trust root (%s) are out of order"
+                            .formatted(recoveryEpoch, floorEpoch, root.getKeyEpoch()));
+        }
+        if (signedFloor != null && floorEpoch == root.getKeyEpoch()) {
+            root.verifyRoot(signedFloor);
+            signedFloor = root.stripForeignSignatures(signedFloor);
+        }
+        return new TrustState(root, signedFloor);
     }
 }

@@ -1,10 +1,7 @@
 package com.finchpost.client.state;
 
-import com.finchpost.protocol.RejectionReason;
+import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.proof.Answer;
-import com.finchpost.protocol.proof.Query;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -35,25 +32,21 @@ public final class TrustStore {
     private final Semaphore memoryLock = new Semaphore(1, true);
 
     /** Written under this object's monitor. */
-    private volatile TrustState state;
+    private volatile TrustSnapshot snapshot;
 
-    /** Written under this object's monitor, before {@link #state} moves to that epoch. */
-    private volatile long recoveryEpoch;
-
-    /** Guarded by this. */
-    private @Nullable TrustState lastWrittenState;
+    /** What this object last made durable, unless the file has changed since. Guarded by this. */
+    private @Nullable StoredState lastWrittenState;
 
     /** Loads {@code file}. With a null {@code file}, nothing is stored. */
     public TrustStore(TrustRoot configuredRoot, @Nullable StateFile file) throws IOException {
         this.configuredRoot = configuredRoot;
         this.file = file;
-        state = new TrustState(configuredRoot, null);
+        snapshot = new TrustSnapshot(new TrustState(configuredRoot, null), 0, null);
         StoredState stored =
                 file == null ? null : file.readValue(StoredState.class).orElse(null);
         if (file != null && stored != null) {
             // Also when the configured root is newer: only the chain between them shows whether the floor is void.
-            state = decodeState(file, stored);
-            recoveryEpoch = stored.recoveryEpoch();
+            snapshot = decodeSnapshot(file, stored, snapshot);
         }
         legacySelection = stored == null ? LegacySelection.EMPTY : stored.selection();
     }
@@ -62,25 +55,26 @@ public final class TrustStore {
         return legacySelection;
     }
 
+    public TrustSnapshot getSnapshot() {
+        return snapshot;
+    }
+
     public TrustState getState() {
-        return state;
+        return snapshot.state();
     }
 
-    /** Returns the newest recovery that is known, or 0. It voids what the keys of earlier epochs signed. */
-    public long getRecoveryEpoch() {
-        return recoveryEpoch;
-    }
-
-    /** Checks the signature and the proof. The result may be used only after {@link #acceptAnswer}. */
-    public VerifiedAnswer verifyAnswer(TreeId tree, Query query, Answer answer) throws VerificationException {
-        VerifiedAnswer verified = new AcceptanceRules(state, InstantSource.system()).verifyAnswer(tree, query, answer);
-        long keyEpoch = verified.root().header().keyEpoch();
-        if (keyEpoch < configuredRoot.getKeyEpoch()) {
-            throw new VerificationException(
-                    RejectionReason.OLD_EPOCH,
-                    "key epoch is " + keyEpoch + ", expected at least " + configuredRoot.getKeyEpoch());
+    /** Returns {@code failure}, or an error that names the state file if its trust root may be the cause. */
+    public IOException explainFailure(SearchFailedException failure) {
+        TrustSnapshot current = snapshot;
+        if (file == null || current.requiredRoot() == null || !failure.hasKeyRejection()) {
+            return failure;
         }
-        return verified;
+        return file.createInvalidException(
+                "it may belong to another network, because no node linked its trust root of key epoch %s to the configured one of key epoch %s (%s)"
+                        .formatted(
+                                getStoredRoot(current).getKeyEpoch(),
+                                configuredRoot.getKeyEpoch(),
+                                failure.getMessage()));
     }
 
     /** Blocks until no other search can accept an answer. Any thread may close the result, once. */
@@ -93,40 +87,40 @@ public final class TrustStore {
     }
 
     /**
-     * Checks freshness against {@code clock} and the version floor, and returns when the raised floor is durable. The
-     * caller holds the lock of {@link #acquireLock}.
+     * Accepts {@code answer} together with the {@code chain} that leads to its key epoch, if it is fresh by {@code clock}
+     * and not below the floor. Returns when both are durable. The caller holds the lock of {@link #acquireLock}.
      */
-    synchronized void acceptAnswer(VerifiedAnswer answer, InstantSource clock)
+    synchronized void acceptAnswer(VerifiedAnswer answer, TrustChain chain, InstantSource clock)
             throws VerificationException, IOException {
         if (file != null) {
             mergeStoredState(file);
         }
-        state = new AcceptanceRules(state, clock).acceptRoot(answer);
-        if (file != null && !state.equals(lastWrittenState)) {
+        snapshot = applyAnswer(snapshot.followChain(chain), answer, clock);
+        if (file != null && !encodeSnapshot(snapshot).equals(lastWrittenState)) {
             writeState(file);
             // This process may have been paused meanwhile, and another may have raised the floor.
-            var _ = new AcceptanceRules(state, clock).acceptRoot(answer);
+            var _ = applyAnswer(snapshot, answer, clock);
         }
     }
 
-    /** Moves to the key epoch that signed {@code root}. The next acceptance stores it. */
-    public synchronized void adoptChain(TrustChain chain, SignedRoot root) throws VerificationException {
-        if (chain.roots().stream().anyMatch(link -> areInConflict(link, configuredRoot))) {
-            throw new VerificationException(
-                    RejectionReason.BAD_TRUST_CHAIN, "the chain does not contain the configured trust root");
+    /** Moves to the last key epoch of {@code chain}, which has signed something. {@link #saveState} stores it. */
+    public synchronized void adoptChain(TrustChain chain) throws VerificationException {
+        TrustSnapshot adopted = snapshot.followChain(chain);
+        if (adopted.requiredRoot() == null) {
+            snapshot = adopted;
         }
-        long previousEpoch = state.trustRoot().getKeyEpoch();
-        TrustState adopted = new AcceptanceRules(state, InstantSource.system()).adoptChain(chain, root);
-        chain.skipThrough(previousEpoch).roots().stream()
-                .limit(adopted.trustRoot().getKeyEpoch() - previousEpoch)
-                .filter(link -> link.policy().recovery())
-                .forEachOrdered(link -> recoveryEpoch = link.getKeyEpoch());
-        state = adopted;
+    }
+
+    /** Adopts {@code chain} only if it contains a recovery. A rotation can wait until an answer needs it. */
+    public void adoptRecovery(TrustChain chain) throws VerificationException {
+        if (chain.containsRecovery()) {
+            adoptChain(chain);
+        }
     }
 
     /** Stores a key epoch that was adopted since the floor last rose. */
     public void saveState() throws IOException {
-        if (file != null) {
+        if (file != null && snapshot.requiredRoot() == null) {
             try (var _ = file.acquireLock()) {
                 synchronized (this) {
                     writeState(file);
@@ -135,51 +129,91 @@ public final class TrustStore {
         }
     }
 
+    private static TrustSnapshot applyAnswer(TrustSnapshot base, VerifiedAnswer answer, InstantSource clock)
+            throws VerificationException {
+        base.checkNotRetired(answer.root().header().keyEpoch());
+        // Another chain may have been adopted for this key epoch since the answer was verified.
+        base.state().trustRoot().verifyRoot(answer.root());
+        return base.withState(new AcceptanceRules(base.state(), clock).acceptRoot(answer));
+    }
+
+    /** The later key epoch wins with its own floor: an unknown recovery may lie between the two. */
     private void mergeStoredState(StateFile stateFile) throws IOException {
         Optional<StoredState> stored = stateFile.readValue(StoredState.class);
         if (stored.isEmpty()) {
             lastWrittenState = null;
             return;
         }
-        TrustState other = decodeState(stateFile, stored.get());
-        if (!other.equals(lastWrittenState)) {
-            lastWrittenState = null;
+        if (stored.get().equals(lastWrittenState)) {
+            return;
         }
-        long voidedBelowEpoch = Math.max(recoveryEpoch, stored.get().recoveryEpoch());
-        recoveryEpoch = voidedBelowEpoch;
-        SignedRoot floor = Stream.concat(Stream.ofNullable(state.floor()), Stream.ofNullable(other.floor()))
-                .filter(root -> root.header().keyEpoch() >= voidedBelowEpoch)
-                .max(Comparator.comparingLong(SignedRoot::getVersion))
-                .orElse(null);
-        boolean otherIsNewer =
-                other.trustRoot().getKeyEpoch() > state.trustRoot().getKeyEpoch();
-        state = new TrustState(otherIsNewer ? other.trustRoot() : state.trustRoot(), floor);
+        lastWrittenState = null;
+        TrustSnapshot own = snapshot;
+        TrustSnapshot other = decodeSnapshot(stateFile, stored.get(), own);
+        checkNoConflict(stateFile, getStoredRoot(other), getStoredRoot(own));
+        long epochLead = getStoredRoot(other).getKeyEpoch() - getStoredRoot(own).getKeyEpoch();
+        if (epochLead > 0) {
+            snapshot = other;
+        } else if (epochLead == 0) {
+            long recoveryEpoch = Math.max(own.recoveryEpoch(), other.recoveryEpoch());
+            SignedRoot floor = Stream.of(own, other)
+                    .flatMap(each -> Stream.ofNullable(
+                            each.state().applyRecovery(recoveryEpoch).floor()))
+                    .max(Comparator.comparingLong(SignedRoot::getVersion))
+                    .orElse(null);
+            snapshot = new TrustSnapshot(
+                    new TrustState(own.state().trustRoot(), floor), recoveryEpoch, own.requiredRoot());
+        }
     }
 
     private void writeState(StateFile stateFile) throws IOException {
         stateFile.updateValue(() -> {
             mergeStoredState(stateFile);
-            return StoredState.of(state, recoveryEpoch);
+            return encodeSnapshot(snapshot);
         });
-        lastWrittenState = state;
+        lastWrittenState = encodeSnapshot(snapshot);
     }
 
-    private TrustState decodeState(StateFile stateFile, StoredState stored) throws IOException {
+    /** Returns the trust root that the state file has or gets for {@code trust}. */
+    private TrustRoot getStoredRoot(TrustSnapshot trust) {
+        TrustRoot required = trust.requiredRoot();
+        return required != null && required.getKeyEpoch() > configuredRoot.getKeyEpoch()
+                ? required
+                : trust.state().trustRoot();
+    }
+
+    private StoredState encodeSnapshot(TrustSnapshot trust) {
+        return StoredState.of(new TrustState(getStoredRoot(trust), trust.state().floor()), trust.recoveryEpoch());
+    }
+
+    /** Trusts the stored root only as far as the configured root, or {@code own} as its successor, vouches for it. */
+    private TrustSnapshot decodeSnapshot(StateFile stateFile, StoredState stored, TrustSnapshot own)
+            throws IOException {
+        TrustState decoded;
         try {
-            TrustState decoded = stored.decodeTrustState();
-            if (areInConflict(decoded.trustRoot(), configuredRoot)) {
-                throw stateFile.createInvalidException("it belongs to another network (id "
-                        + decoded.trustRoot().policy().networkId() + ") than the configuration");
-            }
-            return decoded;
+            decoded = stored.decodeTrustState();
         } catch (VerificationException e) {
             throw stateFile.createInvalidException(e.getMessage());
         }
+        TrustRoot root = decoded.trustRoot();
+        checkNoConflict(stateFile, root, configuredRoot);
+        if (root.getKeyEpoch() < configuredRoot.getKeyEpoch()) {
+            return new TrustSnapshot(decoded, stored.recoveryEpoch(), configuredRoot);
+        }
+        TrustRoot trusted =
+                own.getKeyEpoch() > configuredRoot.getKeyEpoch() ? own.state().trustRoot() : configuredRoot;
+        return root.getKeyEpoch() <= trusted.getKeyEpoch() || trusted.hasEndorsed(root)
+                ? new TrustSnapshot(decoded, stored.recoveryEpoch(), null)
+                : new TrustSnapshot(new TrustState(trusted, decoded.floor()), stored.recoveryEpoch(), root);
     }
 
-    private static boolean areInConflict(TrustRoot first, TrustRoot second) {
-        return first.getKeyEpoch() == second.getKeyEpoch()
-                ? !first.policy().equals(second.policy())
-                : !first.policy().networkId().equals(second.policy().networkId());
+    private static void checkNoConflict(StateFile stateFile, TrustRoot stored, TrustRoot trusted) throws IOException {
+        boolean isInConflict = stored.getKeyEpoch() == trusted.getKeyEpoch()
+                ? !stored.policy().equals(trusted.policy())
+                : !stored.policy().networkId().equals(trusted.policy().networkId());
+        if (isInConflict) {
+            throw stateFile.createInvalidException(
+                    "it belongs to another network (id " + stored.policy().networkId() + ") than the configuration");
+        }
     }
 }

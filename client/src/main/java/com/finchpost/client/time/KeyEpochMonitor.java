@@ -14,37 +14,50 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks a second node for its key epoch, on a stored timer. The node comes from the configuration, because whoever has
- * stolen the online key also signs the directory and the time. Thread-safe.
+ * Asks an origin node and a second mirror for their key epoch, on a stored timer. They come from the configuration,
+ * because whoever has stolen the online key also signs the directory and the time. Only an origin node's root completes a
+ * check, because the thief can run any number of mirrors. Thread-safe.
  */
 public final class KeyEpochMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyEpochMonitor.class);
-    private static final String KEY = "key-epoch-check";
+
+    /** Not the key of release 0.5.0, whose processes record a mirror's root as a success. */
+    private static final String KEY = "key-epoch-timer";
+
     private static final int FORMAT = 1;
     private static final long CHECK_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
     private static final long RETRY_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
-    private static final int RANDOM_NODE_COUNT = 2;
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
-    record StoredCheck(int format, long checkedAt, boolean hasSucceeded) {
+    /** {@code intervalMillis} is the time until the next check. */
+    record StoredCheck(int format, StoredReading checkedAt, long intervalMillis, boolean hasSucceeded) {
         StoredCheck {
             ConfigFormat.checkFormat(format, FORMAT);
         }
+    }
 
-        /** A wall clock that was set back ends the interval. */
-        boolean isRecent(long wallMillis) {
-            long elapsedMillis = wallMillis - checkedAt;
-            return elapsedMillis >= 0 && elapsedMillis < (hasSucceeded ? CHECK_INTERVAL_MILLIS : RETRY_INTERVAL_MILLIS);
+    private record Check(ClockReading checkedAt, long intervalMillis, boolean hasSucceeded) {
+        /** A wall clock that was set back to before the check ends the interval. */
+        boolean isRecent(ClockReading now) {
+            return now.wallMillis() >= checkedAt.wallMillis()
+                    && now.measureMillisSince(checkedAt) < Math.min(intervalMillis, CHECK_INTERVAL_MILLIS);
         }
     }
 
@@ -55,7 +68,7 @@ public final class KeyEpochMonitor {
     private final DeviceClock clock;
     private final Executor executor;
     private final Supplier<RandomGenerator> random;
-    private volatile @Nullable StoredCheck lastCheck;
+    private volatile @Nullable Check lastCheck;
     private volatile CountDownLatch checkEnded = new CountDownLatch(0);
 
     public KeyEpochMonitor(
@@ -73,20 +86,23 @@ public final class KeyEpochMonitor {
         this.clock = clock;
         this.executor = executor;
         this.random = random;
-        lastCheck = hints.loadHint(KEY, StoredCheck.class).orElse(null);
+        lastCheck = hints.loadHint(KEY, StoredCheck.class)
+                .map(stored -> new Check(
+                        stored.checkedAt().restoreReading(clock), stored.intervalMillis(), stored.hasSucceeded()))
+                .orElse(null);
     }
 
     /** Starts a check if one is due. {@code source} has just answered a lookup, and is not asked. Does not block. */
     public synchronized void checkIfDue(NodeAddress source) {
-        StoredCheck last = lastCheck;
-        if (checkEnded.getCount() > 0 || (last != null && last.isRecent(clock.readWallMillis()))) {
+        Check last = lastCheck;
+        if (checkEnded.getCount() > 0 || (last != null && last.isRecent(ClockReading.of(clock)))) {
             return;
         }
         CountDownLatch ended = new CountDownLatch(1);
         executor.execute(() -> {
             try {
                 runCheck(source);
-            } catch (IOException | InterruptedException e) {
+            } catch (InterruptedException | RejectedExecutionException e) {
                 LOGGER.debug("The key-epoch check ended without an outcome", e);
             } finally {
                 ended.countDown();
@@ -100,20 +116,47 @@ public final class KeyEpochMonitor {
         var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, timeout);
     }
 
-    private void runCheck(NodeAddress source) throws IOException, InterruptedException {
-        boolean hasSucceeded =
-                config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()));
-        for (NodeAddress node : selectNodes(source)) {
-            hasSucceeded = hasSucceeded || tryAdoptKeyEpoch(node);
+    private void runCheck(NodeAddress source) throws InterruptedException {
+        if (config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
+            recordCheck(true);
+            return;
         }
-        var check = new StoredCheck(FORMAT, clock.readWallMillis(), hasSucceeded);
-        lastCheck = check;
-        hints.saveHint(KEY, check);
+        List<NodeAddress> origins = new ArrayList<>(config.origins());
+        Collections.shuffle(origins, random.get());
+        List<NodeAddress> mirrors = selectMirrors(source);
+        List<CompletableFuture<Boolean>> mirrorRequests =
+                startRequests(mirrors.stream().limit(1));
+        List<CompletableFuture<Boolean>> originRequests =
+                startRequests(origins.stream().limit(1));
+        if (awaitSuccess(originRequests, HEDGE_DELAY)) {
+            recordCheck(true);
+        } else {
+            // Recorded now, so that a process that exits before the timeouts also backs off.
+            recordCheck(false);
+            mirrorRequests.addAll(startRequests(mirrors.stream().skip(1).limit(1)));
+            originRequests.addAll(startRequests(origins.stream().skip(1)));
+            if (awaitSuccess(originRequests, REQUEST_TIMEOUT)) {
+                recordCheck(true);
+            }
+        }
+        var _ = awaitSuccess(mirrorRequests, HEDGE_DELAY);
     }
 
-    private List<NodeAddress> selectNodes(NodeAddress source) {
+    /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
+    private void recordCheck(boolean hasSucceeded) {
+        Check last = lastCheck;
+        long retryMillis = last == null || last.hasSucceeded() ? 0 : 2 * last.intervalMillis();
+        long intervalMillis = hasSucceeded
+                ? CHECK_INTERVAL_MILLIS
+                : Math.clamp(retryMillis, RETRY_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS);
+        ClockReading now = ClockReading.of(clock);
+        lastCheck = new Check(now, intervalMillis, hasSucceeded);
+        hints.saveHint(KEY, new StoredCheck(FORMAT, StoredReading.of(now, clock), intervalMillis, hasSucceeded));
+    }
+
+    /** A mirror reveals the recovery if no origin node is reachable, or if the thief controls the one that is asked. */
+    private List<NodeAddress> selectMirrors(NodeAddress source) {
         List<NodeAddress> others = new ArrayList<>(config.mirrors());
-        others.addAll(config.origins());
         others.removeIf(node -> node.url().equals(source.url()));
         Collections.shuffle(others, random.get());
         if (lastCheck == null) {
@@ -123,26 +166,41 @@ public final class KeyEpochMonitor {
                     .findFirst()
                     .ifPresent(node -> Collections.swap(others, 0, others.indexOf(node)));
         }
-        return Stream.concat(
-                        others.stream().limit(RANDOM_NODE_COUNT),
-                        others.stream()
-                                .skip(RANDOM_NODE_COUNT)
-                                .filter(config.origins()::contains)
-                                .limit(1))
-                .toList();
+        return others;
     }
 
-    private boolean tryAdoptKeyEpoch(NodeAddress node) throws IOException, InterruptedException {
-        long previousEpoch = trust.getState().trustRoot().getKeyEpoch();
+    private List<CompletableFuture<Boolean>> startRequests(Stream<NodeAddress> nodes) {
+        return nodes.map(node -> CompletableFuture.supplyAsync(() -> tryAdoptKeyEpoch(node), executor))
+                .collect(Collectors.toCollection(ArrayList::new));
+    }
+
+    /** Returns true once one of {@code requests} succeeds, or false when all have failed or {@code timeout} has passed. */
+    private static boolean awaitSuccess(List<CompletableFuture<Boolean>> requests, Duration timeout)
+            throws InterruptedException {
+        BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
+        for (CompletableFuture<Boolean> request : requests) {
+            var _ = request.exceptionally(_ -> false).thenAccept(outcomes::add);
+        }
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        for (int count = 0; count < requests.size(); count++) {
+            if (Boolean.TRUE.equals(outcomes.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean tryAdoptKeyEpoch(NodeAddress node) {
+        long previousEpoch = trust.getSnapshot().getKeyEpoch();
         try {
             fetcher.adoptServedKeyEpoch(node, REQUEST_TIMEOUT);
-        } catch (AttemptException e) {
+            if (trust.getSnapshot().getKeyEpoch() > previousEpoch) {
+                trust.saveState();
+            }
+            return true;
+        } catch (AttemptException | IOException | InterruptedException e) {
             LOGGER.debug("No key epoch from {}: {}", node.id(), e.getMessage());
             return false;
         }
-        if (trust.getState().trustRoot().getKeyEpoch() > previousEpoch) {
-            trust.saveState();
-        }
-        return true;
     }
 }

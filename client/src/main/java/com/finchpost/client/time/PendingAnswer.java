@@ -2,6 +2,7 @@ package com.finchpost.client.time;
 
 import com.finchpost.client.fetch.NodeFetcher.FetchedAnswer;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.VerifiedAnswer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ public final class PendingAnswer {
 
     public VerifiedAnswer getAnswer() {
         return fetched.answer();
+    }
+
+    /** Returns the trust roots that lead to the answer's key epoch, and are not adopted yet. */
+    public TrustChain getChain() {
+        return fetched.chain();
     }
 
     public NodeAddress getNode() {

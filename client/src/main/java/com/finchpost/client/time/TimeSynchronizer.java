@@ -7,11 +7,13 @@ import com.finchpost.client.selection.SearchTask;
 import com.finchpost.client.selection.Searcher;
 import com.finchpost.client.state.HintStore;
 import com.finchpost.client.state.TrustStore;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import java.io.IOException;
@@ -122,7 +124,8 @@ public final class TimeSynchronizer {
      */
     public AnswerClock awaitClock(PendingAnswer pending) throws AttemptException, InterruptedException {
         VersionHeader header = pending.getAnswer().root().header();
-        bound.observeRecovery(trust.getRecoveryEpoch());
+        bound.observeRecovery(
+                Math.max(trust.getSnapshot().recoveryEpoch(), pending.getChain().findRecoveryEpoch()));
         bound.observeTimestamp(header.keyEpoch(), header.timestampMillis());
         Optional<AnswerClock> proven = bound.findProvenClock(header, false);
         for (int count = 0; proven.isEmpty() && !isSignerMissing() && count < MAX_SEARCHES_PER_ANSWER; count++) {
@@ -141,6 +144,19 @@ public final class TimeSynchronizer {
             proven = bound.findProvenClock(header, true);
         }
         return proven.isPresent() ? proven.get() : applyFallback(pending, header);
+    }
+
+    /** Rejects {@code pending} unless it is fresh and of a current key epoch. Adopts a recovery, but raises no floor. */
+    public void checkAnswer(PendingAnswer pending) throws AttemptException, InterruptedException {
+        VersionHeader header = pending.getAnswer().root().header();
+        try {
+            AcceptanceRules.checkFreshness(
+                    header, awaitClock(pending).upperBound().millis());
+            trust.getSnapshot().checkNotRetired(header.keyEpoch());
+            trust.adoptRecovery(pending.getChain());
+        } catch (VerificationException e) {
+            throw AttemptException.ofRejection(e);
+        }
     }
 
     private AnswerClock applyFallback(PendingAnswer pending, VersionHeader header)
