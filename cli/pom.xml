@@ -37,6 +37,11 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>com.finchpost</groupId>
+      <artifactId>finchpost-protocol</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

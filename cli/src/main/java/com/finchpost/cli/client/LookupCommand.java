@@ -10,7 +10,6 @@ import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
-import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.client.time.TimeSource;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.Limits;
@@ -110,22 +109,25 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                     pending.add(lookupBatch(client, batches.get(index + pending.size()), cursor));
                 }
                 List<CompanyPage> pages = pending.remove().join();
-                if (pages.getFirst().version() < printedVersion) {
-                    // Batches complete in any order, but their printed versions must not decrease.
-                    pages = lookupBatch(client, batches.get(index), cursor).join();
-                }
-                printedVersion = pages.getFirst().version();
-                for (CompanyPage page : pages) {
-                    // The byte cap grows with the limit, so the largest limit fits the most oversized reviews.
-                    printPage(
-                            isTruncated(page)
-                                    ? client.lookupPage(page.company(), MAX_REVIEW_COUNT, cursor)
-                                            .join()
-                                    : page);
+                while (!pages.isEmpty()) {
+                    // Batches complete in any order, and a truncated page is repeated at a later version.
+                    if (pages.getFirst().version() < printedVersion) {
+                        pages = lookupBatch(client, Lists.transform(pages, CompanyPage::company), cursor)
+                                .join();
+                    }
+                    CompanyPage page = pages.getFirst();
+                    if (isTruncated(page)) {
+                        // The byte cap grows with the limit, so the largest limit fits the most oversized reviews.
+                        page = client.lookupPage(page.company(), MAX_REVIEW_COUNT, cursor)
+                                .join();
+                    }
+                    printPage(page);
+                    printedVersion = page.version();
+                    pages = pages.subList(1, pages.size());
                 }
             }
         } catch (CompletionException e) {
-            if (e.getCause() instanceof SearchFailedException failure) {
+            if (e.getCause() instanceof IOException failure) {
                 throw new IOException(TerminalText.escapeControls(String.valueOf(failure.getMessage())), e);
             }
             throw e;
