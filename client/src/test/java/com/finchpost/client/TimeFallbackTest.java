@@ -130,7 +130,7 @@ class TimeFallbackTest {
         lookupOnce(configureClient());
         stopSigners();
         advanceTime(EXPIRY);
-        clock.stepWall(Duration.ofSeconds(-120));
+        clock.stepWall(Duration.ofMinutes(-2));
         network.publishScore(2);
         network.origin.behavior = (path, response) -> new CompletableFuture<HttpResponse>()
                 .completeOnTimeout(response, path.equals("/v1/time") ? 2 : 0, TimeUnit.SECONDS);
@@ -153,7 +153,7 @@ class TimeFallbackTest {
         lookupOnce(configureClient());
         stopSigners();
         advanceTime(Duration.ofSeconds(200));
-        clock.stepWall(Duration.ofSeconds(-120));
+        clock.stepWall(Duration.ofMinutes(-2));
         assertThat(lookupOnce(configureClient()).timeSource()).isEqualTo(TimeSource.STORED_PROOF);
         advanceTime(Duration.ofSeconds(110));
         assertLookupFails("1 stale");
