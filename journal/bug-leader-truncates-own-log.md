@@ -25,3 +25,15 @@ still end the correct nodes if the leader has diverged.
 **Tests.** `AtomicAppendsTest` and `DivergenceTest`. The latter replaces `OriginStateMachineTest.nodeWhoseHistoryDiffersFromTheLeaderStops`, which required the exit
 of a node that may be the correct one. A vote can no longer overtake an append, so the scenario `vote-during-append` no longer requires a winner
 while it holds the append, and `UnguardedRatisTest` shows `TermRecheck` alone.
+
+**A schedule that finds it.** The earlier schedules blocked whole links, so calls stayed in order. `ReorderedCallsTest` holds single calls among three
+servers in one JVM, while it isolates the leader in each of 20 rounds per seed. On 0.5.0, one run each:
+
+| Schedule | Seeds that failed |
+|---|---|
+| Held calls arrive at random when their receiver requests a vote | 0 of 40 |
+| They arrive together, while a call of their receiver is held | 0 of 24 |
+| The same after an attempted leadership transfer, whose call can be held too | 7 of 12: four lost acknowledged entries, one had differing nodes, two stopped making progress |
+
+The reported trigger needs a late vote request that is rejected, which takes several elections in a fixed order. A late transfer starts an election at once,
+and so opens the same race far more often. With the fix, the last schedule passed on 36 of 36 seeds.

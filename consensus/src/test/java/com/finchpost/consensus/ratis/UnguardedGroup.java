@@ -58,6 +58,10 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     }
 
     public RatisServer startServer(String id) throws IOException {
+        return startServer(id, this);
+    }
+
+    RatisServer startServer(String id, RaftSender sender) throws IOException {
         Path disk = root.resolve(id);
         LogConfig config = new LogConfig("test", id, members, "127.0.0.1:0", Map.of(), disk, null, null, 1000);
         ListStateMachine.importInitialState(disk);
@@ -66,7 +70,8 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
             directory.beginRefill(historyId);
             servers.put(
                     id,
-                    new RatisServer(config, directory, new ExclusiveState(states.get(id)), this, fatalError::complete));
+                    new RatisServer(
+                            config, directory, new ExclusiveState(states.get(id)), sender, fatalError::complete));
         }
         return servers.get(id);
     }
