@@ -108,6 +108,24 @@ class ReplicationTest {
     }
 
     @Test
+    void largeEntryCommitsOnLinksThatAreTooSlowForItsFirstTimeout() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.limitLinks(400_000);
+            awaitCondition()
+                    .ignoreExceptions()
+                    .untilAsserted(
+                            () -> assertThatThrownBy(group.awaitLeader().log.append(new byte[4 << 20])::get)
+                                    .hasCauseInstanceOf(AppendException.OutcomeUnknown.class));
+
+            group.append("after");
+
+            group.limitLinks(Long.MAX_VALUE);
+            assertThat(group.awaitIdenticalEntries().contains("after")).isTrue();
+        }
+    }
+
+    @Test
     void leaderTransfersLeadershipToARunningFollowerAndKeepsEveryEntry() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

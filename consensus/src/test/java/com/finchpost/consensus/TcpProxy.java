@@ -17,6 +17,7 @@ final class TcpProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Duration oneWayDelay;
     private volatile boolean blocked;
+    volatile long bytesPerSecond = Long.MAX_VALUE;
 
     TcpProxy(int targetPort, Duration oneWayDelay) throws IOException {
         this.oneWayDelay = oneWayDelay;
@@ -42,6 +43,7 @@ final class TcpProxy implements AutoCloseable {
                 Packet packet = packets.take();
                 Thread.sleep(Duration.ofNanos(packet.dueNanos() - System.nanoTime()));
                 packet.content().writeTo(target.getOutputStream());
+                Thread.sleep(Duration.ofNanos(packet.content().size() * 1_000_000_000L / bytesPerSecond));
             }
         });
         try (source;

@@ -246,6 +246,10 @@ public final class TestGroup implements AutoCloseable {
         proxies.forEach((link, proxy) -> proxy.setBlocked(link.source().equals(node)));
     }
 
+    void limitLinks(long bytesPerSecond) {
+        proxies.values().forEach(proxy -> proxy.bytesPerSecond = bytesPerSecond);
+    }
+
     void unblockLinks() {
         proxies.values().forEach(proxy -> proxy.setBlocked(false));
     }

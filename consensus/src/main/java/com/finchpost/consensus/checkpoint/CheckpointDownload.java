@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
@@ -35,6 +36,7 @@ public final class CheckpointDownload {
     private final PeerClient peers;
     private final String sourceId;
     private final Manifest manifest;
+    private final AtomicLong receivedChunkCount = new AtomicLong();
     private long nextRenewalNanos = System.nanoTime();
 
     /** Makes {@code sourceId} create a checkpoint. */
@@ -85,14 +87,26 @@ public final class CheckpointDownload {
         return Files.createFile(file);
     }
 
-    /** Retries after a lost connection, so that one does not restart a transfer of many gigabytes. */
+    /**
+     * Retries after a lost connection or a timeout, so that neither restarts a transfer of many gigabytes. A second timeout
+     * without any other chunk means that the source has stopped.
+     */
     private CompletableFuture<byte[]> fetchChunk(ChunkRequest request, int retryCount) {
+        long earlierChunkCount = receivedChunkCount.get();
         return peers.call(sourceId, PeerMethod.READ_CHECKPOINT, Json.encode(request), CHUNK_TIMEOUT)
+                .thenApply(content -> {
+                    receivedChunkCount.incrementAndGet();
+                    return content;
+                })
                 .exceptionallyComposeAsync(
-                        failure ->
-                                retryCount > 0 && Status.fromThrowable(failure).getCode() == Status.Code.UNAVAILABLE
-                                        ? fetchChunk(request, retryCount - 1)
-                                        : CompletableFuture.failedFuture(failure),
+                        failure -> {
+                            Status.Code code = Status.fromThrowable(failure).getCode();
+                            boolean isSlow = code == Status.Code.DEADLINE_EXCEEDED
+                                    && (retryCount == MAX_RETRY_COUNT || receivedChunkCount.get() > earlierChunkCount);
+                            return retryCount > 0 && (isSlow || code == Status.Code.UNAVAILABLE)
+                                    ? fetchChunk(request, retryCount - 1)
+                                    : CompletableFuture.failedFuture(failure);
+                        },
                         CompletableFuture.delayedExecutor(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
     }
 

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.apache.ratis.util.function.CheckedRunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,14 +71,16 @@ public final class CheckpointFetcher {
     /**
      * Copies the checkpoint of {@code sourceId} to {@code root}, and verifies it. Returns empty if the source failed.
      *
+     * @param stopApplying runs before an intact checkpoint is compared with the state, which must not change afterwards
      * @throws IOException if the local disk has failed or is full
      */
-    public Optional<CheckpointDownload> fetchCheckpoint(String sourceId, Path root) throws IOException {
+    public Optional<CheckpointDownload> fetchCheckpoint(
+            String sourceId, Path root, CheckedRunnable<IOException> stopApplying) throws IOException {
         CheckpointDownload download = null;
         try {
             download = new CheckpointDownload(peers, nodeId, sourceId);
             download.copyFiles(root, progressListener);
-            if (verifyDownload(sourceId, download, root)) {
+            if (verifyDownload(sourceId, download, root, stopApplying)) {
                 failuresBySource.clear();
                 return Optional.of(download);
             }
@@ -92,8 +95,9 @@ public final class CheckpointFetcher {
         return Optional.empty();
     }
 
-    private boolean verifyDownload(String sourceId, CheckpointDownload download, Path root)
-            throws InterruptedIOException {
+    private boolean verifyDownload(
+            String sourceId, CheckpointDownload download, Path root, CheckedRunnable<IOException> stopApplying)
+            throws IOException {
         progressListener.accept("verifying a checkpoint from " + sourceId);
         LogPosition position;
         try {
@@ -105,6 +109,7 @@ public final class CheckpointFetcher {
             recordFailure(sourceId, REJECTION_DELAY, "its checkpoint is damaged: " + e.getMessage());
             return false;
         }
+        stopApplying.run();
         // The log may no longer have the entries between an older checkpoint and the present state.
         if (state.getLastApplied().filter(position::isBefore).isPresent()) {
             recordFailure(sourceId, REJECTION_DELAY, "its checkpoint at " + position + " is older than this state");

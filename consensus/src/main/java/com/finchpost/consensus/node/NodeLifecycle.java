@@ -164,7 +164,8 @@ final class NodeLifecycle {
         }
         setProgress(GateState.AWAITING_CHECKPOINT, "copying a checkpoint from " + sourceId.get());
         Path root = directory.getTransferDirectory().resolve("download");
-        Optional<CheckpointDownload> download = checkpointFetcher.fetchCheckpoint(sourceId.get(), root);
+        Optional<CheckpointDownload> download =
+                checkpointFetcher.fetchCheckpoint(sourceId.get(), root, this::stopServer);
         if (download.isEmpty()) {
             return false;
         }
@@ -215,7 +216,7 @@ final class NodeLifecycle {
         running = new GuardedServer(server, gate, server.createGuardedHandler(gate));
     }
 
-    private void stopServer() throws IOException {
+    private synchronized void stopServer() throws IOException {
         GuardedServer current = running;
         running = null;
         if (current != null) {

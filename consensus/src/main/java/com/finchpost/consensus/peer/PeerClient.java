@@ -80,6 +80,7 @@ public final class PeerClient implements AutoCloseable {
     private final ChannelCredentials credentials;
     private final Map<String, String> advertisedAddresses = new HashMap<>();
     private final Map<Route, Connection> connections = new HashMap<>();
+    private final TransferTimeouts transferTimeouts = new TransferTimeouts();
     private boolean closed;
     private volatile boolean appendsSuspended;
 
@@ -101,12 +102,19 @@ public final class PeerClient implements AutoCloseable {
         advertisedAddresses.putIfAbsent(member.id(), member.address());
     }
 
+    /** On a slow link, a large request or a checkpoint's chunk gets a multiple of {@code timeout}. */
     public CompletableFuture<byte[]> call(String memberId, PeerMethod method, byte[] request, Duration timeout) {
+        Route route = new Route(memberId, method == PeerMethod.READ_CHECKPOINT || request.length > BULK_REQUEST_BYTES);
+        return route.bulk()
+                ? transferTimeouts.startTransfer(memberId, timeout, scaled -> sendCall(route, method, request, scaled))
+                : sendCall(route, method, request, timeout);
+    }
+
+    private CompletableFuture<byte[]> sendCall(Route route, PeerMethod method, byte[] request, Duration timeout) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         try {
             checkState(!appendsSuspended || method != PeerMethod.APPEND_ENTRIES, "appends are suspended");
-            Connection connection = getConnection(
-                    new Route(memberId, method == PeerMethod.READ_CHECKPOINT || request.length > BULK_REQUEST_BYTES));
+            Connection connection = getConnection(route);
             CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
             // The root context detaches this call from the deadline of any call that the thread is serving.
             Context.ROOT.run(() -> ClientCalls.asyncUnaryCall(
