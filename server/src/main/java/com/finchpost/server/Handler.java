@@ -5,7 +5,8 @@ import java.util.concurrent.Executor;
 
 /**
  * Answers the requests of a route. It is called on an event loop and must not block. A future that is already complete
- * is written without a thread switch. The server never cancels the future, so requests may share one.
+ * is written without a thread switch. The server never cancels the future, so requests may share one. It must
+ * complete eventually, because the request's memory stays charged until then.
  *
  * <p>An {@link HttpException}, thrown or as the future's failure, becomes its response. Any other failure is logged and
  * becomes status 500.

@@ -4,14 +4,26 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -78,6 +90,93 @@ class MemoryAccountingTest extends ServerFixture {
         await().atMost(TIMEOUT).until(() -> server.getMetrics().getTotal(CHARGED_BYTES) > 32_000);
         socket.close();
         awaitMetric(server, CHARGED_BYTES, 0);
+    }
+
+    @Test
+    void unfinishedHeadsOfOneEventLoopIterationStayWithinTheBudget() throws Exception {
+        List<Channel> channels = new CopyOnWriteArrayList<>();
+        NodeRuntime singleLoop = closeAfterTest(NodeRuntime.create(EventLoops.create(1)));
+        HttpServer target =
+                startServer(server.getConfig(), singleLoop.withServerCustomizer((channel, _) -> channels.add(channel)));
+        target.getMemoryBudget().setLimit(1 << 20);
+        List<Socket> sockets = new ArrayList<>();
+        for (int index = 0; index < 60; index++) {
+            sockets.add(openSocket(target, "127.0.0.2"));
+            sockets.getLast().getOutputStream().write("GET /hello HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+            assertThat(sockets.getLast().getInputStream().read()).isPositive();
+        }
+        AtomicLong reachableBytes = new AtomicLong();
+        AtomicLong peakBytes = new AtomicLong();
+        CountDownLatch headsSent = new CountDownLatch(1);
+        CountDownLatch loopBlocked = new CountDownLatch(1);
+        var _ = singleLoop.getScheduler().submit(() -> {
+            for (Channel channel : channels) {
+                String decoderName =
+                        channel.pipeline().context(HttpRequestDecoder.class).name();
+                channel.pipeline().addBefore(decoderName, null, new DecoderInputCounter(reachableBytes, peakBytes));
+            }
+            loopBlocked.countDown();
+            return headsSent.await(30, TimeUnit.SECONDS);
+        });
+        loopBlocked.await();
+        String field = "a:b\r\n";
+        for (Socket socket : sockets) {
+            socket.getOutputStream().write(("GET /hello HTTP/1.1\r\n" + field.repeat(400)).getBytes(US_ASCII));
+            socket.shutdownOutput();
+        }
+        headsSent.countDown();
+
+        awaitMetric(target, CHARGED_BYTES, 0);
+        // A decoded field takes 128 bytes of heap.
+        assertThat(peakBytes.get() / field.length() * 128).isBetween(1L, 1L << 20);
+    }
+
+    /** Sums the input of all decoders that are still in a pipeline. */
+    private static final class DecoderInputCounter extends ChannelInboundHandlerAdapter {
+        private final AtomicLong reachableBytes;
+        private final AtomicLong peakBytes;
+        private long inputBytes;
+
+        DecoderInputCounter(AtomicLong reachableBytes, AtomicLong peakBytes) {
+            this.reachableBytes = reachableBytes;
+            this.peakBytes = peakBytes;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            int length = ((ByteBuf) message).readableBytes();
+            inputBytes += length;
+            peakBytes.accumulateAndGet(reachableBytes.addAndGet(length), Math::max);
+            context.fireChannelRead(message);
+        }
+
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            reachableBytes.addAndGet(-inputBytes);
+        }
+    }
+
+    @Test
+    void cancelledRequestStaysChargedUntilItsHandlerCompletes() throws IOException {
+        HttpServer target =
+                startServer(ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 2000)));
+        CompletableFuture<Void> started = new CompletableFuture<>();
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        target.getRouter().post("/slow", TrafficClass.REPAIR, 100_000, _ -> {
+            started.complete(null);
+            return response;
+        });
+        HttpTransport transport = createTransport();
+        var _ = transport.send(HttpRequest.post(target.getLocalUrl() + "/slow", new byte[100_000])
+                .withTimeout(TIMEOUT));
+        assertThat(started).succeedsWithin(TIMEOUT);
+        transport.close();
+        awaitMetric(target, "finchpost_http_active_requests", 0);
+
+        assertThat(target.getMetrics().getTotal(CHARGED_BYTES)).isGreaterThan(108_000);
+        response.complete(Response.ofNoContent());
+        awaitMetric(target, CHARGED_BYTES, 0);
+        awaitMetric(target, "finchpost_http_active_requests", 0);
     }
 
     @Test

@@ -28,6 +28,12 @@ public final class FairQuota {
         return false;
     }
 
+    /** Acquires {@code amount} even if that violates the rule. */
+    void forceAcquire(int clientSlot, long amount) {
+        total.addAndGet(amount);
+        heldBySlot.addAndGet(clientSlot, amount);
+    }
+
     public void release(int clientSlot, long amount) {
         heldBySlot.addAndGet(clientSlot, -amount);
         total.addAndGet(-amount);

@@ -1,6 +1,8 @@
 package com.finchpost.server.admission;
 
 import com.finchpost.transport.MemoryAccount;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,6 +15,11 @@ public final class MemoryBudget {
     private static final int MAX_POOL_TO_FREE_RATIO = 16;
 
     private final FairQuota quota;
+
+    /** The number of open accounts on which {@link Account#overdraw} was called. */
+    private final AtomicIntegerArray overdraftCountsBySlot = new AtomicIntegerArray(ClientKey.SLOT_COUNT);
+
+    private final AtomicInteger overdraftCount = new AtomicInteger();
 
     MemoryBudget(long limitBytes) {
         quota = new FairQuota(limitBytes);
@@ -69,6 +76,7 @@ public final class MemoryBudget {
         private final int clientSlot;
         private long chargedBytes;
         private boolean closed;
+        private boolean overdrawn;
 
         private Account(Pool pool, int clientSlot) {
             this.pool = pool;
@@ -92,6 +100,26 @@ public final class MemoryBudget {
             return true;
         }
 
+        /** Raises the charge to {@code byteCount} beyond the client's share, for memory that is already allocated. */
+        public synchronized void overdraw(long byteCount) {
+            if (closed || byteCount <= chargedBytes) {
+                return;
+            }
+            quota.forceAcquire(clientSlot, byteCount - chargedBytes);
+            pool.poolBytes.addAndGet(byteCount - chargedBytes);
+            chargedBytes = byteCount;
+            if (!overdrawn) {
+                overdrawn = true;
+                overdraftCountsBySlot.incrementAndGet(clientSlot);
+                overdraftCount.incrementAndGet();
+            }
+        }
+
+        /** Returns whether an open account of this client, or the whole budget, is overdrawn. */
+        public boolean isClientOverdrawn() {
+            return overdraftCount.get() > 0 && (overdraftCountsBySlot.get(clientSlot) > 0 || quota.getFree() < 0);
+        }
+
         /** Returns whether the client is well below its share. */
         public boolean hasHeadroom() {
             return quota.hasHeadroom(clientSlot);
@@ -106,6 +134,11 @@ public final class MemoryBudget {
         public synchronized void close() {
             var _ = tryResize(0);
             closed = true;
+            if (overdrawn) {
+                overdrawn = false;
+                overdraftCountsBySlot.decrementAndGet(clientSlot);
+                overdraftCount.decrementAndGet();
+            }
         }
     }
 }

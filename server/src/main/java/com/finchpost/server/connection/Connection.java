@@ -5,6 +5,7 @@ import com.finchpost.server.admission.EventLoopDelay;
 import com.finchpost.server.admission.MemoryBudget;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -62,6 +63,9 @@ final class Connection {
     private boolean headIncomplete = true;
     private boolean draining;
 
+    /** The pipeline, and each handler that outlives its exchange. All of them keep the decoder's state reachable. */
+    private int referenceCount = 1;
+
     Connection(Channel channel, Dispatcher dispatcher, InetAddress peerAddress, int peerSlot) {
         this.channel = channel;
         this.dispatcher = dispatcher;
@@ -77,10 +81,27 @@ final class Connection {
                 .scheduleWithFixedDelay(this::checkTimeouts, interval, interval, TimeUnit.NANOSECONDS);
         channel.closeFuture().addListener(ignored -> {
             timeoutCheck.cancel(false);
-            memory.close();
             dispatcher.admission.getConnectionQuota().release(peerSlot, 1);
             List.copyOf(exchanges).forEach(Exchange::finish);
         });
+        // The event loop removes a closed channel's handlers only after it has read all other ready channels.
+        channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void handlerRemoved(ChannelHandlerContext context) {
+                releaseMemoryCharge();
+            }
+        });
+    }
+
+    /** Keeps the connection's memory charged, also after it has closed, until {@link #releaseMemoryCharge}. */
+    void retainMemoryCharge() {
+        referenceCount++;
+    }
+
+    void releaseMemoryCharge() {
+        if (--referenceCount == 0) {
+            memory.close();
+        }
     }
 
     void setProtocol(Protocol protocol) {
@@ -116,11 +137,22 @@ final class Connection {
     /** Charges the client for what the connection holds now, and closes the connection if that is refused. */
     void updateMemoryCharge() {
         long retainedBytes = protocol == null ? 0 : protocol.measureRetainedBytes();
-        if (!memory.tryResize(BASE_BYTES + retainedBytes + (long) shedExchangeCount * Exchange.BASE_BYTES)
-                && channel.isActive()) {
+        long byteCount = BASE_BYTES + retainedBytes + (long) shedExchangeCount * Exchange.BASE_BYTES;
+        if (memory.tryResize(byteCount)) {
+            return;
+        }
+        if (retainedBytes > 0) {
+            memory.overdraw(byteCount);
+        }
+        if (channel.isActive()) {
             dispatcher.shedConnectionCount.increment();
             abort();
         }
+    }
+
+    /** While this is true, input must not be decoded: a read is charged only after its memory is allocated. */
+    boolean isMemoryOverdrawn() {
+        return memory.isClientOverdrawn();
     }
 
     boolean hasMemoryHeadroom() {

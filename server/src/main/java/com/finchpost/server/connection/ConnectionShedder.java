@@ -41,6 +41,7 @@ final class ConnectionShedder extends ChannelInboundHandlerAdapter {
         EventLoopDelay eventLoopDelay = connection.eventLoopDelay;
         long now = System.nanoTime();
         if (rejectionCount > MAX_REJECTIONS_PER_INTERVAL
+                || connection.isMemoryOverdrawn()
                 || connection.dispatcher.admission.causesExcessOverhead(connection.peerSlot, now)
                 || (!carriesNodeTraffic
                         && eventLoopDelay.hasStandingQueue()

@@ -72,6 +72,9 @@ final class Exchange {
     private @Nullable BodyStream bodyStream;
     private @Nullable String altSvcValue;
 
+    /** Releases the request slot of a cancelled exchange whose handler is still running. */
+    private @Nullable Future<?> slotReleaseTask;
+
     Exchange(Connection connection, ResponseWriter writer) {
         this.connection = connection;
         this.dispatcher = connection.dispatcher;
@@ -212,10 +215,15 @@ final class Exchange {
         connection.shedExchangeCount -= memory == null ? 1 : 0;
         if (handlerRunning) {
             // The handler's work goes on, so cancelling requests must not evade max_concurrent_requests.
-            connection
+            // Its memory stays charged until it completes, because it keeps the request and the connection reachable.
+            connection.retainMemoryCharge();
+            slotReleaseTask = connection
                     .channel
                     .eventLoop()
-                    .schedule(this::releaseQuotas, dispatcher.requestTimeoutNanos, TimeUnit.NANOSECONDS);
+                    .schedule(
+                            () -> dispatcher.admission.releaseRequest(trafficClass, clientSlot),
+                            dispatcher.requestTimeoutNanos,
+                            TimeUnit.NANOSECONDS);
         } else {
             releaseQuotas();
         }
@@ -268,7 +276,12 @@ final class Exchange {
         if (memory != null) {
             memory.close();
             memory = null;
-            dispatcher.admission.releaseRequest(trafficClass, clientSlot);
+            if (slotReleaseTask == null || slotReleaseTask.cancel(false)) {
+                dispatcher.admission.releaseRequest(trafficClass, clientSlot);
+            }
+            if (slotReleaseTask != null) {
+                connection.releaseMemoryCharge();
+            }
         }
     }
 

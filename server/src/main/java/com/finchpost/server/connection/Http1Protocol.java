@@ -28,6 +28,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -167,7 +168,10 @@ final class Http1Protocol extends ChannelInboundHandlerAdapter implements Connec
     private void closeAfterResponse() {
         closing = true;
         channel.config().setAutoRead(true);
-        channel.eventLoop().schedule(() -> channel.close(), requestComplete ? 0 : LINGER_MILLIS, TimeUnit.MILLISECONDS);
+        Future<?> closeTask = channel.eventLoop()
+                .schedule(() -> channel.close(), requestComplete ? 0 : LINGER_MILLIS, TimeUnit.MILLISECONDS);
+        // The task would keep the decoder reachable after the connection's charge is released.
+        channel.closeFuture().addListener(_ -> closeTask.cancel(false));
     }
 
     private void processPipelinedMessages() {
