@@ -4,58 +4,72 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.MirrorRecord;
+import com.finchpost.origin.directory.ShardPlanner.Capacity;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Converts disk quotas into shard assignments.
  *
- * @param shardBytes the largest shard's size on disk
+ * @param shardBytes each shard's size on disk
  */
-public record ShardBudget(int shardCount, long shardBytes) {
+public record ShardBudget(int shardCount, List<Long> shardBytes) {
     // The rest of a quota is for compaction. The gap stops a fluctuating size estimate from moving shards.
     private static final double MAX_FILL_TO_ADD = 0.6;
     private static final double MAX_FILL_TO_KEEP = 0.75;
+
+    /** Above this, a mirror drops a shard by itself. */
+    private static final double MAX_FILL_TO_KEEP_LAST_COPY = 0.85;
 
     /** How long an offline mirror's copies still count, so that a reboot moves nothing. */
     private static final Duration OFFLINE_GRACE_PERIOD = Duration.ofMinutes(30);
 
     static ShardBudget of(ReplicatedState state, ControlState control) {
         TreeLayout layout = state.requireLayout(control);
-        return new ShardBudget(layout.shardCount(), state.requireStore().estimateLargestShardBytes(layout));
+        return new ShardBudget(layout.shardCount(), state.requireStore().estimateShardBytes(layout));
     }
 
     /**
      * Returns the new shards of each mirror whose assignment should change. At most one mirror loses its last shard, because
-     * a shard outgrows all mirrors of one quota at the same moment.
+     * a shard outgrows all mirrors of one quota at the same moment. None does if {@code keepLastShards} is true.
      */
-    Map<String, List<Integer>> planChanges(ControlState state, long nowMillis) {
+    Map<String, List<Integer>> planChanges(ControlState state, long nowMillis, boolean keepLastShards) {
         List<ShardPlanner.Holder> holders = new ArrayList<>();
-        boolean hasEmptiedMirror = false;
+        long totalBytes = shardBytes.stream().mapToLong(Long::longValue).sum();
+        boolean mayEmptyMirror = !keepLastShards;
         for (MirrorRecord mirror : listCountedMirrors(state, nowMillis)) {
-            int heldCount = mirror.entry().shards().size();
             MirrorRecord.Enrolment enrolment = mirror.enrolment();
             if (enrolment == null || mirror.entry().status() != DirectoryEntry.Status.ONLINE) {
-                holders.add(createHolder(mirror.entry(), heldCount, false));
+                holders.add(createHolder(mirror.entry(), Capacity.UNCHANGED, false));
                 continue;
             }
-            int capacity = computeCapacity(enrolment.diskQuotaBytes(), heldCount);
-            if (capacity == 0 && heldCount > 0) {
-                capacity = hasEmptiedMirror ? 1 : 0;
-                hasEmptiedMirror = true;
-            } else if (capacity < Math.min(2 * heldCount, shardCount)) {
+            LongSummaryStatistics held =
+                    mirror.entry().shards().stream().mapToLong(shardBytes::get).summaryStatistics();
+            Capacity capacity = computeCapacity(enrolment.diskQuotaBytes());
+            boolean outgrown = held.getCount() > 0 && held.getMin() > capacity.keepLimit();
+            if (outgrown && !mayEmptyMirror) {
+                capacity = new Capacity(0, held.getMin(), held.getMin());
+            } else if (outgrown) {
+                // A mirror that keeps a last copy must not block the others' turn.
+                mayEmptyMirror =
+                        held.getMin() <= capacity.lastCopyLimit() && holdsLastCopy(state, mirror.entry(), nowMillis);
+            } else if (held.getSum() <= capacity.keepLimit()
+                    && capacity.addLimit() < Math.min(2 * held.getSum(), totalBytes)) {
                 // Smaller shards fill a quota better, so a split would otherwise start a download on most mirrors.
-                capacity = Math.min(capacity, heldCount);
+                capacity = new Capacity(0, capacity.keepLimit(), capacity.lastCopyLimit());
             }
-            holders.add(createHolder(mirror.entry(), capacity, true));
+            holders.add(createHolder(mirror.entry(), capacity, !outgrown));
         }
-        Map<String, List<Integer>> changes = ShardPlanner.planShards(shardCount, holders);
+        Map<String, List<Integer>> changes = ShardPlanner.planShards(shardBytes, holders);
         holders.forEach(holder -> changes.remove(holder.id(), holder.shards()));
         return changes;
     }
@@ -65,7 +79,7 @@ public record ShardBudget(int shardCount, long shardBytes) {
         List<ShardPlanner.Holder> holders = new ArrayList<>();
         for (MirrorRecord other : listCountedMirrors(state, nowMillis)) {
             if (!other.entry().id().equals(statement.id())) {
-                holders.add(createHolder(other.entry(), other.entry().shards().size(), false));
+                holders.add(createHolder(other.entry(), Capacity.UNCHANGED, false));
             }
         }
         MirrorRecord existing = state.mirrors().get(statement.id());
@@ -75,15 +89,23 @@ public record ShardBudget(int shardCount, long shardBytes) {
                 statement.region(),
                 operator,
                 held,
-                computeCapacity(statement.diskQuotaBytes(), held.size()),
+                computeCapacity(statement.diskQuotaBytes()),
                 false));
-        return requireNonNull(ShardPlanner.planShards(shardCount, holders).get(statement.id()));
+        return requireNonNull(ShardPlanner.planShards(shardBytes, holders).get(statement.id()));
     }
 
-    int computeCapacity(long diskQuotaBytes, int heldCount) {
-        double quotaInShards = (double) diskQuotaBytes / Math.max(1, shardBytes);
-        return Math.min(shardCount, Math.clamp(heldCount, (int) (quotaInShards * MAX_FILL_TO_ADD), (int)
-                (quotaInShards * MAX_FILL_TO_KEEP)));
+    static Capacity computeCapacity(long diskQuotaBytes) {
+        double quotaBytes = (double) diskQuotaBytes;
+        return new Capacity((long) (quotaBytes * MAX_FILL_TO_ADD), (long) (quotaBytes * MAX_FILL_TO_KEEP), (long)
+                (quotaBytes * MAX_FILL_TO_KEEP_LAST_COPY));
+    }
+
+    private static boolean holdsLastCopy(ControlState state, DirectoryEntry entry, long nowMillis) {
+        Set<Integer> shards = new HashSet<>(entry.shards());
+        listCountedMirrors(state, nowMillis).stream()
+                .filter(other -> !other.entry().id().equals(entry.id()))
+                .forEach(other -> other.entry().shards().forEach(shards::remove));
+        return !shards.isEmpty();
     }
 
     private static List<MirrorRecord> listCountedMirrors(ControlState state, long nowMillis) {
@@ -96,7 +118,7 @@ public record ShardBudget(int shardCount, long shardBytes) {
                 .toList();
     }
 
-    private static ShardPlanner.Holder createHolder(DirectoryEntry entry, int capacity, boolean movable) {
+    private static ShardPlanner.Holder createHolder(DirectoryEntry entry, Capacity capacity, boolean movable) {
         return new ShardPlanner.Holder(entry.id(), entry.region(), entry.operator(), entry.shards(), capacity, movable);
     }
 }

@@ -2,6 +2,7 @@ package com.finchpost.origin.directory;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,27 +26,50 @@ public final class ShardPlanner {
     private static final int COPY_DEFICIT_FACTOR = TARGET_COPIES * TARGET_COPIES + 1;
 
     private final int shardCount;
+    private final List<Long> shardSizes;
     private final int[] worldCopies;
     private final Map<String, List<Multiset<String>>> operatorsByRegion = new HashMap<>();
     private final Map<String, SortedSet<Integer>> assignment = new TreeMap<>();
 
     /**
+     * Limits on the total size of a holder's shards.
+     *
+     * @param addLimit it gains shards up to this size
+     * @param keepLimit it loses shards above this size
+     * @param lastCopyLimit replaces {@code keepLimit} if no other holder has any of its shards
+     */
+    public record Capacity(long addLimit, long keepLimit, long lastCopyLimit) {
+        static final Capacity UNCHANGED = new Capacity(0, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /**
      * A mirror as the planner sees it.
      *
-     * @param capacity the number of shards that it must hold afterwards
      * @param movable whether its shards may be exchanged for others
      */
     public record Holder(
-            String id, String region, String operator, List<Integer> shards, int capacity, boolean movable) {}
+            String id, String region, String operator, List<Integer> shards, Capacity capacity, boolean movable) {
+        /** Creates a holder that must hold {@code shardCount} shards of size 1 afterwards. */
+        public Holder(
+                String id, String region, String operator, List<Integer> shards, int shardCount, boolean movable) {
+            this(id, region, operator, shards, new Capacity(shardCount, shardCount, shardCount), movable);
+        }
+    }
 
-    private ShardPlanner(int shardCount) {
-        this.shardCount = shardCount;
+    private ShardPlanner(List<Long> shardSizes) {
+        this.shardSizes = shardSizes;
+        shardCount = shardSizes.size();
         worldCopies = new int[shardCount];
     }
 
-    /** Returns each holder's shards, by id. Deterministic, and idempotent when given its own result. */
+    /** Plans {@code shardCount} shards of size 1. Idempotent when given its own result. */
     public static Map<String, List<Integer>> planShards(int shardCount, List<Holder> holders) {
-        ShardPlanner planner = new ShardPlanner(shardCount);
+        return planShards(Collections.nCopies(shardCount, 1L), holders);
+    }
+
+    /** Returns each holder's shards, by id. Deterministic. */
+    static Map<String, List<Integer>> planShards(List<Long> shardSizes, List<Holder> holders) {
+        ShardPlanner planner = new ShardPlanner(shardSizes);
         holders.forEach(holder -> holder.shards().forEach(shard -> planner.addShard(holder, shard)));
         holders.forEach(planner::fitToCapacity);
         // A move that repeats an operator or leaves a deficit behind causes another move, so those come last.
@@ -57,12 +81,30 @@ public final class ShardPlanner {
     }
 
     private void fitToCapacity(Holder holder) {
-        while (getShards(holder).size() > holder.capacity()) {
-            removeShard(holder, selectShardToRemove(holder));
+        Capacity capacity = holder.capacity();
+        while (sumSizes(holder) > capacity.keepLimit()) {
+            // A shard that does not fit alone goes first, because removing others would not help. Last copies go last.
+            int shard = Collections.max(
+                    getShards(holder),
+                    Comparator.<Integer, Boolean>comparing(held -> getSize(held) > getKeepLimit(holder, held))
+                            .thenComparing(held -> worldCopies[held] > 1)
+                            .thenComparing(orderByPriority(holder)));
+            if (sumSizes(holder) <= getKeepLimit(holder, shard)) {
+                break;
+            }
+            removeShard(holder, shard);
         }
-        while (getShards(holder).size() < Math.min(holder.capacity(), shardCount)) {
-            addShard(holder, selectShardToAdd(holder));
+        for (int shard : listShardsToAdd(holder, capacity.addLimit() - sumSizes(holder))) {
+            if (sumSizes(holder) + getSize(shard) <= capacity.addLimit()) {
+                addShard(holder, shard);
+            }
         }
+    }
+
+    private long getKeepLimit(Holder holder, int shard) {
+        return worldCopies[shard] > 1
+                ? holder.capacity().keepLimit()
+                : holder.capacity().lastCopyLimit();
     }
 
     /** Terminates because each move lowers the total deficit. */
@@ -76,31 +118,62 @@ public final class ShardPlanner {
     }
 
     private boolean tryMoveShard(Holder holder, boolean idealOnly) {
-        if (getShards(holder).isEmpty() || getShards(holder).size() == shardCount) {
+        long failedSize = Long.MAX_VALUE;
+        for (int target : listShardsToAdd(holder, holder.capacity().keepLimit())) {
+            // A target of lower priority can succeed only if it displaces less.
+            if (getSize(target) < failedSize) {
+                if (tryExchangeShards(holder, target, idealOnly)) {
+                    return true;
+                }
+                failedSize = getSize(target);
+            }
+        }
+        return false;
+    }
+
+    /** Gives {@code holder} the shard {@code target} for as many shards as it displaces, if that lowers the deficit. */
+    private boolean tryExchangeShards(Holder holder, int target, boolean idealOnly) {
+        if (getShards(holder).isEmpty() && worldCopies[target] > 0) {
             return false;
         }
-        int source = selectShardToRemove(holder);
-        int target = selectShardToAdd(holder);
-        int cost = computeBenefit(holder, source);
+        List<Integer> sources = new ArrayList<>();
+        long size = sumSizes(holder) + getSize(target);
+        int cost = 0;
+        for (int source : getShards(holder).stream()
+                .sorted(orderByPriority(holder).reversed())
+                .toList()) {
+            sources.add(source);
+            cost += computeBenefit(holder, source);
+            size -= getSize(source);
+            if (size <= holder.capacity().keepLimit()) {
+                break;
+            }
+        }
         boolean ideal = cost == 0 && !getOperators(holder, target).contains(holder.operator());
         if (computeBenefit(holder, target) <= cost || (idealOnly && !ideal)) {
             return false;
         }
-        removeShard(holder, source);
+        sources.forEach(source -> removeShard(holder, source));
         addShard(holder, target);
         return true;
     }
 
-    private int selectShardToRemove(Holder holder) {
-        return Collections.max(getShards(holder), orderByPriority(holder));
+    /** Returns the shards of at most {@code maxSize} that {@code holder} lacks, highest priority first. */
+    private List<Integer> listShardsToAdd(Holder holder, long maxSize) {
+        return IntStream.range(0, shardCount)
+                .filter(shard -> getSize(shard) <= maxSize && !getShards(holder).contains(shard))
+                .boxed()
+                .sorted(orderByPriority(holder))
+                .toList();
     }
 
-    private int selectShardToAdd(Holder holder) {
-        return IntStream.range(0, shardCount)
-                .boxed()
-                .filter(shard -> !getShards(holder).contains(shard))
-                .min(orderByPriority(holder))
-                .orElseThrow();
+    /** At least 1, so that a limit of 0 admits no empty shard. */
+    private long getSize(int shard) {
+        return Math.max(1, shardSizes.get(shard));
+    }
+
+    private long sumSizes(Holder holder) {
+        return getShards(holder).stream().mapToLong(this::getSize).sum();
     }
 
     /** The last criterion differs by holder, so that mirrors that enrol concurrently choose different shards. */

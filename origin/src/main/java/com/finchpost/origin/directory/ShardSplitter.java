@@ -17,12 +17,18 @@ import java.util.Set;
 
 /** Carries out the {@link SplitPolicy} and operators' requests. The state is replicated, so a new leader continues it. */
 public final class ShardSplitter {
+    /** A split is irreversible, and the size estimate includes overwritten data until the next compaction. */
+    static final int DUE_CHECKS_UNTIL_REQUEST = 3;
+
     private final ReplicatedState state;
     private final ClusterTime time;
     private final long maxShardBytes;
     private final SupportProbe probe;
     /** The mirrors that have confirmed the pending split. Used only by the thread that calls {@link #advanceSplit}. */
     private final Set<String> confirmedUrls = new HashSet<>();
+
+    /** The consecutive checks at which a split was due. Used by the same thread. */
+    private int dueCheckCount;
 
     /** Asks mirrors whether they follow a split. */
     public interface SupportProbe {
@@ -41,6 +47,8 @@ public final class ShardSplitter {
         boolean enabled = state.log().isLeader() && state.machine().getLogFormat() >= LogFormat.SPLITS;
         if (enabled) {
             requestSplitIfDue(state.requireControl());
+        } else {
+            dueCheckCount = 0;
         }
         ControlState control = state.machine().getControl();
         Sharding.PendingSplit pending = control.sharding().pendingSplit();
@@ -85,7 +93,7 @@ public final class ShardSplitter {
         return new ShardStatus(
                 policy.layout().shardCount(),
                 policy.layout().getMaxShardCount(),
-                policy.largestShardBytes(),
+                policy.computeLargestShardBytes(),
                 maxShardBytes,
                 pending,
                 waitReason);
@@ -93,7 +101,9 @@ public final class ShardSplitter {
 
     private void requestSplitIfDue(ControlState control) throws InterruptedException {
         SplitPolicy policy = createPolicy(control);
-        if (control.sharding().pendingSplit() == null && policy.isSplitDue()) {
+        dueCheckCount = control.sharding().pendingSplit() == null && policy.isSplitDue() ? dueCheckCount + 1 : 0;
+        if (dueCheckCount >= DUE_CHECKS_UNTIL_REQUEST) {
+            dueCheckCount = 0;
             state.commitCommand(
                     new SplitCommand.RequestSplit(2 * policy.layout().shardCount(), time.requireMillis()));
         }
@@ -115,6 +125,7 @@ public final class ShardSplitter {
 
     private SplitPolicy createPolicy(ControlState control) {
         TreeLayout layout = state.requireLayout(control);
-        return new SplitPolicy(layout, state.requireStore().estimateLargestShardBytes(layout), maxShardBytes);
+        TreeLayout finestLayout = new TreeLayout(layout.bucketBits(), layout.getMaxShardCount());
+        return new SplitPolicy(layout, state.requireStore().estimateShardBytes(finestLayout), maxShardBytes);
     }
 }

@@ -4,15 +4,21 @@ import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Sharding;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
+import com.google.common.collect.Lists;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when the shards split. No mirror's claim can start a split, and a minority of operators can only delay one. */
-record SplitPolicy(TreeLayout layout, long largestShardBytes, long maxShardBytes) {
+/**
+ * Decides when the shards split. No mirror's claim can start a split, and a minority of operators can only delay one.
+ *
+ * @param rangeBytes the size of each shard that the last possible split would leave
+ */
+record SplitPolicy(TreeLayout layout, List<Long> rangeBytes, long maxShardBytes) {
     /** The time in which volunteers can upgrade. */
     static final Duration GRACE_PERIOD = Duration.ofDays(3);
 
@@ -20,15 +26,33 @@ record SplitPolicy(TreeLayout layout, long largestShardBytes, long maxShardBytes
     /** A mirror whose quota is twice {@code maxShardBytes} loses its only shard at 1.5. */
     private static final double URGENT_SIZE_RATIO = 1.4;
 
+    /**
+     * No split divides a shard's largest range, which may be one company. So the rest must exceed half of the limit. That
+     * rest halves with each split, and a shard whose largest range is within the limit stays within 1.5 times the limit.
+     */
     boolean isSplitDue() {
-        return largestShardBytes > maxShardBytes && layout.shardCount() < layout.getMaxShardCount();
+        return groupRangesByShard()
+                .anyMatch(ranges -> sumBytes(ranges) > maxShardBytes
+                        && sumBytes(ranges) - Collections.max(ranges) > maxShardBytes / 2);
+    }
+
+    long computeLargestShardBytes() {
+        return groupRangesByShard().mapToLong(SplitPolicy::sumBytes).max().orElseThrow();
+    }
+
+    private Stream<List<Long>> groupRangesByShard() {
+        return Lists.partition(rangeBytes, rangeBytes.size() / layout.shardCount()).stream();
+    }
+
+    private static long sumBytes(List<Long> ranges) {
+        return ranges.stream().mapToLong(Long::longValue).sum();
     }
 
     /** Returns why {@code pending} must wait for its outdated mirrors, or null if it may proceed. */
     @Nullable
     String findWaitReason(ControlState control, Sharding.PendingSplit pending, long nowMillis) {
         Set<String> outdatedIds = Set.copyOf(pending.outdatedMirrorIds());
-        if (outdatedIds.isEmpty() || largestShardBytes >= URGENT_SIZE_RATIO * maxShardBytes) {
+        if (outdatedIds.isEmpty() || computeLargestShardBytes() >= URGENT_SIZE_RATIO * maxShardBytes) {
             return null;
         }
         List<DirectoryEntry> online = listOnlineMirrors(control);

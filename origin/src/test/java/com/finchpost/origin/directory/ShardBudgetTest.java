@@ -9,8 +9,11 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.DirectoryEntry.Status;
 import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardBudgetTest {
@@ -20,10 +23,12 @@ class ShardBudgetTest {
     void assignmentFollowsDataGrowthWithHysteresis() {
         ControlState state = createState(createMirror("mirror", Status.ONLINE, true, List.of(0, 1, 2, 3, 4, 5)));
 
-        assertThat(new ShardBudget(16, 0).planChanges(state, 0).get("mirror")).hasSize(16);
-        assertThat(new ShardBudget(16, 100).planChanges(state, 0)).isEmpty();
-        assertThat(new ShardBudget(16, 120).planChanges(state, 0)).isEmpty();
-        assertThat(new ShardBudget(16, 130).planChanges(state, 0).get("mirror")).hasSize(5);
+        assertThat(createBudget(16, 0).planChanges(state, 0, false).get("mirror"))
+                .hasSize(16);
+        assertThat(createBudget(16, 100).planChanges(state, 0, false)).isEmpty();
+        assertThat(createBudget(16, 120).planChanges(state, 0, false)).isEmpty();
+        assertThat(createBudget(16, 130).planChanges(state, 0, false).get("mirror"))
+                .hasSize(5);
     }
 
     @Test
@@ -32,10 +37,11 @@ class ShardBudgetTest {
                 createMirror("a-listed", Status.ONLINE, false, List.of(0)),
                 createMirror("b-enrolled", Status.ONLINE, true, List.of(0)),
                 createMirror("c-offline", Status.OFFLINE, true, List.of(1)));
-        ShardBudget budget = new ShardBudget(2, QUOTA_BYTES / 2);
+        ShardBudget budget = createBudget(2, QUOTA_BYTES / 2);
 
-        assertThat(budget.planChanges(state, Duration.ofMinutes(29).toMillis())).isEmpty();
-        assertThat(budget.planChanges(state, Duration.ofMinutes(31).toMillis()))
+        assertThat(budget.planChanges(state, Duration.ofMinutes(29).toMillis(), false))
+                .isEmpty();
+        assertThat(budget.planChanges(state, Duration.ofMinutes(31).toMillis(), false))
                 .isEqualTo(Map.of("b-enrolled", List.of(1)));
     }
 
@@ -43,10 +49,10 @@ class ShardBudgetTest {
     void splitAssignsNoFurtherShardAlthoughOneWouldFit() {
         ControlState state = createState(createMirror("mirror", Status.ONLINE, true, List.of(3)))
                 .withSharding(new Sharding(32, null));
-        ShardBudget budget = new ShardBudget(32, 160);
+        ShardBudget budget = createBudget(32, 160);
 
-        assertThat(budget.computeCapacity(QUOTA_BYTES, 2)).isEqualTo(3);
-        assertThat(budget.planChanges(state, 0)).isEmpty();
+        assertThat(ShardBudget.computeCapacity(QUOTA_BYTES).addLimit() / 160).isEqualTo(3);
+        assertThat(budget.planChanges(state, 0, false)).isEmpty();
     }
 
     @Test
@@ -54,7 +60,67 @@ class ShardBudgetTest {
         ControlState state = createState(
                 createMirror("a", Status.ONLINE, true, List.of(0)), createMirror("b", Status.ONLINE, true, List.of(1)));
 
-        assertThat(new ShardBudget(16, 800).planChanges(state, 0)).isEqualTo(Map.of("a", List.of()));
+        assertThat(createBudget(16, 900).planChanges(state, 0, false)).isEqualTo(Map.of("a", List.of()));
+    }
+
+    @Test
+    void lastCopyStaysWhileTheMirrorCanStoreIt() {
+        ControlState state = createState(
+                createMirror("a", Status.ONLINE, true, List.of(0)),
+                createMirror("b", Status.ONLINE, true, List.of(1)),
+                createMirror("c", Status.ONLINE, true, List.of(1)));
+
+        assertThat(createBudget(16, 800).planChanges(state, 0, false)).isEqualTo(Map.of("b", List.of()));
+    }
+
+    @Test
+    void noMirrorLosesItsLastShardWhileASplitIsDue() {
+        ControlState state = createState(createMirror("a", Status.ONLINE, true, List.of(0)));
+
+        assertThat(createBudget(16, 900).planChanges(state, 0, true)).isEmpty();
+    }
+
+    @Test
+    void oneLargeShardDoesNotReduceTheCapacityForSmallOnes() {
+        ControlState state = createState(
+                createMirror("a", Status.ONLINE, true, listShards(0, 8)),
+                createMirror("b", Status.ONLINE, true, listShards(8, 16)));
+
+        assertThat(createSkewedBudget(600, 20).planChanges(state, 0, false)).isEmpty();
+    }
+
+    @Test
+    void largeShardWithoutAHolderDisplacesSeveralSmallOnes() {
+        ControlState state = createState(Stream.of("a", "b", "c", "d")
+                .map(id -> createMirror(id, Status.ONLINE, true, listShards(1, 16)))
+                .toArray(MirrorRecord[]::new));
+
+        assertThat(createSkewedBudget(700, 40).planChanges(state, 0, false).values())
+                .singleElement()
+                .satisfies(shards -> assertThat(shards).hasSize(2).contains(0));
+    }
+
+    @Test
+    void shardThatExceedsTheQuotaIsTheOnlyOneRemoved() {
+        ControlState state = createState(createMirror("a", Status.ONLINE, true, listShards(0, 16)));
+
+        assertThat(createSkewedBudget(2000, 20).planChanges(state, 0, false)).isEqualTo(Map.of("a", listShards(1, 16)));
+    }
+
+    private static List<Integer> listShards(int from, int to) {
+        return IntStream.range(from, to).boxed().toList();
+    }
+
+    private static ShardBudget createBudget(int shardCount, long shardBytes) {
+        return new ShardBudget(shardCount, Collections.nCopies(shardCount, shardBytes));
+    }
+
+    private static ShardBudget createSkewedBudget(long firstShardBytes, long otherShardBytes) {
+        return new ShardBudget(
+                16,
+                IntStream.range(0, 16)
+                        .mapToObj(shard -> shard == 0 ? firstShardBytes : otherShardBytes)
+                        .toList());
     }
 
     private static MirrorRecord createMirror(String id, Status status, boolean enrolled, List<Integer> shards) {

@@ -8,6 +8,8 @@ import com.finchpost.origin.control.Sharding;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -31,14 +33,10 @@ class SplitPolicyTest {
 
     @Test
     void splitIsDueAboveTheSizeLimitWhileTheTreeAllowsIt() {
-        assertThat(new SplitPolicy(new TreeLayout(20, 16), 100, 100).isSplitDue())
-                .isFalse();
-        assertThat(new SplitPolicy(new TreeLayout(20, 16), 101, 100).isSplitDue())
-                .isTrue();
-        assertThat(new SplitPolicy(new TreeLayout(20, 128), 101, 100).isSplitDue())
-                .isFalse();
-        assertThat(new SplitPolicy(new TreeLayout(4, 16), 101, 100).isSplitDue())
-                .isFalse();
+        assertThat(createPolicy(new TreeLayout(20, 16), 100).isSplitDue()).isFalse();
+        assertThat(createPolicy(new TreeLayout(20, 16), 101).isSplitDue()).isTrue();
+        assertThat(createPolicy(new TreeLayout(20, 128), 101).isSplitDue()).isFalse();
+        assertThat(createPolicy(new TreeLayout(4, 16), 101).isSplitDue()).isFalse();
     }
 
     @Test
@@ -52,11 +50,34 @@ class SplitPolicyTest {
     void manyOperatorsDelayASplitUntilSmallMirrorsWouldLoseTheirShard() {
         assertThat(findWaitReason(139, 10 * DEADLINE_MILLIS, "a1", "b1")).contains("the limit is 1");
         assertThat(findWaitReason(140, 0, "a1", "b1")).isNull();
-        assertThat(new ShardBudget(16, 140).computeCapacity(200, 1)).isOne();
+        assertThat(ShardBudget.computeCapacity(200).keepLimit()).isGreaterThan(140);
+    }
+
+    @Test
+    void companyAboveTheLimitCausesNoSplitThatCannotShrinkItsShard() {
+        List<Long> rangeBytes = new ArrayList<>(Collections.nCopies(128, 1L));
+        rangeBytes.set(5, 110L);
+
+        assertThat(new SplitPolicy(new TreeLayout(20, 2), rangeBytes, 100).isSplitDue())
+                .isTrue();
+        assertThat(new SplitPolicy(new TreeLayout(20, 4), rangeBytes, 100).isSplitDue())
+                .isFalse();
+
+        rangeBytes.set(6, 90L);
+        assertThat(new SplitPolicy(new TreeLayout(20, 4), rangeBytes, 100).isSplitDue())
+                .as("two large companies")
+                .isTrue();
+    }
+
+    /** Returns a policy for evenly distributed data, with shards of {@code sizePercent} of the limit. */
+    private static SplitPolicy createPolicy(TreeLayout layout, long sizePercent) {
+        int rangeCount = layout.getMaxShardCount();
+        return new SplitPolicy(
+                layout, Collections.nCopies(rangeCount, sizePercent), 100L * rangeCount / layout.shardCount());
     }
 
     private static String findWaitReason(long shardBytes, long nowMillis, String... outdatedIds) {
-        return new SplitPolicy(new TreeLayout(20, 16), shardBytes, 100)
+        return createPolicy(new TreeLayout(20, 16), shardBytes)
                 .findWaitReason(FLEET, new Sharding.PendingSplit(32, 0, List.of(outdatedIds)), nowMillis);
     }
 }
