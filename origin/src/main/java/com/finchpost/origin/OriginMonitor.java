@@ -13,12 +13,14 @@ import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.server.admission.MonthlyTraffic;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Status, readiness and gauges. */
@@ -31,6 +33,7 @@ final class OriginMonitor {
     private final ForkDetector forkDetector;
     private final ClusterTime time;
     private final InstantSource wallClock;
+    private volatile BooleanSupplier trafficCapExhausted = () -> false;
 
     OriginMonitor(
             ReplicatedState state,
@@ -46,6 +49,7 @@ final class OriginMonitor {
     }
 
     void register(HttpServer server, Executor executor) {
+        trafficCapExhausted = server.getMonthlyTraffic()::isExhausted;
         server.getRouter()
                 .get(
                         OriginStatus.PATH,
@@ -171,6 +175,9 @@ final class OriginMonitor {
     }
 
     private @Nullable String findProblem(LogStatus log, boolean hasReleasedRoot) {
+        if (trafficCapExhausted.getAsBoolean()) {
+            return MonthlyTraffic.EXHAUSTED_MESSAGE;
+        }
         if (log.waitReason() != null) {
             return log.waitReason();
         }

@@ -4,6 +4,7 @@ import static com.finchpost.origin.OriginCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,6 +47,7 @@ class DirectoryTest {
     private volatile Function<byte[], Response> mirrorBehavior = Response::ofBinary;
 
     private volatile boolean refusesConnections;
+    private volatile String relayedNode = NODE;
 
     @TempDir
     private Path directory;
@@ -92,6 +95,41 @@ class DirectoryTest {
 
             refusesConnections = true;
             awaitStatus(cluster, Status.OFFLINE);
+        }
+    }
+
+    @Test
+    void leaderAtItsMonthlyCapBlamesNoMirrorAndTransfersTheLeadership() throws Exception {
+        List<NodeSpec> origins = Stream.of(NODE, "origin-1", "origin-2")
+                .map(OriginCluster::createNodeSpec)
+                .map(node -> new NodeSpec(
+                        node.id(),
+                        node.region(),
+                        node.url(),
+                        node.server().withMonthlyTrafficGb(0.01),
+                        node.peerAddress(),
+                        null,
+                        null))
+                .toList();
+        try (OriginCluster cluster = OriginCluster.start(
+                        directory, TestSpecs.createNetworkSpec(origins, List.of(), true, OriginCluster.SETTINGS));
+                HttpServer mirror = startMirror(cluster)) {
+            enrolMirror(cluster, mirror);
+            awaitStatus(cluster, Status.ONLINE);
+            String cappedId = cluster.findNode(true);
+            relayedNode = cappedId.equals(NODE) ? "origin-1" : NODE;
+            while (!cluster.sendGet(cappedId, "/readyz?padding=" + "x".repeat(15_000))
+                    .getBodyText()
+                    .contains("monthly_traffic_gb")) {
+                cluster.sendGet(cappedId, "/metrics");
+            }
+
+            assertThat(cluster.nodes.get(cappedId).getStatus().problem()).contains("monthly_traffic_gb");
+            await().atMost(TIMEOUT).until(() -> !cluster.findNode(true).equals(cappedId));
+            assertThat(cluster.admin.fetchOverview().mirrors().getFirst().statusReason())
+                    .doesNotContain("monthly_traffic_gb");
+            assertThat(cluster.sendGet(cappedId, "/metrics").getBodyText())
+                    .containsPattern("audits_total\\{result=\"offline\"} 0\\b");
         }
     }
 
@@ -210,8 +248,9 @@ class DirectoryTest {
                         TrafficClass.CLIENT,
                         Handler.ofBlocking(
                                 cluster.runtime.getExecutor(),
-                                request -> mirrorBehavior.apply(cluster.sendGet(NODE, "/v1/lookup?" + request.query())
-                                        .body())));
+                                request -> mirrorBehavior.apply(
+                                        cluster.sendGet(relayedNode, "/v1/lookup?" + request.query())
+                                                .body())));
         server.start();
         return server;
     }

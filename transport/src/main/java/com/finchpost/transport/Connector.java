@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,7 @@ final class Connector {
                                             .toList();
                             if (error == null && allowed.isEmpty()) {
                                 listener.onConnectFailed(Reason.ADDRESS_REFUSED, describeRefusal(addresses.getFirst()));
-                            } else if (proxy == null) {
+                            } else if (proxy == null || error instanceof RejectedExecutionException) {
                                 connectToAny(allowed, error, listener);
                             } else {
                                 // Where a proxy is mandatory, only the proxy may be able to resolve the endpoint.
@@ -99,7 +100,10 @@ final class Connector {
         if (resolutionError == null) {
             connectToNext(addresses.stream().limit(MAX_ADDRESSES).iterator(), listener);
         } else {
-            listener.onConnectFailed(Reason.CONNECT_FAILED, "cannot resolve " + resolutionError.getMessage());
+            boolean local = proxy != null || resolutionError instanceof RejectedExecutionException;
+            listener.onConnectFailed(
+                    local ? Reason.LOCAL_FAILURE : Reason.CONNECT_FAILED,
+                    "cannot resolve " + resolutionError.getMessage());
         }
     }
 
@@ -165,14 +169,14 @@ final class Connector {
                                     : InetSocketAddress.createUnresolved(endpoint.host(), endpoint.port()));
             if (connected.cause() != null) {
                 // Without a socket, as at the descriptor limit, the future would call listeners on another thread.
-                failConnect(connected.cause());
+                failConnect(connected.cause(), connected.channel() instanceof EpollSocketChannel);
                 return;
             }
             pendingChannel = connected.channel();
             tcpAttempt = this;
             connected.addListener(result -> {
                 if (!result.isSuccess()) {
-                    failConnect(result.cause());
+                    failConnect(result.cause(), true);
                 } else if (!endpoint.secure()) {
                     succeed(connected.channel(), true);
                 } else {
@@ -218,9 +222,11 @@ final class Connector {
             }
         }
 
-        private void failConnect(Throwable cause) {
-            fail("cannot connect" + (proxy == null ? "" : " to " + proxy) + ": "
-                    + Throwables.getRootCause(cause).getMessage());
+        private void failConnect(Throwable cause, boolean hasSocket) {
+            fail(
+                    hasSocket && proxy == null ? Reason.CONNECT_FAILED : Reason.LOCAL_FAILURE,
+                    "cannot connect" + (proxy == null ? "" : " to " + proxy) + ": "
+                            + Throwables.getRootCause(cause).getMessage());
         }
 
         private void fail(String detail) {

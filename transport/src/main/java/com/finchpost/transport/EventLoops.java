@@ -9,31 +9,20 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 
 /** The I/O and name resolution threads that all clients and servers of a process share. All are daemon threads. */
 public final class EventLoops implements AutoCloseable {
-    private static final int MAX_RESOLVER_THREADS = 32;
-
     private final EventLoopGroup group;
 
-    // The system resolver blocks in native code, which would pin the carrier of a virtual thread.
-    private final ThreadPoolExecutor resolver = new ThreadPoolExecutor(
-            MAX_RESOLVER_THREADS,
-            MAX_RESOLVER_THREADS,
-            10,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("resolver", true));
+    private final HostResolver resolver = new HostResolver(InetAddress::getAllByName, HostResolver.MAX_PENDING_NAMES);
 
     private EventLoops(int threadCount) {
         // Every node, client and tool has event loops.
         CarrierWatchdog.addUser(this);
         group = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("event-loop", true), EpollIoHandler.newFactory());
-        resolver.allowCoreThreadTimeOut(true);
     }
 
     /** Creates one event loop per available processor. A thread starts when its loop is first used. */
@@ -50,27 +39,22 @@ public final class EventLoops implements AutoCloseable {
         return group;
     }
 
-    /** Resolves a host name or IP literal without blocking. The future fails with {@link UnknownHostException}. */
+    /**
+     * Resolves a host name or IP literal without blocking. The future fails with {@link UnknownHostException}, or with
+     * {@link RejectedExecutionException} if no thread is available. Callers share it, and must not complete or cancel it.
+     */
     public CompletableFuture<List<InetAddress>> resolveHost(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
         if (literal != null) {
             return CompletableFuture.completedFuture(List.of(literal));
         }
-        CompletableFuture<List<InetAddress>> addresses = new CompletableFuture<>();
-        resolver.execute(() -> {
-            try {
-                addresses.complete(List.of(InetAddress.getAllByName(host)));
-            } catch (UnknownHostException e) {
-                addresses.completeExceptionally(e);
-            }
-        });
-        return addresses;
+        return resolver.resolveHost(host);
     }
 
     @Override
     public void close() {
         group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
-        resolver.shutdownNow();
+        resolver.close();
         CarrierWatchdog.removeUser(this);
     }
 }

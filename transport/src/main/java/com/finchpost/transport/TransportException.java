@@ -16,6 +16,8 @@ public final class TransportException extends IOException {
         HANDSHAKE_CLOSED,
         /** The node's monthly traffic cap is exhausted. Nothing was sent. */
         TRAFFIC_CAP,
+        /** This process has no resolver thread or socket, or cannot reach its own proxy. Nothing was sent. */
+        LOCAL_FAILURE,
         /** The connection or stream ended early, or the server violated HTTP. */
         CONNECTION_LOST,
         TIMEOUT,
@@ -35,6 +37,15 @@ public final class TransportException extends IOException {
 
     public Reason getReason() {
         return reason;
+    }
+
+    /** Returns whether the cause is in this process, so that the failure says nothing about the server. */
+    public boolean isLocal() {
+        return switch (reason) {
+            case TRAFFIC_CAP, LOCAL_FAILURE, MEMORY_REFUSED, CLOSED -> true;
+            case ADDRESS_REFUSED, CONNECT_FAILED, HANDSHAKE_CLOSED, CONNECTION_LOST, TIMEOUT, RESPONSE_TOO_LARGE ->
+                false;
+        };
     }
 
     @Override

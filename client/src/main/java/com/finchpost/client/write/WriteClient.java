@@ -52,6 +52,7 @@ public final class WriteClient implements AutoCloseable {
     private static final Set<TransportException.Reason> UNSENT_REASONS = Set.of(
             TransportException.Reason.ADDRESS_REFUSED,
             TransportException.Reason.CONNECT_FAILED,
+            TransportException.Reason.LOCAL_FAILURE,
             TransportException.Reason.HANDSHAKE_CLOSED);
 
     private static final int FIRST_TIMEOUT_SECONDS = 4;

@@ -19,6 +19,7 @@ import com.finchpost.replica.Replica;
 import com.finchpost.server.Metrics;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,8 +31,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Audits every mirror once per interval while this node leads, and commits the changes of status. A mirror is offline
@@ -39,6 +43,10 @@ import java.util.function.Supplier;
  */
 public final class MirrorAuditor {
     private static final int FAILURES_UNTIL_OFFLINE = 3;
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorAuditor.class);
+
+    /** Bounds the changes of leader while no node can audit. */
+    private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofMinutes(10);
 
     private final ReplicatedState state;
     private final ClusterTime time;
@@ -48,8 +56,14 @@ public final class MirrorAuditor {
     private final Map<DirectoryEntry.Status, LongAdder> auditCounts;
     private final Queue<AuditResult> finishedAudits = new ConcurrentLinkedQueue<>();
 
+    /** The audits since the last result that ended in a failure of this node. */
+    private final AtomicInteger localFailureCount = new AtomicInteger();
+
+    private volatile String localFailureMessage = "";
+
     // Used only by the thread that calls runRound.
     private final Map<String, Schedule> schedules = new HashMap<>();
+    private long nextTransferNanos = System.nanoTime();
 
     private static final class Schedule {
         long dueNanos;
@@ -87,6 +101,7 @@ public final class MirrorAuditor {
         if (!state.log().isLeader()) {
             schedules.clear();
             finishedAudits.clear();
+            localFailureCount.set(0);
             return;
         }
         ControlState control = state.requireControl();
@@ -98,6 +113,21 @@ public final class MirrorAuditor {
                 .forEach(mirror -> startAuditIfDue(mirror, control, nowMillis));
         if (!changes.isEmpty()) {
             state.commitCommand(new ControlCommand.RecordAudits(changes, nowMillis));
+        }
+        transferLeadershipIfUnableToAudit(control);
+    }
+
+    /** Only the leader audits, so the directory would otherwise keep its statuses for as long as the failure lasts. */
+    private void transferLeadershipIfUnableToAudit(ControlState control) {
+        int failureCount = localFailureCount.get();
+        if (failureCount >= Math.max(FAILURES_UNTIL_OFFLINE, control.mirrors().size())
+                && System.nanoTime() - nextTransferNanos >= 0) {
+            nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
+            LOG.warn(
+                    "Transferring the leadership, because {} audits in a row failed on this node: {}",
+                    failureCount,
+                    localFailureMessage);
+            state.log().transferLeadership();
         }
     }
 
@@ -114,6 +144,10 @@ public final class MirrorAuditor {
         executor.execute(() -> {
             try {
                 finishedAudits.add(probe.auditMirror(mirror, query, control, nowMillis));
+                localFailureCount.set(0);
+            } catch (TransportException e) {
+                localFailureMessage = String.valueOf(e.getMessage());
+                localFailureCount.incrementAndGet();
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             }

@@ -40,8 +40,9 @@ final class MirrorProbe {
         this.transports = transports;
     }
 
+    /** Throws {@link TransportException} for a failure of this node, which says nothing about {@code mirror}. */
     AuditResult auditMirror(DirectoryEntry mirror, Query query, ControlState control, long nowMillis)
-            throws InterruptedException {
+            throws InterruptedException, TransportException {
         String url = mirror.url() + ReadPaths.LOOKUP + "?q=" + BinaryParameters.encode(query.encode());
         HttpResponse response;
         try (HttpTransport transport = transports.get()) {
@@ -51,6 +52,9 @@ final class MirrorProbe {
                 sendNotice(transport, mirror);
             }
         } catch (TransportException e) {
+            if (e.isLocal()) {
+                throw e;
+            }
             return createResult(mirror, DirectoryEntry.Status.OFFLINE, "unreachable: " + e.getMessage());
         }
         String trackingHeader = TrackingHeaders.findHeaderName(response);
