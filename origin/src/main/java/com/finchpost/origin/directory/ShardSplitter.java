@@ -126,6 +126,6 @@ public final class ShardSplitter {
     private SplitPolicy createPolicy(ControlState control) {
         TreeLayout layout = state.requireLayout(control);
         TreeLayout finestLayout = new TreeLayout(layout.bucketBits(), layout.getMaxShardCount());
-        return new SplitPolicy(layout, state.requireStore().estimateShardBytes(finestLayout), maxShardBytes);
+        return new SplitPolicy(layout, ShardBudget.estimateShardBytes(state, finestLayout), maxShardBytes);
     }
 }
