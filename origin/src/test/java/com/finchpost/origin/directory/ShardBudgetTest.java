@@ -21,7 +21,9 @@ class ShardBudgetTest {
 
     @Test
     void assignmentFollowsDataGrowthWithHysteresis() {
-        ControlState state = createState(createMirror("mirror", Status.ONLINE, true, List.of(0, 1, 2, 3, 4, 5)));
+        ControlState state = createState(
+                createMirror("mirror", Status.ONLINE, true, List.of(0, 1, 2, 3, 4, 5)),
+                createMirror("full", Status.ONLINE, false, listShards(0, 16)));
 
         assertThat(createBudget(16, 0).planChanges(state, 0, false).get("mirror"))
                 .hasSize(16);
@@ -86,7 +88,7 @@ class ShardBudgetTest {
                 createMirror("a", Status.ONLINE, true, listShards(0, 8)),
                 createMirror("b", Status.ONLINE, true, listShards(8, 16)));
 
-        assertThat(createSkewedBudget(600, 20).planChanges(state, 0, false)).isEmpty();
+        assertThat(createSkewedBudget(600, 20).planChanges(state, 0, false)).isEqualTo(Map.of("b", listShards(1, 16)));
     }
 
     @Test
