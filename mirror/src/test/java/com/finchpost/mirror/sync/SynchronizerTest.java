@@ -7,13 +7,21 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.mirror.peer.CapturedLog;
 import com.finchpost.mirror.peer.Service;
+import com.finchpost.replica.feed.Announcement;
+import com.finchpost.replica.feed.FeedCredential;
+import com.finchpost.replica.feed.FeedFixtures;
 import com.finchpost.replica.feed.FeedServer;
 import com.finchpost.replica.feed.PayloadQuery;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.Response;
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -308,6 +316,26 @@ class SynchronizerTest {
         }
 
         await().atMost(TIMEOUT).until(() -> subject.getActiveRoot().getVersion() == network.getVersion() - 1);
+    }
+
+    @Test
+    void subscriberGetsTheSameAnnouncementAtMostOnceASecond() throws IOException {
+        network.stopSealing();
+        RecordingMirror greedy = network.addMirror();
+        HttpTransport transport = greedy.server.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
+        HttpRequest request = HttpRequest.get(network.originServer.getLocalUrl() + Announcement.PATH)
+                .withHeader(
+                        FeedCredential.HEADER,
+                        FeedFixtures.signCredential(greedy.entry.id(), FeedCredential.ORIGIN_AUDIENCE)
+                                .formatHeaderValue())
+                .withTimeout(TIMEOUT);
+        Stopwatch stopwatch = Stopwatch.createStarted();
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(transport.send(request).join().status()).isEqualTo(200);
+        }
+
+        assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(3));
     }
 
     private RecordingMirror missVersions(int versionCount) throws IOException {

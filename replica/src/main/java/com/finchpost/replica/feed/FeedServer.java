@@ -10,6 +10,9 @@ import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +37,14 @@ public final class FeedServer {
     /** How long a root waits for the version that travels with it, so that both share one announcement. */
     private static final long ROOT_DELAY_MILLIS = 200;
 
+    /** How soon a subscriber can get the same announcement again. An honest one needs that only for a new subscription. */
+    private static final Duration MIN_REPEAT_INTERVAL = Duration.ofSeconds(1);
+
+    private static final int MAX_RECENT_DELIVERIES = 20_000;
+
+    /** {@code announcement} is compared by identity. */
+    private record Delivery(String subscriberKey, Response announcement) {}
+
     /** A subscriber has one long poll per path, so it cannot occupy the server's request slots. */
     private record PollKey(String subscriberKey, String path) {}
 
@@ -45,6 +56,11 @@ public final class FeedServer {
     private final LongAdder announcementBytes;
     private final LongAdder payloadBytes;
     private final Map<PollKey, Poll> polls = new HashMap<>();
+    private final Cache<Delivery, Boolean> recentDeliveries = Caffeine.newBuilder()
+            .expireAfterWrite(MIN_REPEAT_INTERVAL)
+            .maximumSize(MAX_RECENT_DELIVERIES)
+            .executor(Runnable::run)
+            .build();
     private long keyEpoch;
     private @Nullable SignedRoot root;
     private @Nullable Future<?> delayedAnnouncement;
@@ -110,9 +126,28 @@ public final class FeedServer {
     private CompletableFuture<Response> handleAnnouncementRequest(Request request) {
         FeedCredential credential = FeedCredential.parseRequest(request);
         AnnouncementQuery query = AnnouncementQuery.parseRequest(request);
-        String subscriberKey = policy.admitSubscriber(credential);
-        return awaitCondition(new PollKey(subscriberKey, Announcement.PATH), () -> query.isSatisfiedBy(announcement))
-                .thenApply(_ -> countResponse(announcementResponse, announcementBytes));
+        var key = new PollKey(policy.admitSubscriber(credential), Announcement.PATH);
+        return awaitCondition(key, () -> query.isSatisfiedBy(announcement), Announcement.POLL_TIMEOUT_MILLIS)
+                .thenCompose(_ -> deliverAnnouncement(key));
+    }
+
+    /** Delays a repeat until it is allowed or the announcement changes, and refuses one that a newer request replaces. */
+    private CompletableFuture<Response> deliverAnnouncement(PollKey key) {
+        Response current = announcementResponse;
+        if (tryRecordDelivery(key, current)) {
+            return countResponse(current, announcementBytes).toFuture();
+        }
+        return awaitCondition(key, () -> !current.equals(announcementResponse), MIN_REPEAT_INTERVAL.toMillis())
+                .thenApply(_ -> {
+                    Response latest = announcementResponse;
+                    return tryRecordDelivery(key, latest)
+                            ? countResponse(latest, announcementBytes)
+                            : Response.ofRetryAfter(429, 1, "the subscriber has just received this announcement");
+                });
+    }
+
+    private boolean tryRecordDelivery(PollKey key, Response response) {
+        return recentDeliveries.asMap().putIfAbsent(new Delivery(key.subscriberKey(), response), true) == null;
     }
 
     private CompletableFuture<Response> handlePayloadRequest(Request request) {
@@ -122,13 +157,14 @@ public final class FeedServer {
         return awaitCondition(
                         new PollKey(subscriberKey, PayloadQuery.PATH),
                         () -> !query.longPoll()
-                                || !log.readBatch(query.firstVersions(), 0).isEmpty())
+                                || !log.readBatch(query.firstVersions(), 0).isEmpty(),
+                        Announcement.POLL_TIMEOUT_MILLIS)
                 .thenCompose(_ -> policy.readBatch(credential, query.firstVersions()))
                 .thenApply(batch -> countResponse(Response.ofBinary(Payload.encodeBatch(batch)), payloadBytes));
     }
 
     /** Completes with true when {@code condition} holds, or with false on a timeout or a newer poll of the same key. */
-    private CompletableFuture<Boolean> awaitCondition(PollKey key, BooleanSupplier condition) {
+    private CompletableFuture<Boolean> awaitCondition(PollKey key, BooleanSupplier condition, long timeoutMillis) {
         Poll poll = new Poll(condition, new CompletableFuture<>());
         Poll replaced;
         synchronized (this) {
@@ -140,8 +176,7 @@ public final class FeedServer {
         if (replaced != null) {
             replaced.completion().complete(false);
         }
-        Future<?> timeout = scheduler.schedule(
-                () -> poll.completion().complete(false), Announcement.POLL_TIMEOUT_MILLIS, MILLISECONDS);
+        Future<?> timeout = scheduler.schedule(() -> poll.completion().complete(false), timeoutMillis, MILLISECONDS);
         return poll.completion().whenComplete((_, _) -> {
             timeout.cancel(false);
             synchronized (this) {
