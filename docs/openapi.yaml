@@ -131,6 +131,8 @@ paths:
       tags: [origin]
       summary: The control state, without private keys
       security: [token: [viewer]]
+      parameters:
+        - {name: version, in: query, description: Status 410 if a restore has lost this version, schema: {$ref: '#/components/schemas/Count'}}
       responses:
         '200':
           description: Except for an operator, credentials and invitations are empty
@@ -426,6 +428,18 @@ paths:
         - {name: offset, in: query, required: true, description: In bytes, schema: {$ref: '#/components/schemas/Count'}}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/admin/backups/{id}/release:
+    post:
+      operationId: releaseBackup
+      tags: [origin]
+      summary: Delete a checkpoint, which delays purges; idempotent
+      security: [token: [operator]]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        '204': {description: Deleted}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/section:

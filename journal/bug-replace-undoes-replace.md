@@ -8,8 +8,9 @@ removed.
 **Cause.** The whole membership was planned before the unbounded wait, and set without a comparison.
 
 **Fix.** The command plans again after the wait, and sends the members that it expects. The origin refuses a change from any
-others. A repeat with a corrected `node.json` now also rewrites the node's directory, which it used to keep.
+others. From log format 4, the leader compares and sets them atomically.
 
-**Cost.** The new node's directory has a `node-spec.json`.
+**Cost.** None measured.
 
-**Test.** `NodeReplacementTest`.
+**Test.** `NodeReplacementTest.planThatPredatesAnotherReplacementIsRefused` and
+`ReplicationTest.changeFromAnOutdatedMembershipFails`.

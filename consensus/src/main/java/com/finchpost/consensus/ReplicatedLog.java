@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** One node of a Raft group. Thread-safe. See docs/consensus.md. */
 public interface ReplicatedLog extends AutoCloseable {
@@ -79,7 +80,12 @@ public interface ReplicatedLog extends AutoCloseable {
     CompletableFuture<byte[]> sendRequest(String memberId, byte[] request, Duration timeout);
 
     /** Replaces the membership, from any node. Added nodes must be running, with {@code members} in their config. */
-    CompletableFuture<Void> changeMembers(List<Member> members);
+    default CompletableFuture<Void> changeMembers(List<Member> members) {
+        return changeMembers(members, null);
+    }
+
+    /** With {@code expectedMembers}, fails if the leader has other members, or is of release 0.5.0. */
+    CompletableFuture<Void> changeMembers(List<Member> members, @Nullable List<Member> expectedMembers);
 
     /**
      * If this node leads, makes another member the leader, so that a following {@link #close} costs no election timeout.

@@ -190,6 +190,23 @@ class ReplicationTest {
     }
 
     @Test
+    void changeFromAnOutdatedMembershipFails() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            List<Member> outdated =
+                    List.of(leader.toMember(), group.getPeers(leader).getFirst().toMember());
+
+            assertThatThrownBy(() -> leader.log
+                            .changeMembers(List.of(leader.toMember()), outdated)
+                            .get())
+                    .hasCauseInstanceOf(AppendException.class);
+
+            assertThat(leader.log.getStatus().members()).hasSize(3);
+        }
+    }
+
+    @Test
     void deadMemberIsReplacedByANewOneThatVotes() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.files.DurableFiles;
+import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.admin.BackupDownload;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.NetworkCreator;
@@ -60,7 +61,7 @@ class DamagedStoreTest {
             StoreDamage.flipBit(getStoreDirectory(cluster, DAMAGED));
             List<String> messages = new ArrayList<>();
 
-            cluster.admin.downloadBackup(directory.resolve("backup"), new BackupDownload.Listener() {
+            BackupDownload.Listener listener = new BackupDownload.Listener() {
                 @Override
                 public void handleDownloadProgress(long completedBytes, long totalBytes) {}
 
@@ -68,13 +69,22 @@ class DamagedStoreTest {
                 public void handleDamage(String message) {
                     messages.add(message);
                 }
+            };
+
+            // During an election the first node answers 503, and the backup does not read its store.
+            await().atMost(TIMEOUT).until(() -> {
+                DurableFiles.deleteRecursively(directory.resolve("backup"));
+                try (AdminClient client = new AdminClient(cluster.adminConfig)) {
+                    client.downloadBackup(directory.resolve("backup"), listener);
+                }
+                assertThat(countRecords(directory.resolve("backup"))).isEqualTo(StoreDamage.RECORD_COUNT);
+                return !messages.isEmpty();
             });
 
             assertThat(messages)
                     .singleElement()
                     .asString()
                     .contains(cluster.adminConfig.origins().getFirst());
-            assertThat(countRecords(directory.resolve("backup"))).isEqualTo(StoreDamage.RECORD_COUNT);
         }
     }
 

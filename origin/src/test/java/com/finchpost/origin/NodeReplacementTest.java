@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeReplacementTest {
+    private static final long MAX_SHARD_BYTES = 16L << 30;
+
     @TempDir
     private Path directory;
 
@@ -43,6 +45,8 @@ class NodeReplacementTest {
             writeNodeDirectory(cluster, "origin-0", corrected);
 
             assertThat(cluster.readConfig("origin-1").cluster().listen()).isEqualTo(corrected.peerAddress());
+            assertThat(cluster.readConfig("origin-1").settings().maxShardBytes())
+                    .isEqualTo(MAX_SHARD_BYTES);
         }
     }
 
@@ -58,7 +62,7 @@ class NodeReplacementTest {
     private static NodeReplacement writeNodeDirectory(OriginCluster cluster, String oldId, NodeSpec node)
             throws Exception {
         NodeReplacement replacement = NodeReplacement.planReplacement(cluster.admin.fetchOverview(), oldId, node);
-        replacement.writeNodeDirectory(cluster.files);
+        replacement.writeNodeDirectory(cluster.files, MAX_SHARD_BYTES);
         return replacement;
     }
 }

@@ -4,6 +4,7 @@ import static com.finchpost.origin.OriginCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.config.OriginSettings;
@@ -18,6 +19,7 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -44,7 +46,10 @@ class RevocationTest {
             // The follower applies no entry while this thread holds the lock.
             synchronized (getMachine(cluster.nodes.get(follower))) {
                 byte[] revocation = Json.encode(new OperatorCommand.RevokeCredential("former"));
-                assertThat(cluster.sendPost(leader, "/v1/admin/commands", cluster.adminConfig.token(), revocation)
+                HttpRequest command = HttpRequest.post(
+                                cluster.nodes.get(leader).getUrl() + "/v1/admin/commands", revocation)
+                        .withHeader("idempotency-key", "revocation");
+                assertThat(sendUntilAvailable(cluster, command, cluster.adminConfig.token())
                                 .status())
                         .isEqualTo(204);
                 for (HttpRequest request : requests) {
@@ -58,7 +63,13 @@ class RevocationTest {
 
             assertThat(Maps.transformValues(
                             responsesByUrl, response -> response.join().status()))
-                    .allSatisfy((url, status) -> assertThat(status).as(url).isEqualTo(401));
+                    .allSatisfy((url, status) -> assertThat(status).as(url).isIn(401, 503));
+            // Status 503 is the answer during an election.
+            for (HttpRequest request : requests) {
+                assertThat(sendUntilAvailable(cluster, request, token).status())
+                        .as(request.url())
+                        .isEqualTo(401);
+            }
         }
     }
 
@@ -116,8 +127,10 @@ class RevocationTest {
 
     /** Returns the id of a new export or backup. */
     private static String openResource(OriginCluster cluster, String id, String collection) {
-        HttpResponse response =
-                cluster.sendPost(id, "/v1/admin/" + collection, cluster.adminConfig.token(), new byte[0]);
+        HttpResponse response = sendUntilAvailable(
+                cluster,
+                HttpRequest.post(cluster.nodes.get(id).getUrl() + "/v1/admin/" + collection, new byte[0]),
+                cluster.adminConfig.token());
         return Json.MAPPER.readTree(response.body()).get("id").stringValue();
     }
 
@@ -126,5 +139,14 @@ class RevocationTest {
                         ReflectionSupport.tryToReadFieldValue(OriginNode.class.getDeclaredField("state"), node)
                                 .get())
                 .machine();
+    }
+
+    private static HttpResponse sendUntilAvailable(OriginCluster cluster, HttpRequest request, String token) {
+        return await().atMost(TIMEOUT)
+                .pollDelay(Duration.ZERO)
+                .until(
+                        () -> cluster.transport.fetchResponse(request.withHeader("authorization", "Bearer " + token)
+                                .withTimeout(TIMEOUT)),
+                        response -> response.status() != 503);
     }
 }

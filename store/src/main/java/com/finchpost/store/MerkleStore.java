@@ -186,6 +186,11 @@ public final class MerkleStore implements AutoCloseable {
         TableFile.verifyFiles(state.engine(), progressListener);
     }
 
+    /** Rewrites the store without its deleted records. Blocks until that is done, and while an older snapshot is open. */
+    public void purgeDeletedRecords() {
+        state.purgeScheduler().runPurge();
+    }
+
     /** Whether an operation has thrown {@link StoreCorruptionException} since the store was last opened. */
     public boolean isCorruptionDetected() {
         return state.engine().isCorruptionDetected();

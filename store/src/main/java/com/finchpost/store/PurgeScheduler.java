@@ -65,6 +65,11 @@ final class PurgeScheduler {
         Thread.ofVirtual().name("store-purge-timer").start(this::pollUntilClosed);
     }
 
+    /** Purges on the calling thread, and leaves the schedule unchanged. */
+    void runPurge() {
+        purge.run();
+    }
+
     synchronized long getPurgedVersion() {
         return purgedVersion;
     }

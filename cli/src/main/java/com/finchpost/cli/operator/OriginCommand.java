@@ -151,7 +151,9 @@ public final class OriginCommand extends PrintingCommand {
             getOutput()
                     .printf(
                             "Move %s to its host and start it. Waiting until it has copied the data.%n",
-                            replacement.writeNodeDirectory(new NetworkFiles(directory)));
+                            replacement.writeNodeDirectory(
+                                    new NetworkFiles(directory),
+                                    client.fetchShardStatus().maxShardBytes()));
             while (!hasCopiedData(client, node)) {
                 Thread.sleep(POLL_INTERVAL);
             }

@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.origin.admin.AdminApi;
+import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Json;
@@ -56,7 +57,10 @@ final class SpreadCommand extends PrintingCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        AdminApi.Overview overview = options.fetchOverview();
+        AdminApi.Overview overview;
+        try (AdminClient client = options.openClient()) {
+            overview = client.fetchOverview(version);
+        }
         long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(waitSeconds);
         AddressPolicy policy = AddressPolicy.of(
                 overview.allowPrivateAddresses(),

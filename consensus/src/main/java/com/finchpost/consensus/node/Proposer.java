@@ -19,13 +19,14 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 
 /** Routes proposals to the leader, at most one hop, and classifies their failures. Thread-safe. */
 public final class Proposer {
     /** Includes the time that added nodes need to replay the log after their checkpoint. */
     private static final Duration MEMBERSHIP_TIMEOUT = Duration.ofMinutes(10);
 
-    public record Membership(List<Member> members) {}
+    public record Membership(List<Member> members, @Nullable List<Member> expectedMembers) {}
 
     private record ForwardedCall(String leaderId, CompletableFuture<byte[]> reply) {}
 
@@ -68,10 +69,11 @@ public final class Proposer {
 
     private static CompletableFuture<byte[]> submitToRatis(RatisServer server, PeerMethod method, byte[] proposal) {
         try {
-            return method == PeerMethod.PROPOSE_ENTRY
-                    ? server.submitEntry(UnsafeByteOperations.unsafeWrap(proposal))
-                    : server.submitMembers(
-                            Json.decode(proposal, Membership.class).members());
+            if (method == PeerMethod.PROPOSE_ENTRY) {
+                return server.submitEntry(UnsafeByteOperations.unsafeWrap(proposal));
+            }
+            Membership membership = Json.decode(proposal, Membership.class);
+            return server.submitMembers(membership.members(), membership.expectedMembers());
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -44,6 +44,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -338,7 +339,7 @@ public final class RaftNode implements ReplicatedLog {
     }
 
     @Override
-    public CompletableFuture<Void> changeMembers(List<Member> members) {
+    public CompletableFuture<Void> changeMembers(List<Member> members, @Nullable List<Member> expectedMembers) {
         checkArgument(
                 !members.isEmpty()
                         && members.stream().map(Member::id).distinct().count() == members.size(),
@@ -354,7 +355,8 @@ public final class RaftNode implements ReplicatedLog {
                     "member %s has another address; change it in every node's config, or use a new id",
                     member.id());
         }
-        return proposer.propose(PeerMethod.PROPOSE_MEMBERS, Json.encode(new Proposer.Membership(members)))
+        return proposer.propose(
+                        PeerMethod.PROPOSE_MEMBERS, Json.encode(new Proposer.Membership(members, expectedMembers)))
                 .thenAccept(_ -> {});
     }
 

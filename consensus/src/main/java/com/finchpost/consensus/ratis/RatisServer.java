@@ -160,15 +160,20 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 .thenApply(RatisServer::getContent);
     }
 
-    public CompletableFuture<byte[]> submitMembers(List<Member> members) throws IOException {
+    public CompletableFuture<byte[]> submitMembers(List<Member> members, @Nullable List<Member> expectedMembers)
+            throws IOException {
+        var arguments = SetConfigurationRequest.Arguments.newBuilder().setServersInNewConf(RatisTypes.toPeers(members));
+        if (expectedMembers != null) {
+            arguments
+                    .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+                    .setServersInCurrentConf(RatisTypes.toPeers(expectedMembers));
+        }
         return server.setConfigurationAsync(new SetConfigurationRequest(
                         clientId,
                         server.getId(),
                         division.getMemberId().getGroupId(),
                         CallId.getAndIncrement(),
-                        SetConfigurationRequest.Arguments.newBuilder()
-                                .setServersInNewConf(RatisTypes.toPeers(members))
-                                .build()))
+                        arguments.build()))
                 .thenApply(RatisServer::getContent);
     }
 

@@ -27,6 +27,7 @@ public final class AdminApi {
     static final String MEMBERS_PATH = "/v1/admin/members";
     static final String GATE_OVERRIDE_PATH = "/v1/admin/gate-override";
     static final String BACKUPS_PATH = "/v1/admin/backups";
+    static final String VERSION_PARAMETER = "version";
     static final String EXPECTED_IDS_PARAMETER = "expected_ids";
     static final String SECRET_PROOF_HEADER = "finchpost-secret-proof";
     static final int BACKUP_CHUNK_BYTES = 4 << 20;

@@ -64,6 +64,12 @@ public final class AdminClient implements AutoCloseable {
         return fetchJson(AdminApi.OVERVIEW_PATH, AdminApi.Overview.class);
     }
 
+    /** Is refused if a restore has lost {@code version}. */
+    public AdminApi.Overview fetchOverview(long version) throws IOException, InterruptedException {
+        return fetchJson(
+                AdminApi.OVERVIEW_PATH + "?" + AdminApi.VERSION_PARAMETER + "=" + version, AdminApi.Overview.class);
+    }
+
     public void executeCommand(OperatorCommand command) throws IOException, InterruptedException {
         postJson(AdminApi.COMMANDS_PATH, command, FAILOVER_TIMEOUT);
     }
@@ -174,10 +180,10 @@ public final class AdminClient implements AutoCloseable {
         return postJson(path, body, FAILOVER_TIMEOUT);
     }
 
-    /** Requests {@code url} once, and ignores the outcome. */
-    void notifyNode(String url) {
+    /** Sends {@code request} once, and ignores the outcome. */
+    void notifyNode(HttpRequest request) {
         try {
-            sendRequest(HttpRequest.get(url), STATUS_TIMEOUT);
+            sendRequest(request, STATUS_TIMEOUT);
         } catch (IOException | IllegalArgumentException _) {
             // The node cleans up after a timeout.
         } catch (InterruptedException _) {

@@ -13,6 +13,7 @@ import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.state.LogFormat;
+import com.finchpost.origin.state.LostVersions;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
@@ -55,6 +56,13 @@ public final class AdminEndpoints {
     private Response getOverview(Request request) throws InterruptedException {
         boolean isOperator =
                 state.authenticateAfterBarrier(request, Credential.Role.VIEWER).role() == Credential.Role.OPERATOR;
+        long version = request.getLongParameter(AdminApi.VERSION_PARAMETER, 0);
+        LostVersions.findRecoveredVersion(state.requireStore(), version).ifPresent(recoveredVersion -> {
+            throw new HttpException(
+                    410,
+                    "version %d was lost in a restore to version %d; repeat its edits"
+                            .formatted(version, recoveredVersion));
+        });
         ControlState control = state.requireControl();
         return JsonBodies.createResponse(new AdminApi.Overview(
                 control.keyEpochs().stream().map(KeyEpoch::trustRoot).toList(),
@@ -107,7 +115,11 @@ public final class AdminEndpoints {
                     "the members have changed from %s to %s; repeat the command".formatted(expectedIds, currentIds));
         }
         try {
-            state.log().changeMembers(membership.members()).get();
+            // The log format shows that no member is of release 0.5.0.
+            state.log()
+                    .changeMembers(
+                            membership.members(), state.machine().getLogFormat() >= LogFormat.GUARDS ? current : null)
+                    .get();
         } catch (ExecutionException e) {
             throw new HttpException(503, requireNonNull(e.getCause()).getMessage());
         }

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.StagingDirectory;
+import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.engine.ManifestCheck;
+import com.finchpost.transport.HttpRequest;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -47,8 +50,7 @@ public final class BackupDownload {
                     requireNonNull(directory.toAbsolutePath().getParent()))) {
                 downloadFiles(reply, staging.getPath());
                 try {
-                    ManifestCheck.checkTableFilesListed(staging.getPath());
-                    StoreVerifier.verifyDirectory(staging.getPath(), listener::handleVerificationProgress);
+                    purgeAndVerifyCopy(staging.getPath());
                 } catch (IOException e) {
                     String message = "the backup from " + reply.baseUrl() + " is damaged: " + e.getMessage();
                     remainingUrls.remove(reply.baseUrl());
@@ -65,17 +67,35 @@ public final class BackupDownload {
         }
     }
 
+    /** A checkpoint still has the deleted records that no compaction has dropped. */
+    private void purgeAndVerifyCopy(Path directory) throws IOException {
+        ManifestCheck.checkTableFilesListed(directory);
+        try (StateStore store = StateStore.open(directory)) {
+            store.records().verifyTableFiles(() -> {});
+            store.records().purgeDeletedRecords();
+            StoreVerifier.verifyStore(store, listener::handleVerificationProgress);
+        } catch (StoreCorruptionException | IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
     private void downloadFiles(AdminClient.Reply reply, Path directory) throws IOException, InterruptedException {
         AdminApi.Backup backup = Json.decode(reply.body().array(), AdminApi.Backup.class);
         long totalBytes =
                 backup.fileSizes().values().stream().mapToLong(Long::longValue).sum();
         AtomicLong completedBytes = new AtomicLong();
-        for (Map.Entry<String, Long> file : backup.fileSizes().entrySet()) {
-            downloadFile(
-                    reply.baseUrl() + AdminApi.BACKUPS_PATH + "/" + backup.id() + "/" + file.getKey(),
-                    file.getValue(),
-                    directory.resolve(file.getKey()),
-                    chunkBytes -> listener.handleDownloadProgress(completedBytes.addAndGet(chunkBytes), totalBytes));
+        String backupUrl = reply.baseUrl() + AdminApi.BACKUPS_PATH + "/" + backup.id();
+        try {
+            for (Map.Entry<String, Long> file : backup.fileSizes().entrySet()) {
+                downloadFile(
+                        backupUrl + "/" + file.getKey(),
+                        file.getValue(),
+                        directory.resolve(file.getKey()),
+                        chunkBytes ->
+                                listener.handleDownloadProgress(completedBytes.addAndGet(chunkBytes), totalBytes));
+            }
+        } finally {
+            client.notifyNode(HttpRequest.post(backupUrl + "/release", new byte[0]));
         }
     }
 

@@ -55,6 +55,11 @@ public final class BackupEndpoints {
                 AdminApi.BACKUPS_PATH + "/{id}/{file}",
                 TrafficClass.OPERATIONS,
                 Handler.ofBlocking(executor, this::readChunk));
+        router.post(
+                AdminApi.BACKUPS_PATH + "/{id}/release",
+                TrafficClass.OPERATIONS,
+                0,
+                Handler.ofBlocking(executor, this::releaseBackup));
     }
 
     public void deleteIdleBackups() throws IOException {
@@ -89,6 +94,15 @@ public final class BackupEndpoints {
         AdminApi.Backup backup = new AdminApi.Backup(id, fileSizes);
         downloads.put(id, new Download(backup, System.nanoTime()));
         return JsonBodies.createResponse(backup);
+    }
+
+    private Response releaseBackup(Request request) throws IOException, InterruptedException {
+        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
+        Download download = downloads.remove(request.getPathParameter("id"));
+        if (download != null) {
+            DurableFiles.deleteRecursively(directory.resolve(download.backup().id()));
+        }
+        return Response.ofNoContent();
     }
 
     private Response readChunk(Request request) throws IOException, InterruptedException {

@@ -5,6 +5,7 @@ import com.finchpost.origin.state.LogFormat;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.transport.HttpRequest;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterators;
 import java.io.IOException;
@@ -101,7 +102,7 @@ public final class RecordClient implements AutoCloseable {
     public void close() {
         prefetcher.shutdownNow();
         // An unfinished export would delay purges on its node until it expires.
-        exportUrls.forEach(url -> client.notifyNode(url + ExportEndpoints.END_CURSOR));
+        exportUrls.forEach(url -> client.notifyNode(HttpRequest.get(url + ExportEndpoints.END_CURSOR)));
         client.close();
     }
 

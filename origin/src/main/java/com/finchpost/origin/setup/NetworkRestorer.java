@@ -9,6 +9,7 @@ import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.NextEpoch;
 import com.finchpost.origin.control.Sharding;
+import com.finchpost.origin.state.LostVersions;
 import com.finchpost.origin.state.OutcomeJournal;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
@@ -250,6 +251,7 @@ public record NetworkRestorer(
         } catch (VerificationException e) {
             throw new IOException("this release cannot read the recovered outcomes: " + e.getMessage(), e);
         }
+        LostVersions.recordRange(store, copy.getVersion(), version);
         // The timestamp is not this machine's, which would hold cluster time ahead if its clock were fast.
         store.writeInitialState(control, version, recoveredMillis);
         creator.writeNetwork(control, firstNode -> {

@@ -11,6 +11,7 @@ import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.server.tls.CertificateAuthority;
@@ -63,6 +64,29 @@ public final class NodeProvisioner {
                 ClusterSecret.readFile(files.getClusterSecretFile()),
                 CertificateAuthority.load(
                         files.getPeerTls().caCertificate(), files.directory().resolve(AUTHORITY_KEY_FILE)));
+    }
+
+    /** The template has the value from the network's creation, with which a new leader could start an irreversible split. */
+    NodeProvisioner withMaxShardBytes(long maxShardBytes) {
+        OriginSettings settings = template.settings();
+        return new NodeProvisioner(
+                new OriginConfig(
+                        template.format(),
+                        template.id(),
+                        template.directory(),
+                        template.server(),
+                        template.cluster(),
+                        new OriginSettings(
+                                settings.versionIntervalMillis(),
+                                settings.rootDelayMillis(),
+                                settings.auditIntervalMillis(),
+                                settings.retainedEntryCount(),
+                                maxShardBytes),
+                        template.trustRoot(),
+                        template.caCertificate(),
+                        template.allowPrivateAddresses()),
+                secret,
+                authority);
     }
 
     void save(NetworkFiles network) throws IOException {

@@ -51,12 +51,14 @@ public record NodeReplacement(NodeSpec newNode, List<Member> previousMembers, Ad
     }
 
     /** Writes the new node's directory, unless it was written for an equal {@code newNode}, and returns it. */
-    public Path writeNodeDirectory(NetworkFiles network) throws IOException {
+    public Path writeNodeDirectory(NetworkFiles network, long maxShardBytes) throws IOException {
         NodeFiles files = network.getNodeFiles(newNode.id());
         Path specFile = files.directory().resolve("node-spec.json");
         if (!Files.exists(specFile)
                 || !JsonFiles.readFile(specFile, NodeSpec.class).equals(newNode)) {
-            NodeProvisioner.load(network).writeNodeDirectory(files, newNode, membership.members());
+            NodeProvisioner.load(network)
+                    .withMaxShardBytes(maxShardBytes)
+                    .writeNodeDirectory(files, newNode, membership.members());
             JsonFiles.writeFile(specFile, newNode);
         }
         return files.directory();

@@ -21,7 +21,7 @@ class PeerMessageFuzzTest {
             List.of(new Member("origin-0", "origin.example:7000"), new Member("b", "[::1]:7000"));
     private static final List<Object> MESSAGES = List.of(
             new LogReport(ID, new Watermark(3, new LogPosition(2, 90)), Watermark.INITIAL, false, MEMBERS, List.of()),
-            new Proposer.Membership(MEMBERS),
+            new Proposer.Membership(MEMBERS, MEMBERS),
             new PeerRaftSender.CheckpointOffer("origin-0", 3, 80),
             new CheckpointExports.Manifest(
                     ID, ID, "AAAA", List.of(new CheckpointExports.FileEntry("000001.sst", 4096))),

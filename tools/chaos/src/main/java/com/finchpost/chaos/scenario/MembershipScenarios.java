@@ -38,7 +38,8 @@ final class MembershipScenarios {
             run.killNodes(replacedIds);
         }
         NodeReplacement replacement = planReplacement(run, original, substitute);
-        var files = new NodeFiles(replacement.writeNodeDirectory(run.cluster.getNetworkFiles()));
+        var files = new NodeFiles(replacement.writeNodeDirectory(
+                run.cluster.getNetworkFiles(), disk.readConfig().settings().maxShardBytes()));
         try (ExtraOrigin node = run.injector.startExtraOrigin(OriginConfig.readFile(files.getConfigFile()))) {
             changeMembers(run, replacement, original, () -> Optional.of(node.getStatus()));
             run.killNodes(replacedIds);

@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.origin.StoreDamage;
+import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.write.Operation;
-import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DamagedBackupTest {
-    private static final String RESTORE =
+    static final String RESTORE =
             "restore --backup @backup --spec @network.json --directory @restored --accept-data-loss"
                     + " --offline-key @network/offline/offline-1.key --offline-key @network/offline/offline-2.key";
 
@@ -39,13 +39,14 @@ class DamagedBackupTest {
     @Test
     void verificationRefusesATruncatedManifest() throws Exception {
         Path backup = directory.resolve("backup");
-        Path checkpoint;
         try (OriginFixture origin = new OriginFixture(directory).startNetwork(StoreDamage.createRecords())) {
             origin.runSuccessfully(
                     "write", origin.writeFile(OriginFixture.formatEdit(Operation.ofPut("shop.example", "score", "1"))));
             origin.runSuccessfully("backup", "--output=" + backup);
-            checkpoint = MoreFiles.listFiles(directory.resolve("network/a/data/backups"))
-                    .getFirst();
+        }
+        Path checkpoint = directory.resolve("checkpoint");
+        try (StateStore store = StateStore.open(directory.resolve("network/a/data/store"))) {
+            store.createCheckpoint(checkpoint);
         }
 
         // The node's checkpoint has the form of a backup of release 0.5.0.
