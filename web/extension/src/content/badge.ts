@@ -82,7 +82,7 @@ class BadgeOverlay {
   /** Built when the user first opens it. */
   #dialog: { readonly element: HTMLElement; readonly panel: ReviewPanel } | undefined;
   #buttonKey = '';
-  #expiryAnimation: Animation | undefined;
+  #expiryAnimations: Animation[] = [];
   #state: ViewState = { kind: 'idle' };
 
   constructor(
@@ -131,11 +131,16 @@ class BadgeOverlay {
    */
   #scheduleExpiry(): void {
     const ageMs = this.#state.kind === 'verified' ? this.#state.ageMs : 0;
-    this.#expiryAnimation?.cancel();
-    this.#expiryAnimation = this.#overlay.animate(
-      { visibility: 'hidden' },
-      { delay: Math.min(MAX_UPDATE_INTERVAL_MS, MAX_ROOT_AGE_MS - ageMs), fill: 'forwards' },
-    );
+    const delayMs = Math.min(MAX_UPDATE_INTERVAL_MS, MAX_ROOT_AGE_MS - ageMs);
+    for (const animation of this.#expiryAnimations) animation.cancel();
+    this.#expiryAnimations = [
+      this.#overlay.animate({ visibility: 'hidden' }, { delay: delayMs, fill: 'forwards' }),
+      // The compositor animates opacity, also while the page blocks its main thread.
+      this.#overlay.animate(
+        { opacity: [1, 0], easing: 'step-end' },
+        { duration: delayMs, fill: 'forwards' },
+      ),
+    ];
   }
 
   /** The badge does not move away from under the user's pointer. */

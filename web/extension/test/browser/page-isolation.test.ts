@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { mkdir, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { after, before, describe, it } from 'node:test';
+import type { Dialog, Page } from 'puppeteer-core';
 import { createTemporaryDirectory, startServer } from '../../../client/test/support/fixtures.js';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
@@ -97,6 +98,34 @@ describe('the badge', () => {
       });
     });
   }
+
+  it('in chromium disappears while the page blocks its main thread', async (context) => {
+    const session = await ExtensionSession.start('chromium', cluster.config);
+    context.after(() => session.close());
+    /** A screenshot would wait for the main thread. */
+    const startScreencast = async (page: Page) => {
+      const devTools = await page.createCDPSession();
+      let image = '';
+      devTools.on('Page.screencastFrame', ({ data, sessionId }) => {
+        image = data;
+        devTools.send('Page.screencastFrameAck', { sessionId }).catch(() => undefined);
+      });
+      await devTools.send('Page.startScreencast', { format: 'png' });
+      return () => image;
+    };
+    const blankPage = await session.openPage(session.getShopUrl(SHOP, createPagePath('<hr>')));
+    const expectedImage = await waitUntil(await startScreencast(blankPage));
+    const html = '<meta property="og:type" content="product"><hr>';
+    const { page } = await session.openVerifiedShop(SHOP, createPagePath(html));
+    const getImage = await startScreencast(page);
+    await waitUntil(() => getImage() && getImage() !== expectedImage);
+
+    const dialog = new Promise<Dialog>((resolve) => page.once('dialog', resolve));
+    await page.evaluate('setTimeout(alert)');
+    await waitUntil(() => getImage() === expectedImage);
+    await (await dialog).dismiss();
+    await waitUntil(() => getImage() !== expectedImage);
+  });
 
   it('in chromium keeps checking the age where JavaScript is blocked', async (context) => {
     const profileDirectory = createTemporaryDirectory();
