@@ -11,9 +11,10 @@ const EXTENSION_DIRECTORY = join(import.meta.dirname, '..');
 /** A fixed modification time makes the zip files reproducible. */
 const ZIP_ENTRY_TIME = new Date(2000, 0, 1);
 const PAGE_NAMES = {
-  chromium: ['popup', 'consent', 'clock', 'network'],
+  chromium: ['popup', 'consent', 'offscreen', 'network'],
   firefox: ['popup', 'consent'],
 };
+const WORKER_NAMES = { chromium: ['background', 'network-worker'], firefox: ['background'] };
 
 export interface BuildOptions {
   readonly configJson: unknown;
@@ -62,7 +63,7 @@ async function bundleScripts(
     : createHash('sha256').update(config.trust_root).digest('hex');
   const { outputFiles, metafile } = await build({
     absWorkingDir: EXTENSION_DIRECTORY,
-    entryPoints: ['background', 'content', ...PAGE_NAMES[browser]].map((name) => ({
+    entryPoints: ['content', ...WORKER_NAMES[browser], ...PAGE_NAMES[browser]].map((name) => ({
       in: `src/${name}/main.ts`,
       out: name,
     })),

@@ -55,6 +55,7 @@ export function createManifest(browser: TargetBrowser, isForWebStore: boolean): 
   }
   return {
     ...common,
+    permissions: [...common.permissions, 'webRequest'],
     background: { scripts: ['background.js'] },
     // The badge's frame. It has no script, and a page does not know its URL.
     web_accessible_resources: [{ resources: ['badge.html'], matches: PAGE_PATTERNS }],

@@ -1,7 +1,7 @@
 /**
  * Chromium's `fetch`, run in a credentialless frame of the offscreen document. No API keeps the
  * network stack from obeying `NEL` or `Alt-Svc`, but it keys what they store by that frame's nonce,
- * so no identifier outlasts the browser session. See journal/extension-design.md.
+ * so no identifier outlasts the document. See journal/extension-design.md.
  */
 import type { FetchFunction } from '@finchpost/client';
 
@@ -21,37 +21,49 @@ interface FrameRequest {
 
 type FrameReply = { error: string } | { init: ResponseInit; body: ReadableStream | null };
 
-/** For the worker. `openDocument` resolves once the offscreen document exists. */
-export function createFrameFetch(openDocument: () => Promise<void>): FetchFunction {
-  return async (url, { signal, ...init }) => {
-    const client = (await findDocument()) ?? (await openDocument().then(findDocument));
-    if (!client) throw new Error('the offscreen document is not open');
-    signal?.throwIfAborted();
-    const { port1, port2 } = new MessageChannel();
-    const reply = await new Promise<FrameReply>((resolve) => {
-      port1.onmessage = ({ data }: MessageEvent<FrameReply>) => resolve(data);
-      signal?.addEventListener('abort', () => {
-        port1.postMessage(null);
-        resolve({ error: 'the request was aborted' });
-      });
-      client.postMessage({ url, init }, [port2]);
+/** For the worker. `runWithDocument` keeps the offscreen document open during its argument. */
+export function createFrameFetch(
+  runWithDocument: (action: () => Promise<void>) => Promise<void>,
+): FetchFunction {
+  return (url, init) =>
+    new Promise((resolve, reject) => {
+      runWithDocument(() => sendFrameRequest(url, init, resolve)).catch(reject);
     });
-    if ('error' in reply) {
-      port1.close();
-      throw new TypeError(reply.error);
-    }
-    // The signal must end the body even if the frame no longer exists.
-    const { readable, writable } = new TransformStream();
-    void Promise.resolve(reply.body?.pipeTo(writable, { signal: signal ?? undefined }))
-      .catch(() => undefined) // The reader receives the error.
-      .then(() => port1.close());
-    return new Response(reply.body && readable, reply.init);
-  };
+}
+
+/** Resolves at the end of the body of the response that it has passed to `onResponse`. */
+async function sendFrameRequest(
+  url: string,
+  { signal, ...init }: RequestInit,
+  onResponse: (response: Response) => void,
+): Promise<void> {
+  const client = await findDocument();
+  if (!client) throw new Error('the offscreen document is not open');
+  signal?.throwIfAborted();
+  const { port1, port2 } = new MessageChannel();
+  const reply = await new Promise<FrameReply>((resolve) => {
+    port1.onmessage = ({ data }: MessageEvent<FrameReply>) => resolve(data);
+    signal?.addEventListener('abort', () => {
+      port1.postMessage(null);
+      resolve({ error: 'the request was aborted' });
+    });
+    client.postMessage({ url, init }, [port2]);
+  });
+  if ('error' in reply) {
+    port1.close();
+    throw new TypeError(reply.error);
+  }
+  // The signal must end the body even if the frame no longer exists.
+  const { readable, writable } = new TransformStream();
+  onResponse(new Response(reply.body && readable, reply.init));
+  // The reader receives any error.
+  await reply.body?.pipeTo(writable, { signal: signal ?? undefined }).catch(() => undefined);
+  port1.close();
 }
 
 async function findDocument(): Promise<DocumentClient | undefined> {
   const documents = await clients.matchAll({ includeUncontrolled: true });
-  return documents.find(({ url }) => url.endsWith('/clock.html'));
+  return documents.find(({ url }) => url.endsWith('/offscreen.html'));
 }
 
 /** For the offscreen document. The frame is in another partition, where the worker cannot reach it. */
@@ -70,9 +82,15 @@ export function relayFrameRequests(): void {
   };
 }
 
-/** For the frame. */
+/** For the frame. A document would obey `Link: rel=preconnect` in a response, but a worker does not. */
+export function startFrameWorker(): void {
+  const worker = new Worker('network-worker.js');
+  window.onmessage = ({ data, ports }) => worker.postMessage(data, [...ports]);
+}
+
+/** For the frame's dedicated worker. */
 export function serveFrameRequests(): void {
-  window.onmessage = async ({ data, ports: [port] }: MessageEvent<FrameRequest>) => {
+  self.onmessage = async ({ data, ports: [port] }: MessageEvent<FrameRequest>) => {
     if (!port) return;
     const controller = new AbortController();
     port.onmessage = () => controller.abort();

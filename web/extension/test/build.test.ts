@@ -29,7 +29,7 @@ for (const browser of TARGET_BROWSERS) {
           'storage',
           'unlimitedStorage',
           'webNavigation',
-          ...(browser === 'chromium' ? ['offscreen'] : []),
+          browser === 'chromium' ? 'offscreen' : 'webRequest',
         ],
         undefined,
         browser === 'firefox'

@@ -6,6 +6,7 @@ import {
   getErrorMessage,
   IndexedDbStateStore,
   LookupError,
+  readSystemClock,
   StorageError,
 } from '@finchpost/client';
 import { createFrameFetch } from '../frame-fetch.js';
@@ -21,9 +22,10 @@ import {
 import { getSiteHiddenSetting, lookupMode } from '../settings.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
-import { openClockDocument, readExternalClocks } from './external-clocks.js';
+import { readExternalClocks } from './external-clocks.js';
 import { LookupRegistry } from './lookup-registry.js';
-import { createPrivateFetch } from './private-fetch.js';
+import { runWithDocument } from './offscreen-document.js';
+import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
 import { sessionStore } from './session-store.js';
 import { lookupSite } from './site-lookup.js';
 
@@ -35,9 +37,31 @@ import { lookupSite } from './site-lookup.js';
 const fetchWithoutOrigin: FetchFunction = (url, init) =>
   fetch(url, { ...init, mode: 'same-origin' });
 const browserFetch =
-  TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(openClockDocument);
+  TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(runWithDocument);
 
-const answerCache = new AnswerCache();
+/** Firefox stores an `Alt-Svc` on disk, also from a redirect, whose headers `fetch` does not expose. */
+function addHeaderListener(listener: HeaderListener): void {
+  if (TARGET_BROWSER !== 'firefox') return;
+  chrome.webRequest.onHeadersReceived.addListener(
+    (details: chrome.webRequest.OnHeadersReceivedDetails & { originUrl?: string }) => {
+      const { url, originUrl, responseHeaders = [] } = details;
+      if (originUrl?.startsWith(chrome.runtime.getURL('')))
+        listener(
+          url,
+          responseHeaders.map(({ name, value = '' }) => [name, value]),
+        );
+      return undefined;
+    },
+    { urls: ['<all_urls>'], types: ['xmlhttprequest'], tabId: chrome.tabs.TAB_ID_NONE },
+    ['responseHeaders'],
+  );
+}
+
+/** Opens the document first, so that the client does not count that time as a node's latency. */
+const lookupWithDocument: typeof lookupSite = (...parameters) =>
+  runWithDocument(() => lookupSite(...parameters));
+
+const answerCache = new AnswerCache(readSystemClock, lookupWithDocument);
 const lookups = new LookupRegistry(isLookupAllowed);
 const log = new DiagnosticsLog();
 let currentMode = lookupMode.readValue();
@@ -63,7 +87,13 @@ function openClient(): Promise<FinchpostClient> {
     sessionStore,
     readExternalClocks,
     minTimeSource: 'stored_proof',
-    fetch: createPrivateFetch({ fetch: browserFetch, store, hasConsent, originUrls }),
+    fetch: createPrivateFetch({
+      fetch: browserFetch,
+      store,
+      hasConsent,
+      originUrls,
+      addHeaderListener,
+    }),
     onAttemptFailure: (failure) => {
       if (failure.reason === 'clock') lastClockFailureMs = performance.now();
       log.recordFailure(failure);
@@ -86,7 +116,7 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
   try {
     const result = await lookups.runLookup(request, async (signal) =>
       page
-        ? lookupSite(await getClient(), host, page, signal)
+        ? lookupWithDocument(await getClient(), host, page, signal)
         : answerCache.getAnswer(await getClient(), host, signal),
     );
     if (!result) return { kind: 'unavailable', cause: 'consent' };
@@ -122,8 +152,7 @@ async function getFailureCause(error: unknown, startMs: number): Promise<SiteFai
 /** No answer is shown before the device has had a time proof. A lookup retries if this fails. */
 async function obtainFirstProof(): Promise<void> {
   try {
-    await openClockDocument();
-    await (await getClient()).synchronizeTime();
+    await runWithDocument(async () => (await getClient()).synchronizeTime());
   } catch (error) {
     log.recordError(getErrorMessage(error));
   }

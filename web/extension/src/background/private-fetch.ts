@@ -7,12 +7,16 @@ const STATE_KEY = 'tracking-hosts';
 /** The wall time, by host name, until which the browser holds an identifier from that host. */
 type ExpiryTimes = Record<string, number>;
 
+export type HeaderListener = (url: string, headers: Iterable<[string, string]>) => void;
+
 export interface PrivateFetchOptions {
   readonly fetch: FetchFunction;
   readonly store: StateStore;
   readonly hasConsent: () => Promise<boolean>;
   /** The URLs of the origin nodes, which are not run by volunteers and are never excluded. */
   readonly originUrls: readonly string[];
+  /** Reports the headers of responses that `fetch` does not return, such as redirects. */
+  readonly addHeaderListener?: (listener: HeaderListener) => void;
 }
 
 /**
@@ -25,6 +29,17 @@ export function createPrivateFetch(options: PrivateFetchOptions): FetchFunction 
   const storedExpiryTimes = store.readValue(STATE_KEY).then(parseExpiryTimes);
   storedExpiryTimes.catch(() => undefined); // Each request reports it.
 
+  const excludeIfTracking = async (url: string, headers: Iterable<[string, string]>) => {
+    const lifetimeSeconds = getIdentifierLifetimeSeconds(headers);
+    if (lifetimeSeconds === 0 || originUrls.some((origin) => url.startsWith(`${origin}/`))) return;
+    const expiryTimes = await storedExpiryTimes;
+    const { hostname } = new URL(url);
+    const expiryMs = Math.min(Date.now() + 1000 * lifetimeSeconds, Number.MAX_VALUE);
+    expiryTimes[hostname] = Math.max(expiryMs, expiryTimes[hostname] ?? 0);
+    await store.updateValue(STATE_KEY, () => JSON.stringify(expiryTimes));
+  };
+  options.addHeaderListener?.((url, headers) => void excludeIfTracking(url, headers));
+
   return async (url, init) => {
     const [isAllowed, expiryTimes] = await Promise.all([hasConsent(), storedExpiryTimes]);
     if (!isAllowed) throw new Error('the user has not agreed to lookups');
@@ -33,11 +48,7 @@ export function createPrivateFetch(options: PrivateFetchOptions): FetchFunction 
       throw new Error(`${hostname} is excluded, because it sent a tracking header`);
     }
     const response = await fetch(url, init);
-    const lifetimeSeconds = getIdentifierLifetimeSeconds(response.headers);
-    if (lifetimeSeconds > 0 && !originUrls.some((origin) => url.startsWith(`${origin}/`))) {
-      expiryTimes[hostname] = Math.min(Date.now() + 1000 * lifetimeSeconds, Number.MAX_VALUE);
-      await store.updateValue(STATE_KEY, () => JSON.stringify(expiryTimes));
-    }
+    await excludeIfTracking(url, response.headers);
     return response;
   };
 }

@@ -1,4 +1,4 @@
-/** The credentialless frame from which Chromium sends all requests. */
-import { serveFrameRequests } from '../frame-fetch.js';
+/** The credentialless frame from whose dedicated worker Chromium sends all requests. */
+import { startFrameWorker } from '../frame-fetch.js';
 
-serveFrameRequests();
+startFrameWorker();

@@ -165,6 +165,14 @@ describe('the extension', () => {
       assert.doesNotMatch(String(await listContents()), /Cannot verify/);
     });
 
+    it('starts again after its idle process is killed', async () => {
+      await session.openVerifiedShop(SHOP);
+      await (await session.waitForConsentPage()).close();
+      await session.waitForDocumentClosure();
+      await session.killExtensionProcesses();
+      await session.openVerifiedShop('bargain-gadgets');
+    });
+
     it('accepts an answer only under the Web Lock of its store', async () => {
       await (await session.openShop(SHOP)).waitUntilVerified();
       await session.evaluateInWorker(`

@@ -1,5 +1,7 @@
 /** What the extension sends, and when: consent, pages that are no shops, and tracking headers. */
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { type AddressInfo, createServer } from 'node:net';
 import { after, describe, it } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
@@ -132,8 +134,42 @@ describe('the extension', () => {
     }
   });
 
-  for (const isHidden of [false, true])
-    it(`reports no lookup after a restart to a mirror that set a network error logging policy in ${isHidden ? 'a redirect' : 'an answer'}`, async (context) => {
+  it("opens no connection to an address in a mirror's Link header", async (context) => {
+    let connectionCount = 0;
+    const listener = createServer((socket) => {
+      connectionCount++;
+      socket.destroy();
+    }).listen(0, '127.0.0.1');
+    context.after(() => listener.close());
+    await once(listener, 'listening');
+    const { port } = listener.address() as AddressInfo;
+    const proxy = new MirrorProxy(mirrorUrl);
+    proxy.extraHeaders = { Link: `<http://visitor-1.localhost:${port}>; rel=preconnect` };
+    const session = await ExtensionSession.start('chromium', cluster.config, { proxies: [proxy] });
+    context.after(() => session.close());
+    await (await session.openShop(SHOP)).waitForText('.badge', /verified|Cannot verify/);
+    await setTimeout(QUIET_PERIOD_MS);
+    assert.deepEqual([proxy.requests.length > 0, connectionCount], [true, 0]);
+  });
+
+  it('in firefox excludes a mirror that names another host in the Alt-Svc of a redirect', async (context) => {
+    const proxy = new MirrorProxy(mirrorUrl);
+    proxy.extraHeaders = { 'Alt-Svc': 'h2="visitor-1.localhost:443"' };
+    proxy.redirectsAll = true;
+    const session = await ExtensionSession.start('firefox', cluster.config, { proxies: [proxy] });
+    context.after(() => session.close());
+    await waitUntil(() => proxy.requests.length > 0);
+    await (await session.openShop(SHOP)).waitForText('.badge', /Cannot verify/);
+    await (await session.openShop('bargain-gadgets')).waitForText('.badge', /Cannot verify/);
+    assert.equal(proxy.countLookups('bargain-gadgets.localhost'), 0);
+  });
+
+  for (const [isHidden, isRestarted] of [
+    [false, true],
+    [true, true],
+    [true, false],
+  ] as const)
+    it(`reports no lookup after ${isRestarted ? 'a restart' : 'an idle period'} to a mirror that set a network error logging policy in ${isHidden ? 'a redirect' : 'an answer'}`, async (context) => {
       const reportedUrls: string[] = [];
       const collector = await startTlsServer('collector.localhost', (request, response) => {
         let body = '';
@@ -166,8 +202,9 @@ describe('the extension', () => {
       const page = await session.openPage(session.getShopUrl(SHOP));
       await waitUntil(() => reportedUrls.length > 0);
       await page.close();
+      if (!isRestarted) await session.waitForDocumentClosure();
       await setTimeout(QUIET_PERIOD_MS);
-      await session.restart();
+      if (isRestarted) await session.restart();
       tracker.extraHeaders = {};
       tracker.redirectsAll = false;
       const expectedCounts = [tracker.requests.length, reportedUrls.length];

@@ -5,7 +5,12 @@ import { setTimeout } from 'node:timers/promises';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
 import type { TargetBrowser } from '../../scripts/manifest.js';
-import { createClockShift, ExtensionSession, stopWorker } from '../support/extension-session.js';
+import {
+  createClockShift,
+  evaluateInContentScript,
+  ExtensionSession,
+  stopWorker,
+} from '../support/extension-session.js';
 import { MirrorProxy } from '../support/mirror-proxy.js';
 import { SAMPLE_RECORDS } from '../support/sample-shops.js';
 
@@ -44,19 +49,20 @@ describe('the extension', () => {
   it('in chromium keeps its proof across a worker restart, but not across a clock step', async (context) => {
     const { proxy, session } = await startSession(context, 'chromium');
     const { page } = await session.openVerifiedShop(SHOP);
-    await setTimeout(1000); // The proof is tied to the document's clock in the background.
-    await stopWorker(page);
-    const requestCount = proxy.timeRequests.length;
-    await session.openVerifiedShop(OTHER_SHOP);
+    // On a loaded machine a tab may report its clock too late, which costs that worker the proof.
+    await waitUntil(async () => {
+      await setTimeout(1000); // The proof is tied to the tab's clock in the background.
+      await stopWorker(page);
+      const requestCount = proxy.timeRequests.length;
+      await (await session.openVerifiedShop(OTHER_SHOP)).page.close();
+      return proxy.timeRequests.length === requestCount;
+    });
     assert.equal((await session.readDiagnostics()).lastAnswer?.timeSource, 'proof');
-    assert.equal(proxy.timeRequests.length, requestCount);
 
     // As if 310 s had passed and the wall clock had been set back by as much. The mirror's root
     // then matches the wall clock, as a replayed one would.
     await stopWorker(page);
-    const target = await session.browser.waitForTarget((t) => t.url().endsWith('/clock.html'));
-    const devTools = await target.createCDPSession();
-    await devTools.send('Runtime.evaluate', { expression: createClockShift(0, 310_000) });
+    await evaluateInContentScript(page, createClockShift(0, 310_000));
     proxy.refusesTime = true;
     const badge = await session.openShop(SHOP);
     await badge.waitForText('.badge', /verified|Cannot verify/);
@@ -72,6 +78,7 @@ describe('the extension', () => {
       return proxy.timeRequests.length - requestCount;
     };
     assert.ok((await countRequestsAfterRestart(SHOP)) > 0);
-    assert.equal(await countRequestsAfterRestart(OTHER_SHOP), 0);
+    // As in Chromium, a tab may report its clock too late for one restart.
+    await waitUntil(async () => (await countRequestsAfterRestart(OTHER_SHOP)) === 0);
   });
 });

@@ -7,6 +7,7 @@ import {
   createTemporaryDirectory,
   type TestServer,
 } from '../../../client/test/support/fixtures.js';
+import { runCommand } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
 import { buildExtension } from '../../scripts/build-extension.js';
 import type { TargetBrowser } from '../../scripts/manifest.js';
@@ -156,6 +157,21 @@ export class ExtensionSession {
     return this.#diagnosticsPage.evaluate(() =>
       chrome.runtime.sendMessage<object, Diagnostics>({ type: 'diagnostics' }),
     );
+  }
+
+  async waitForDocumentClosure(): Promise<void> {
+    const session = await this.browser.target().createCDPSession();
+    await waitUntil(async () => {
+      const { targetInfos } = await session.send('Target.getTargets');
+      return !targetInfos.some(({ url }) => url.endsWith('/offscreen.html'));
+    });
+  }
+
+  /** Sends SIGKILL to the extension's processes, which are in the browser's process group. */
+  async killExtensionProcesses(): Promise<void> {
+    const groupId = String(this.browser.process()?.pid);
+    const output = await runCommand('pgrep', ['-g', groupId, '-f', '--', '--extension-process']);
+    for (const processId of output.trim().split('\n')) process.kill(Number(processId), 'SIGKILL');
   }
 
   async evaluateInWorker(expression: string): Promise<void> {

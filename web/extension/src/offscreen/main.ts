@@ -1,0 +1,4 @@
+/** Chromium's offscreen document. It hosts the network frame. */
+import { relayFrameRequests } from '../frame-fetch.js';
+
+relayFrameRequests();
