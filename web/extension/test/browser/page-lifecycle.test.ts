@@ -7,7 +7,7 @@ import { TestCluster } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
 import { TARGET_BROWSERS } from '../../scripts/manifest.js';
 import { BadgeDriver, SHADOW_HOST_SELECTOR } from '../support/badge-driver.js';
-import { ExtensionSession } from '../support/extension-session.js';
+import { ExtensionSession, stopWorker } from '../support/extension-session.js';
 import { MirrorProxy } from '../support/mirror-proxy.js';
 import { createPagePath, SAMPLE_RECORDS } from '../support/sample-shops.js';
 
@@ -80,6 +80,17 @@ describe('the badge', () => {
         await badge.waitUntilVerified();
         assert.deepEqual(await badge.readTexts('.rating'), ['1.2']);
       });
+
+      if (target === 'chromium')
+        it('shows no older version than the toolbar popup has shown', async () => {
+          await setRating('popup', 4.5);
+          const badge = await session.openVerifiedShop('popup', SHOP_PATH);
+          await setRating('popup', 1.2);
+          await stopWorker(badge.page); // It would reuse its answer.
+          const [extension] = (await session.browser.extensions()).values();
+          await extension?.triggerAction(badge.page);
+          await badge.waitForText('.rating', /1\.2/);
+        });
 
       it('gets an answer after Back, if the page was left during its lookup', async () => {
         proxy.lookupMode = 'hold';
