@@ -8,7 +8,7 @@ const MAX_HOST_LENGTH = 253;
  */
 export function normalizeCompanyHost(input: string): string | undefined {
   const [authority = ''] = trimWhitespace(input)
-    .replace(/^([A-Za-z][A-Za-z0-9+.-]*:)?\/\//, '')
+    .replace(/^(https?:?[/\\]+|([a-z][a-z0-9+.-]*:)?\/\/)/i, '')
     .split(/[/\\?#]/, 1);
   const unicodeHost = authority.slice(authority.lastIndexOf('@') + 1).replace(/:[0-9]*$/, '');
 

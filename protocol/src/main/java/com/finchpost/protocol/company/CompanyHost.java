@@ -23,7 +23,7 @@ public final class CompanyHost {
     private static final int MAX_PUNYCODE_INPUT_LENGTH = 1000;
     private static final CharMatcher PADDING = CharMatcher.inRange('\t', '\r').or(CharMatcher.anyOf(" \u00A0\uFEFF"));
     private static final CharMatcher AUTHORITY_END = CharMatcher.anyOf("/\\?#");
-    private static final Pattern SCHEME = Pattern.compile("^([A-Za-z][A-Za-z0-9+.-]*+:)?//");
+    private static final Pattern SCHEME = Pattern.compile("^((?i:https?):?[/\\\\]++|([A-Za-z][A-Za-z0-9+.-]*+:)?//)");
     private static final Pattern PORT = Pattern.compile(":[0-9]*+\\z");
     private static final CharMatcher HOST_CHARACTERS =
             CharMatcher.inRange('a', 'z').or(CharMatcher.anyOf("0123456789_-.")).precomputed();
