@@ -6,3 +6,4 @@
 - **Fix.** `WindowBudget` measures the nodes that retained trees do not share, and evicts by priority. `WriteHistory` holds no tree, and a bounded number of key fingerprints. Summaries and deltas are decoded in parts, and a large delta takes several commits. `FeedLog` has a hard limit.
 - **Cost.** Each publication visits the unshared nodes of the window. In a burst, peers find fewer old versions. The tester's script ends with both mirrors at the last version.
 - **Test.** `ReplicaTest.windowFitsItsHeapShareAndKeepsTheVersionsThatAwaitRoots`, `RetentionTest`, `WriteHistoryTest`, `FeedLogTest.onlyTheNewestVersionIsRetainedBeyondTheHardLimit`.
+- **Also run,** once: a `write` of 1,000,000 scores, with one origin node in a heap of 1 GiB, a full mirror and a partial one. No node exited. The full mirror lagged by up to 24 versions.

@@ -95,7 +95,7 @@ public final class TimeRelay implements TimeSource {
 
     /** Also rejects a path to which this mirror could not add its own batch, because clients would blame it. */
     TimeProof verifyProof(byte[] body, Hash batchRoot) throws VerificationException {
-        return checkDepth(decodeAuthenticProof(body, batchRoot));
+        return checkRelayable(decodeAuthenticProof(body, batchRoot));
     }
 
     /** Like {@link #verifyProof}, and bans the mirror at {@code url} for a forgery. An honest relay's path can be too long. */
@@ -112,7 +112,7 @@ public final class TimeRelay implements TimeSource {
             }
             throw e;
         }
-        return checkDepth(proof);
+        return checkRelayable(proof);
     }
 
     private TimeProof decodeAuthenticProof(byte[] body, Hash batchRoot) throws VerificationException {
@@ -121,7 +121,11 @@ public final class TimeRelay implements TimeSource {
         return proof;
     }
 
-    private static TimeProof checkDepth(TimeProof proof) throws VerificationException {
+    private static TimeProof checkRelayable(TimeProof proof) throws VerificationException {
+        // Anyone can append signature lines, and the proof is copied into a response header.
+        if (proof.time().note().getSignatureCount() != 1) {
+            throw VerificationException.malformed("the time proof has more than one signature");
+        }
         if (proof.steps().size() > TimeProof.MAX_STEPS - MAX_BATCH_DEPTH) {
             throw VerificationException.malformed(
                     "the time proof has " + proof.steps().size() + " steps");

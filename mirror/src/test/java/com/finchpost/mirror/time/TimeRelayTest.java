@@ -1,15 +1,19 @@
 package com.finchpost.mirror.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.finchpost.server.Metrics;
 import com.finchpost.transport.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -100,6 +104,29 @@ class TimeRelayTest extends FleetTestBase {
             isolated.timeRouter().probeRoutes(List.of("forger"));
             return isolated.peers().getPeer(forger.entry()).isBanned();
         });
+    }
+
+    @Test
+    void timeProofWithAnAppendedSignatureIsNotRelayed() throws Exception {
+        sealVersion(List.of(), true);
+        TestMirror mirror = startMirror("mirror", "europe", List.of());
+        var relay = new TimeRelay(
+                mirror.peers(),
+                mirror.holders(),
+                mirror.replica(),
+                mirror.server().getTransport(),
+                new Metrics());
+        Hash nonce = new Hash(1, 0, 0, 0);
+        SignedTime time = TestOrigin.signTime(nonce).join().time();
+        var padded = new SignedTime(
+                time.networkId(),
+                time.keyEpoch(),
+                time.timestampMillis(),
+                nonce,
+                time.note().addSignature(TestNetwork.deriveKey("other")));
+
+        assertThatThrownBy(() -> relay.verifyUpstreamProof("", new TimeProof(padded, List.of()).encode(), nonce))
+                .hasMessageContaining("more than one signature");
     }
 
     private static HttpResponse requestTime(TestMirror mirror, Hash nonce) {
