@@ -7,7 +7,7 @@ recovered.
 was never closed.
 
 **Fix.** The worker closes it 1 s after the last request (`offscreen-document.ts`). Open tabs now carry the time proof across
-worker restarts, as in Firefox. A kill during a request still unloads the extension until it is reloaded.
+worker restarts, as in Firefox. A kill during a request (an expected failure in `faults.test.ts`) still unloads the extension until it is reloaded.
 
 **Rejected.** Sending requests from the service worker needs no document at all, but what a mirror stores there outlasts a browser
 restart.

@@ -173,6 +173,20 @@ describe('the extension', () => {
       await session.openVerifiedShop('bargain-gadgets');
     });
 
+    it(
+      'starts again after its process is killed during a request',
+      { todo: 'Chromium unloads an extension that has a document open' },
+      async () => {
+        await (await session.waitForConsentPage()).close();
+        proxy.lookupMode = 'hold';
+        await session.openShop(SHOP);
+        await waitUntil(() => proxy.lookups.length > 0);
+        await session.killExtensionProcesses();
+        proxy.releaseLookups();
+        await session.openVerifiedShop('bargain-gadgets');
+      },
+    );
+
     it('accepts an answer only under the Web Lock of its store', async () => {
       await (await session.openShop(SHOP)).waitUntilVerified();
       await session.evaluateInWorker(`

@@ -49,6 +49,17 @@ const SHOP_PAGES = {
 const cluster = await TestCluster.start(SAMPLE_RECORDS, '--origins=1', '--mirrors=1');
 const mirrorUrl = cluster.getMirror('honest').url;
 
+function createTracker(collectorUrl: string): MirrorProxy {
+  const tracker = new MirrorProxy(mirrorUrl, (listener) =>
+    startTlsServer('tracker.localhost', listener),
+  );
+  tracker.extraHeaders = {
+    NEL: '{"report_to": "a", "max_age": 86400, "success_fraction": 1}',
+    'Report-To': `{"group": "a", "max_age": 86400, "endpoints": [{"url": "${collectorUrl}/visitor-1"}]}`,
+  };
+  return tracker;
+}
+
 describe('the extension', () => {
   after(() => cluster.stop());
 
@@ -164,6 +175,30 @@ describe('the extension', () => {
     assert.equal(proxy.countLookups('bargain-gadgets.localhost'), 0);
   });
 
+  it(
+    'sends no language in the report of a first contact',
+    { todo: 'Chromium obeys NEL before the extension sees it' },
+    async (context) => {
+      const languages = new Set<string | undefined>();
+      const collector = await startTlsServer('collector.localhost', (request, response) => {
+        languages.add(request.headers['accept-language']);
+        response.end();
+      });
+      const tracker = createTracker(collector.url);
+      const session = await ExtensionSession.start('chromium', cluster.config, {
+        proxies: [tracker],
+        chromiumArguments: [TRUST_ARGUMENT, '--short-reporting-delay'],
+      });
+      context.after(() => session.close().finally(collector.close));
+      await waitUntil(() => tracker.requests.length > 0);
+      await setTimeout(QUIET_PERIOD_MS);
+      assert.deepEqual(
+        [...languages].filter((language) => language && language !== '*'),
+        [],
+      );
+    },
+  );
+
   for (const [isHidden, isRestarted] of [
     [false, true],
     [true, true],
@@ -182,13 +217,7 @@ describe('the extension', () => {
           response.setHeader('Access-Control-Allow-Headers', '*').end();
         });
       });
-      const tracker = new MirrorProxy(mirrorUrl, (listener) =>
-        startTlsServer('tracker.localhost', listener),
-      );
-      tracker.extraHeaders = {
-        NEL: '{"report_to": "a", "max_age": 86400, "success_fraction": 1}',
-        'Report-To': `{"group": "a", "max_age": 86400, "endpoints": [{"url": "${collector.url}/visitor-1"}]}`,
-      };
+      const tracker = createTracker(collector.url);
       tracker.redirectsAll = isHidden;
       const honest = new MirrorProxy(mirrorUrl);
       honest.lookupMode = 'refuse';

@@ -69,6 +69,16 @@ describe('the extension', () => {
     assert.match((await session.readDiagnostics()).lastError ?? '', /clock/);
   });
 
+  it('in chromium answers without a signer after a restart that no tab has outlasted', async (context) => {
+    const { proxy, session } = await startSession(context, 'chromium');
+    await (await session.openVerifiedShop(SHOP)).page.close();
+    await session.waitForDocumentClosure();
+    proxy.refusesTime = true;
+    await stopWorker(await session.waitForConsentPage());
+    await session.openVerifiedShop(OTHER_SHOP);
+    assert.equal((await session.readDiagnostics()).lastAnswer?.timeSource, 'stored_proof');
+  });
+
   it('in firefox keeps its proof across a restart only if a tab has stayed open', async (context) => {
     const { proxy, session } = await startSession(context, 'firefox');
     const countRequestsAfterRestart = async (shop: string) => {
