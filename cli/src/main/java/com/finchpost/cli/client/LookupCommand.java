@@ -190,7 +190,7 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                     isTruncated(page) ? true : null,
                     page.timeSource().getWireName())));
         } else {
-            output.println(PageFormatter.formatPage(page, reviewCount));
+            output.println(PageFormatter.formatPage(page, reviewCount, afterKey == null));
         }
     }
 

@@ -15,6 +15,11 @@ public final class PageFormatter {
 
     /** Formats the score and the first {@code reviewCount} reviews, ending with a line feed. */
     public static String formatPage(CompanyPage page, int reviewCount) {
+        return formatPage(page, reviewCount, true);
+    }
+
+    /** Only a first page without reviews proves that the company has none. */
+    static String formatPage(CompanyPage page, int reviewCount, boolean isFirstPage) {
         StringBuilder text = new StringBuilder("%s: verified at version %s, signed %s, from %s%n"
                 .formatted(
                         page.company(),
@@ -37,7 +42,8 @@ public final class PageFormatter {
                 page.reviews().stream().limit(reviewCount).toList();
         reviews.forEach(review -> appendRecord(text, review.key(), review.value()));
         if (reviews.isEmpty()) {
-            text.append(reviewCount > 0 ? "  no reviews (proven absent)\n" : "");
+            String absence = isFirstPage ? "  no reviews (proven absent)\n" : "  no further reviews\n";
+            text.append(reviewCount > 0 ? absence : "");
         } else if (page.cursor() != null || page.reviews().size() > reviews.size()) {
             text.append("  next page: --after ")
                     .append(TerminalText.escapeControls(reviews.getLast().key()))

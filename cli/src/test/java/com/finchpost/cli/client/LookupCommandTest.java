@@ -23,6 +23,7 @@ import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.EventLoops;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -46,8 +47,28 @@ class LookupCommandTest {
                     RecordKey.of("large.example", "review/1"), Bytes.ofUtf8("x".repeat(20_000)),
                     RecordKey.of("large.example", "review/2"), Bytes.ofUtf8("short")));
 
+    @TempDir
+    private Path directory;
+
     @Test
-    void versionsDoNotDecreaseAfterATruncatedPage(@TempDir Path directory) throws IOException {
+    void versionsDoNotDecreaseAfterATruncatedPage() throws IOException {
+        String output = runLookup("--json", "--reviews=2", "first.example", "large.example", "last.example");
+
+        assertThat(Pattern.compile("\"version\":(\\d+)")
+                        .matcher(output)
+                        .results()
+                        .map(match -> Long.valueOf(match.group(1))))
+                .hasSize(3)
+                .isSorted();
+    }
+
+    @Test
+    void onlyAnEmptyFirstPageClaimsThatThereAreNoReviews() throws IOException {
+        assertThat(runLookup("--after=review/2", "large.example")).contains("no further reviews");
+        assertThat(runLookup("first.example")).contains("no reviews (proven absent)");
+    }
+
+    private String runLookup(String... arguments) throws IOException {
         var output = new StringWriter();
         try (NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
                 HttpServer server = HttpServer.create(ServerConfig.ofLoopback(0), directory, runtime)) {
@@ -58,24 +79,12 @@ class LookupCommandTest {
             Path configFile = Files.write(
                     directory.resolve("client.json"),
                     Json.encode(ClientConfig.of(keys.trustRoot(), List.of(origin), List.of(), null, true)));
+            String[] options = {"--config=" + configFile, "--state=" + directory.resolve("state")};
             new CommandLine(new LookupCommand())
                     .setOut(new PrintWriter(output, true))
-                    .execute(
-                            "--config=" + configFile,
-                            "--state=" + directory.resolve("state"),
-                            "--json",
-                            "--reviews=2",
-                            "first.example",
-                            "large.example",
-                            "last.example");
+                    .execute(ObjectArrays.concat(options, arguments, String.class));
         }
-
-        assertThat(Pattern.compile("\"version\":(\\d+)")
-                        .matcher(output.toString())
-                        .results()
-                        .map(match -> Long.valueOf(match.group(1))))
-                .hasSize(3)
-                .isSorted();
+        return output.toString();
     }
 
     private Response serveNewVersion(Request request) {
