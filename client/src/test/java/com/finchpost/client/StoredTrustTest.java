@@ -132,14 +132,22 @@ class StoredTrustTest {
         assertThat(lookupOnce(configureClient(network)).version()).isEqualTo(2);
     }
 
-    @Test
-    void flippedBitInTheFloorIsRefused() throws IOException {
-        network.publishScore(32);
-        lookupOnce(configureClient(network));
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void flippedBitInTheFloorIsRefused(boolean checkFindsRotation) throws IOException {
+        ClientBuilder builder = configureClient(network);
+        mirror.freezeAt(network.publishScore(32));
+        network.origin.behavior = (path, response) ->
+                (path.equals("/v1/lookup") ? FakeNetwork.SILENT : FakeNetwork.HONEST).respond(path, response);
+        if (checkFindsRotation) {
+            network.startEpoch(false);
+            network.publishScore(33);
+        }
+        lookupOnce(builder);
         Path file = directory.resolve("state");
         Files.writeString(file, Files.readString(file).replace("1 32 ", "1 22 "));
 
-        assertThatThrownBy(configureClient(network)::build).hasMessageContaining("state is not usable");
+        assertThatThrownBy(builder::build).hasMessageContaining("state is not usable");
     }
 
     @Test

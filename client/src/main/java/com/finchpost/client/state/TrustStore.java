@@ -169,6 +169,7 @@ public final class TrustStore {
     private void writeState(StateFile stateFile) throws IOException {
         stateFile.updateValue(() -> {
             mergeStoredState(stateFile);
+            FloorCopy.writeIfUnverifiable(stateFile, snapshot.state());
             return encodeSnapshot(snapshot);
         });
         lastWrittenState = encodeSnapshot(snapshot);
@@ -195,6 +196,7 @@ public final class TrustStore {
         } catch (VerificationException e) {
             throw stateFile.createInvalidException(e.getMessage());
         }
+        FloorCopy.checkFloor(stateFile, decoded);
         TrustRoot root = decoded.trustRoot();
         checkNoConflict(stateFile, root, configuredRoot);
         if (root.getKeyEpoch() < configuredRoot.getKeyEpoch()) {
