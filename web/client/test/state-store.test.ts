@@ -2,9 +2,11 @@ import 'fake-indexeddb/auto';
 import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { readFile, writeFile } from 'node:fs/promises';
+import { existsSync } from 'node:fs';
+import { mkdir, readFile, utimes, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { it } from 'node:test';
+import { openDB } from 'idb';
 import { IndexedDbStateStore } from '../src/index.js';
 import { FileStateStore } from '../src/node.js';
 import { createTemporaryDirectory } from './support/fixtures.js';
@@ -87,4 +89,68 @@ it('FileStateStore leaves a file of another format unchanged', async () => {
     /not a state file of format 1/,
   );
   assert.equal(await readFile(path, 'utf8'), '{"format":2}');
+});
+
+/** Returns a store whose module has its own state, as in another tab. */
+async function openInTab(tabIndex: number, name: string): Promise<IndexedDbStateStore> {
+  const tabModule = (await import(`../src/state/indexed-db-state-store.js?tab=${tabIndex}`)) as {
+    IndexedDbStateStore: typeof IndexedDbStateStore;
+  };
+  assert.notEqual(tabModule.IndexedDbStateStore, IndexedDbStateStore);
+  return new tabModule.IndexedDbStateStore(name);
+}
+
+it('IndexedDbStateStore loses no concurrent update from other tabs', async () => {
+  const stores = await Promise.all([0, 1, 2, 3].map((tabIndex) => openInTab(tabIndex, 'tabs')));
+  await Promise.all(
+    [...stores, ...stores, ...stores].map((store) =>
+      store.updateValue('count', (count) => String(Number(count ?? 0) + 1)),
+    ),
+  );
+  assert.equal(await stores[0]?.readValue('count'), '12');
+});
+
+it('IndexedDbStateStore keeps an update by release 0.5.0 between its read and its write', async () => {
+  const store = new IndexedDbStateStore('mixed');
+  await store.updateValue('floor', () => '3');
+  const database = await openDB('mixed');
+  let callCount = 0;
+  await store.updateValue('floor', (floor) => {
+    if (++callCount === 2) void database.put('state', '10', 'floor');
+    return Number(floor) < 4 ? '4' : undefined;
+  });
+  assert.equal(await store.readValue('floor'), '10');
+});
+
+it('IndexedDbStateStore leaves no transaction open while its page can pause', async (context) => {
+  const opened = context.mock.method(IDBDatabase.prototype, 'transaction').mock;
+  const committed = context.mock.method(IDBTransaction.prototype, 'commit').mock;
+  const openCounts = new Set<number>();
+  await new IndexedDbStateStore('pause').updateValue('key', () => {
+    openCounts.add(opened.callCount() - committed.callCount());
+    return 'value';
+  });
+  assert.deepEqual([...openCounts], [0]);
+});
+
+it("IndexedDbStateStore takes over a paused tab's lock", { timeout: 30_000 }, async (context) => {
+  // The lock's holder never releases it.
+  const request = (_name: string, { steal, signal }: LockOptions, callback: () => Promise<void>) =>
+    steal
+      ? callback()
+      : new Promise((_resolve, reject) => signal?.addEventListener('abort', reject));
+  Object.defineProperty(globalThis, 'navigator', { value: { locks: { request } } });
+  // The timer of AbortSignal.timeout does not keep Node running.
+  const timer = setInterval(() => undefined, 1000);
+  context.after(() => clearInterval(timer));
+  assert.equal(typeof (await new IndexedDbStateStore('lock').acquireLock()), 'function');
+});
+
+it('FileStateStore takes over a lock from before the clock was set back', async () => {
+  const path = join(createTemporaryDirectory(), 'state.json');
+  const future = new Date(Date.now() + 3_600_000);
+  await mkdir(`${path}.lock`);
+  await utimes(`${path}.lock`, future, future);
+  await new FileStateStore(path).updateValue('key', () => 'value');
+  assert.equal(existsSync(`${path}.lock`), false);
 });
