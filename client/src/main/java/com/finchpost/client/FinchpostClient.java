@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ import org.jspecify.annotations.Nullable;
 public final class FinchpostClient implements Closeable {
     private static final Duration MAINTENANCE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
+    /** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
+    private static final int MAX_CONCURRENT_SEARCHES = 32;
+
+    private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final @Nullable EventLoops ownedEventLoops;
     private final HttpTransport transport;
@@ -157,12 +162,15 @@ public final class FinchpostClient implements Closeable {
     }
 
     private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {
-        time.renewIfDue();
         QueryResult result;
+        searchPermits.acquire();
         try (var task = new QueryTask(time, new AcceptanceLock(trust), tree, query)) {
+            time.renewIfDue();
             result = searcher.runLookup(task);
         } catch (SearchFailedException e) {
             throw trust.explainFailure(e);
+        } finally {
+            searchPermits.release();
         }
         maintenance.refreshIfDue(result.servedBy());
         keyEpochMonitor.checkIfDue(result.servedBy());

@@ -19,9 +19,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the searches of one client. Thread-safe: its monitor guards the policy and every {@link RunningSearch}. */
 public final class Searcher {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Searcher.class);
+
     /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
     private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
@@ -117,6 +121,15 @@ public final class Searcher {
                             : new PolicyEvent.TimeSearchStarted(search.id));
         }
         return search;
+    }
+
+    /** An exception would otherwise keep the attempt's outcome from the policy, and the search would never end. */
+    private static void notifyListener(Runnable notification) {
+        try {
+            notification.run();
+        } catch (RuntimeException e) {
+            LOGGER.warn("The AttemptListener threw an exception", e);
+        }
     }
 
     private void dispatchEvent(PolicyEvent event) {
@@ -225,7 +238,7 @@ public final class Searcher {
                 case PolicyAction.StartAttempt(int _, NodeAddress node, long timeoutMillis) -> {
                     var attempt = new RunningAttempt(node, Duration.ofMillis(timeoutMillis));
                     attemptsByUrl.put(node.url(), attempt);
-                    listener.onAttemptStarted(purpose, node);
+                    notifyListener(() -> listener.onAttemptStarted(purpose, node));
                     attempt.thread.start();
                 }
                 case PolicyAction.CancelAttempt(int _, NodeAddress node) -> {
@@ -309,14 +322,14 @@ public final class Searcher {
             private void recordWinner(SearchTask.Accepted<R> accepted) {
                 result = accepted.result();
                 responseMillis = Math.min(responseMillis, readMillis() - startMillis);
-                listener.onAttemptAccepted(purpose, node, Duration.ofMillis(responseMillis));
+                notifyListener(() -> listener.onAttemptAccepted(purpose, node, Duration.ofMillis(responseMillis)));
                 dispatchEvent(new PolicyEvent.Accepted(id, node, accepted.rootAgeMillis()));
                 endSearch();
             }
 
             private void recordFailure(AttemptException failure) {
                 failures.addFailure(node, failure);
-                listener.onAttemptFailed(purpose, node, failure);
+                notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));
             }
         }
