@@ -31,6 +31,7 @@ import { warmUpVerifier } from './protocol/warm-up.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
 import { DirectoryCache } from './selection/directory-cache.js';
 import { type Attempt, Searcher } from './selection/searcher.js';
+import { Semaphore } from './selection/semaphore.js';
 import { AcceptanceLock } from './state/acceptance-lock.js';
 import { HintStore } from './state/hint-store.js';
 import { PolicyStore } from './state/policy-store.js';
@@ -40,7 +41,7 @@ import { type DeviceClock, readSystemClock } from './time/clock.js';
 import { KeyEpochMonitor } from './time/key-epoch-monitor.js';
 import { type ExternalClockReader, ProofStore } from './time/proof-store.js';
 import { type BootClock, ReadingCodec } from './time/stored-reading.js';
-import type { TimeSource } from './time/time-bound.js';
+import { TIME_SOURCES, type TimeSource } from './time/time-bound.js';
 import { TimeSynchronizer } from './time/time-synchronizer.js';
 import { awaitWithTimeout } from './wait.js';
 
@@ -49,6 +50,8 @@ const IS_BROWSER = !('process' in globalThis);
 const PROBE_DRAIN_TIMEOUT_MS = 1000;
 const CHECK_DRAIN_TIMEOUT_MS = 2500;
 const CLOSE_TIMEOUT_MS = 3000;
+/** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
+const MAX_CONCURRENT_SEARCHES = 32;
 
 export interface ClientOptions {
   /** Holds the version floor and the last time proof. Use one store per network. */
@@ -108,6 +111,7 @@ export interface ClientStatus {
  */
 export class FinchpostClient {
   readonly #closeController = new AbortController();
+  readonly #searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES);
   readonly #store: StateStore;
   readonly #hints: HintStore;
   readonly #clock: DeviceClock;
@@ -121,7 +125,7 @@ export class FinchpostClient {
 
   private constructor(
     config: ClientConfig,
-    options: ClientOptions,
+    private readonly options: ClientOptions,
     private readonly trustStore: TrustStore,
     hints: HintStore,
     policyStore: PolicyStore,
@@ -134,6 +138,11 @@ export class FinchpostClient {
     this.#store = options.store;
     this.#hints = hints;
     this.#minTimeSource = options.minTimeSource ?? 'device_clock';
+    if (!TIME_SOURCES.includes(this.#minTimeSource)) {
+      throw new RangeError(
+        `minTimeSource is ${JSON.stringify(this.#minTimeSource)}, expected one of ${TIME_SOURCES.join(', ')}`,
+      );
+    }
     this.#background = new BackgroundRequests({
       fetch: fetchNode,
       timeoutMs: parameters.attemptTimeoutMillis,
@@ -305,10 +314,23 @@ export class FinchpostClient {
       this.#time.isSignerMissing() || this.#keyEpochMonitor.awaitCheck(CHECK_DRAIN_TIMEOUT_MS),
     ]);
     this.#closeController.abort(new Error('client is closed'));
+    this.options.fetch?.closeConnections?.();
     await awaitWithTimeout(this.#hints.waitForWrites(), deadlineMs - performance.now());
   }
 
   #searchAnswer(
+    query: Query,
+    tree: TreeName,
+    signal?: AbortSignal,
+    minTimeSource?: TimeSource,
+  ): Promise<AcceptedAnswer> {
+    return this.#searchPermits.runTask(
+      () => this.#runSearch(query, tree, signal, minTimeSource),
+      signal,
+    );
+  }
+
+  #runSearch(
     query: Query,
     tree: TreeName,
     signal?: AbortSignal,

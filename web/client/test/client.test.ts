@@ -212,3 +212,35 @@ it('a cursor that has passed through JSON continues the page, and another value 
   await assert.rejects(lookupPage('not base64url'), RangeError);
   await assert.rejects(lookupPage({ 0: 114 } as unknown as Uint8Array), TypeError);
 });
+
+it('a burst of lookups runs 32 searches at a time, and a waiting one can be aborted', async () => {
+  const fleet = new FakeFleet(0);
+  const client = await fleet.openClient({ parameters: { attemptTimeoutMillis: 60_000 } });
+  await client.lookupCompanies(['shop.example']);
+  const pendingQueries = new Set<string | null>();
+  let releaseResponses!: () => void;
+  const released = new Promise<undefined>(
+    (resolve) => (releaseResponses = () => resolve(undefined)),
+  );
+  fleet.intercept = ({ path, parameters }) => {
+    if (path === '/v1/lookup') pendingQueries.add(parameters.get('q'));
+    return released;
+  };
+  const lookups = Array.from({ length: 200 }, (_, index) =>
+    client.lookupCompanies([`shop-${index}.example`]),
+  );
+  const controller = new AbortController();
+  const aborted = client.lookupCompanies(['shop.example'], { signal: controller.signal });
+  controller.abort();
+  await assert.rejects(aborted, { name: 'AbortError' });
+  const searchCount = pendingQueries.size;
+  releaseResponses();
+  await Promise.all(lookups);
+  assert.equal(searchCount, 32);
+});
+
+it('an unknown minTimeSource is refused', () =>
+  assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {
+    name: 'RangeError',
+    message: /minTimeSource is "PROOF"/,
+  }));

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { once } from 'node:events';
+import { writeFile } from 'node:fs/promises';
 import type { RequestListener, ServerResponse } from 'node:http';
 import { createSecureServer, type Http2ServerResponse, type Http2Session } from 'node:http2';
 import { createServer } from 'node:https';
@@ -11,10 +12,10 @@ import tls from 'node:tls';
 import { parseClientConfig } from '../src/index.js';
 import { isPrivateUrl } from '../src/network/address-policy.js';
 import { NodeConnection } from '../src/network/node-connection.js';
-import { createNodeFetch } from '../src/node.js';
+import { createNodeFetch, openClient } from '../src/node.js';
+import { createCertificate } from './support/certificate.js';
 import { createAddress, FakeFleet } from './support/fake-fleet.js';
-import { startServer } from './support/fixtures.js';
-import { runCommand } from './support/test-cluster.js';
+import { createTemporaryDirectory, startServer } from './support/fixtures.js';
 import { createTrustRoot, getOnlineKey } from './support/test-network.js';
 import { waitUntil } from './support/wait.js';
 
@@ -29,12 +30,6 @@ async function fetchFromServer(listener: RequestListener, timeoutMs = 30_000): P
     new AbortController().signal,
   );
   return connection.fetchBody('/v1/root', {}, 1 << 20).finally(server.close);
-}
-
-/** Returns a key and its self-signed certificate. */
-function createCertificate(name: string): Promise<string> {
-  const opensslArguments = `req -x509 -newkey ed25519 -nodes -keyout - -subj /CN=${name} -addext subjectAltName=IP:127.0.0.1`;
-  return runCommand('openssl', opensslArguments.split(' '));
 }
 
 async function startHttp1Server(
@@ -192,4 +187,13 @@ describe('a configuration is refused by name for', () => {
   for (const [name, members, message] of cases) {
     it(name, () => assert.rejects(parseClientConfig({ ...config, ...members }), message));
   }
+});
+
+it('openClient reads a configuration with a byte order mark, and names an invalid file', async () => {
+  const directory = createTemporaryDirectory();
+  const [configPath, statePath] = [`${directory}/client.json`, `${directory}/state.json`];
+  await writeFile(configPath, `\ufeff${JSON.stringify(config)}\r\n`);
+  assert.equal((await openClient(configPath, statePath)).getStatus().networkId, 'test');
+  await writeFile(configPath, '{');
+  await assert.rejects(openClient(configPath, statePath), /client\.json is not valid JSON/);
 });

@@ -13,7 +13,11 @@ import type { Verifier } from '../protocol/verifier.js';
 const MAX_GET_PARAMETER_LENGTH = 6000;
 const ROOT_TIMEOUT_MS = 5000;
 
-export type FetchFunction = (url: string, init: RequestInit) => Promise<Response>;
+export interface FetchFunction {
+  (url: string, init: RequestInit): Promise<Response>;
+  /** Closes each connection once it has no pending request. Later requests open new ones. */
+  closeConnections?: () => void;
+}
 
 /** Status 409: the node is behind `min_version`. */
 export class BehindError extends TransportError {

@@ -1,14 +1,14 @@
-import { lookup } from 'node:dns';
-import { once } from 'node:events';
-import type { LookupFunction } from 'node:net';
-import { createSecureContext, rootCertificates, type TLSSocket } from 'node:tls';
-import { Agent, buildConnector, Client, fetch, type RequestInit } from 'undici';
+import type { LookupAddress } from 'node:dns';
+import { createSecureContext, rootCertificates } from 'node:tls';
+import { buildConnector, type RequestInit } from 'undici';
 import type { ClientConfig } from '../config.js';
-import { DEFAULT_PARAMETERS } from '../policy/policy-parameters.js';
 import { isPrivateAddress } from './address-policy.js';
+import { resolveHost } from './host-resolver.js';
+import { HostSession } from './host-session.js';
 import type { FetchFunction } from './node-connection.js';
 
-const MAX_CONCURRENT_STREAMS = 100;
+/** A wide search must leave no sockets, handshakes or name queries behind. */
+const MAX_IDLE_SESSIONS = 3;
 
 /**
  * A `fetch` for Node that trusts `ca_certificate` besides the public authorities, and refuses a directory entry whose host name
@@ -16,64 +16,56 @@ const MAX_CONCURRENT_STREAMS = 100;
  */
 export function createNodeFetch(config: ClientConfig): FetchFunction {
   const originHosts = new Set(config.origins.map(({ url }) => new URL(url).hostname));
-
-  // With autoSelectFamily, the socket asks for all addresses and connects only to these.
-  const resolveHost: LookupFunction = (hostname, options, callback) => {
-    lookup(hostname, { ...options, all: true }, (error, addresses) => {
-      const isExempt = config.allow_private_addresses || originHosts.has(hostname);
-      if (!error && !isExempt && addresses.some(({ address }) => isPrivateAddress(address))) {
-        error = new Error(`host ${hostname} resolves to a private address`);
-      }
-      callback(error, addresses);
-    });
+  const resolveAllowedHost = async (
+    hostname: string,
+    signal: AbortSignal,
+  ): Promise<LookupAddress[]> => {
+    const addresses = await resolveHost(hostname, signal);
+    const isExempt = config.allow_private_addresses || originHosts.has(hostname);
+    if (!isExempt && addresses.some(({ address }) => isPrivateAddress(address))) {
+      throw new Error(`host ${hostname} resolves to a private address`);
+    }
+    return addresses;
   };
 
   const { ca_certificate: certificate } = config;
-  const connect = buildConnector({
-    allowH2: true,
-    autoSelectFamily: true,
-    secureContext: createSecureContext(
-      certificate ? { ca: [...rootCertificates, certificate] } : {},
-    ),
-    lookup: resolveHost,
-  });
-  const keepAliveTimeout = DEFAULT_PARAMETERS.keepAliveMillis;
-  const http1Agent = new Agent({ keepAliveTimeout, allowH2: true, connect });
-  const hostsWithHttp1 = new Set<string>();
-  /** Requests wait for a host's first handshake, because only ALPN tells whether they can share it. */
-  const handshakesByHost = new Map<string, Promise<void>>();
-  const handshakeListenersByHost = new Map<string, () => void>();
-  const http2Agent = new Agent({
-    keepAliveTimeout,
-    allowH2: true,
-    factory: (origin, options: Client.Options) =>
-      new Client(origin, { ...options, pipelining: MAX_CONCURRENT_STREAMS }),
-    connect: (options, callback) =>
-      connect(options, (...outcome) => {
-        const [, socket] = outcome;
-        const host = options.host ?? '';
-        if (socket && (socket as TLSSocket).alpnProtocol !== 'h2') hostsWithHttp1.add(host);
-        handshakeListenersByHost.get(host)?.();
-        callback(...outcome);
-      }),
-  });
+  const secureContext = createSecureContext(
+    certificate ? { ca: [...rootCertificates, certificate] } : {},
+  );
+  const createConnector = (signal: AbortSignal) =>
+    buildConnector({
+      allowH2: true,
+      // The socket then asks for all addresses, and connects only to these.
+      autoSelectFamily: true,
+      secureContext,
+      signal,
+      lookup: (hostname, _options, callback) => {
+        resolveAllowedHost(hostname, signal).then(
+          (addresses) => callback(null, addresses),
+          (error: unknown) => callback(error as Error, []),
+        );
+      },
+    });
 
-  return async (url, init) => {
-    const { protocol, host } = new URL(url);
-    const handshake = handshakesByHost.get(host);
-    if (handshake) {
-      await Promise.race(init.signal ? [handshake, once(init.signal, 'abort')] : [handshake]);
-    } else if (protocol === 'https:') {
-      handshakesByHost.set(
-        host,
-        new Promise((resolve) => handshakeListenersByHost.set(host, resolve)),
-      );
+  const sessionsByOrigin = new Map<string, HostSession>();
+  const evictSessions = () => {
+    for (const [origin, { isRetired }] of sessionsByOrigin) {
+      if (isRetired) sessionsByOrigin.delete(origin);
     }
-    const dispatcher = protocol === 'https:' && !hostsWithHttp1.has(host) ? http2Agent : http1Agent;
-    try {
-      return (await fetch(url, { ...(init as RequestInit), dispatcher })) as unknown as Response;
-    } finally {
-      if (!handshake) handshakeListenersByHost.get(host)?.();
-    }
+    const idle = [...sessionsByOrigin.values()].filter(({ isIdle }) => isIdle);
+    idle.sort((left, right) => left.lastResponseMs - right.lastResponseMs);
+    if (idle.length > MAX_IDLE_SESSIONS) idle[0]?.retireSession();
   };
+
+  const fetchNode: FetchFunction = async (url, init) => {
+    const { origin } = new URL(url);
+    let session = sessionsByOrigin.get(origin);
+    if (!session || session.isRetired) {
+      session = new HostSession(origin, createConnector, evictSessions);
+      sessionsByOrigin.set(origin, session);
+    }
+    return (await session.sendRequest(url, init as RequestInit)) as unknown as Response;
+  };
+  fetchNode.closeConnections = () => sessionsByOrigin.forEach((session) => session.retireSession());
+  return fetchNode;
 }

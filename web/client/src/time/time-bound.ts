@@ -22,7 +22,7 @@ const DATE_RESOLUTION_MS = 1000;
 const RESUMED_SIGNING_MS = 5000;
 
 /** From weakest to strongest. */
-const TIME_SOURCES = ['device_clock', 'stored_proof', 'proof'] as const;
+export const TIME_SOURCES = ['device_clock', 'stored_proof', 'proof'] as const;
 
 /**
  * What an answer's freshness rests on (docs/time.md).

@@ -1,0 +1,158 @@
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import {
+  createSecureServer,
+  type Http2ServerRequest,
+  type Http2ServerResponse,
+  type ServerHttp2Session,
+} from 'node:http2';
+import { type AddressInfo, connect, createServer, type Server, type Socket } from 'node:net';
+import { describe, it, type TestContext } from 'node:test';
+import { gzipSync } from 'node:zlib';
+import { NodeConnection } from '../src/network/node-connection.js';
+import { createNodeFetch } from '../src/node.js';
+import { createCertificate } from './support/certificate.js';
+import { FakeFleet } from './support/fake-fleet.js';
+import { startServer } from './support/fixtures.js';
+import { waitUntil } from './support/wait.js';
+
+const pem = await createCertificate('test');
+
+function createRequester() {
+  const fetch = createNodeFetch({ ...new FakeFleet().config, ca_certificate: pem });
+  const fetchBody = (url: string, timeoutMs = 30_000) =>
+    new NodeConnection(fetch, url, timeoutMs, new AbortController().signal).fetchBody(
+      '/',
+      {},
+      1 << 24,
+    );
+  return { fetch, fetchBody };
+}
+
+async function listenOnLoopback(context: TestContext, server: Server) {
+  const sockets = new Set<Socket>();
+  server.on('connection', (socket) =>
+    sockets.add(socket.on('close', () => sockets.delete(socket))),
+  );
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  context.after(() => {
+    server.close();
+    for (const socket of sockets) socket.destroy();
+  });
+  const { port } = server.address() as AddressInfo;
+  return { port, url: `https://127.0.0.1:${port}`, sockets };
+}
+
+async function startHttp2Server(
+  context: TestContext,
+  listener: (request: Http2ServerRequest, response: Http2ServerResponse) => void = (
+    _request,
+    response,
+  ) => response.end('body'),
+) {
+  const sessions: ServerHttp2Session[] = [];
+  const server = createSecureServer({ cert: pem, key: pem }, listener);
+  server.on('session', (session) => sessions.push(session));
+  return { ...(await listenOnLoopback(context, server)), sessions };
+}
+
+describe("Node's connections", { concurrency: true }, () => {
+  it('end when the client is closed', async (context) => {
+    const { url, sockets } = await startHttp2Server(context);
+    const { fetch, fetchBody } = createRequester();
+    const client = await new FakeFleet().openClient({ fetch });
+    await fetchBody(url);
+    assert.equal(sockets.size, 1);
+    await client.close();
+    await waitUntil(() => sockets.size === 0, 20_000);
+  });
+
+  it('end during their handshake too', async (context) => {
+    const { url, sockets } = await listenOnLoopback(
+      context,
+      createServer((socket) => socket.on('error', () => undefined).resume()),
+    );
+    const { fetch } = createRequester();
+    const controller = new AbortController();
+    const response = fetch(url, { signal: controller.signal });
+    await waitUntil(() => sockets.size === 1);
+    controller.abort();
+    fetch.closeConnections?.();
+    await assert.rejects(response);
+    // The connect timeout is 10 s.
+    await waitUntil(() => sockets.size === 0, 8000);
+  });
+
+  it('stay open to only the three nodes that responded last', async (context) => {
+    const servers = await Promise.all(Array.from({ length: 6 }, () => startHttp2Server(context)));
+    const { fetchBody } = createRequester();
+    for (const { url } of servers) await fetchBody(url);
+    await waitUntil(
+      () => servers.map(({ sockets }) => sockets.size).join() === '0,0,0,1,1,1',
+      20_000,
+    );
+  });
+
+  it('are reused after large responses', async (context) => {
+    const { url, sessions } = await startHttp2Server(context, (_request, response) =>
+      response.end(Buffer.alloc(200_000)),
+    );
+    const { fetchBody } = createRequester();
+    for (let count = 0; count < 30; count++) assert.equal((await fetchBody(url)).length, 200_000);
+    assert.equal(sessions.length, 1);
+  });
+
+  for (const timeoutMs of [5000, 1000]) {
+    it(`are replaced after 5 s of silence, in timeouts of ${timeoutMs} ms`, async (context) => {
+      const { port } = await startHttp2Server(context);
+      const relay = createServer((socket) => {
+        const upstream = connect(port, '127.0.0.1').on('error', () => undefined);
+        socket
+          .on('error', () => undefined)
+          .pipe(upstream)
+          .pipe(socket);
+      });
+      const { url, sockets } = await listenOnLoopback(context, relay);
+      const { fetchBody } = createRequester();
+      await fetchBody(url);
+      for (const socket of sockets) socket.unpipe();
+      for (let waitedMs = 0; waitedMs < 5000; waitedMs += timeoutMs) {
+        await fetchBody(url, timeoutMs).catch(() => undefined);
+      }
+      assert.equal((await fetchBody(url, 20_000)).length, 4);
+    });
+  }
+
+  for (const isPending of [false, true]) {
+    it(`end in a flood of ORIGIN frames ${isPending ? 'during' : 'after'} a request`, async (context) => {
+      const { url, sessions } = await startHttp2Server(
+        context,
+        isPending ? () => undefined : undefined,
+      );
+      const outcome = createRequester()
+        .fetchBody(url, 120_000)
+        .catch(() => undefined);
+      if (!isPending) await outcome;
+      const session = await waitUntil(() => sessions[0]);
+      for (let index = 0; index < 6000 && !session.destroyed && !session.closed; index++) {
+        session.origin({ origin: `https://${String(index).padEnd(16_000, 'a')}.example` });
+        if (index % 10 === 0) await new Promise((resolve) => session.ping(resolve));
+      }
+      assert.ok(session.destroyed || session.closed);
+    });
+  }
+
+  it('decode no content encoding', async (context) => {
+    const [headers, body] = [{ 'Content-Encoding': 'gzip, gzip' }, gzipSync(gzipSync('body'))];
+    const http2 = await startHttp2Server(context, (_request, response) =>
+      response.writeHead(200, headers).end(body),
+    );
+    const http1 = await startServer((_request, response) =>
+      response.writeHead(200, headers).end(body),
+    );
+    context.after(http1.close);
+    for (const { url } of [http1, http2]) {
+      await assert.rejects(createRequester().fetchBody(url), /Content-Encoding/);
+    }
+  });
+});
