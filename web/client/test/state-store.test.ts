@@ -76,9 +76,13 @@ it('FileStateStore keeps an update made while another process was stopped before
 });
 
 it('IndexedDbStateStore updates with strict durability', async (context) => {
-  const { mock } = context.mock.method(IDBDatabase.prototype, 'transaction');
+  const { mock } = context.mock.method(IDBObjectStore.prototype, 'put');
   await new IndexedDbStateStore('durability').updateValue('key', () => 'value');
-  assert.deepEqual(mock.calls.at(-1)?.arguments, ['state', 'readwrite', { durability: 'strict' }]);
+  const writes = mock.calls.filter((call) => call.arguments[1] === 'key');
+  assert.deepEqual(
+    writes.map(({ result }) => result?.transaction?.durability),
+    ['strict'],
+  );
 });
 
 it('FileStateStore leaves a file of another format unchanged', async () => {

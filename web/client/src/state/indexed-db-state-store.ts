@@ -77,14 +77,16 @@ export class IndexedDbStateStore implements StateStore {
       current = await this.#registerWriter(pending);
       value = update(current);
       // Strict durability, because the default reports a commit before fsync.
-      [, replaced] = await this.#runTransaction('readwrite', 'strict', (store) =>
+      [replaced] = await this.#runTransaction('readwrite', 'strict', (store) =>
         Promise.all([
-          store.add('', revoked),
           store.get(key),
           value === undefined ? undefined : store.put(value, key),
-          deleteMarkers(store),
+          store.delete(pending),
+          // Firefox aborts a committing transaction only if its last request fails.
+          store.add('', revoked).catch(() => undefined),
         ]),
       );
+      this.#runTransaction('readwrite', 'relaxed', deleteMarkers).catch(() => undefined);
     } catch (error) {
       const [revokedCount] = await this.#runTransaction('readwrite', 'relaxed', (store) =>
         Promise.all([store.count(revoked), deleteMarkers(store)]),
