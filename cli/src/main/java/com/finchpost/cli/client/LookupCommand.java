@@ -15,7 +15,7 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
-import com.finchpost.protocol.company.CompanyHost;
+import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -96,7 +96,9 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                 reviewCount,
                 MAX_REVIEW_COUNT);
         Bytes cursor = parseCursor();
-        List<String> hosts = companies.stream().map(CompanyHost::normalize).toList();
+        List<String> hosts = companies.stream()
+                .map(company -> CompanyId.parse(company).toString())
+                .toList();
         int batchSize = Math.min(CompanyKeys.MAX_BATCH_COMPANIES, Limits.MAX_QUERY_RECORDS / (1 + reviewCount));
         try (FinchpostClient client = buildClient()) {
             List<List<String>> batches = Lists.partition(hosts, batchSize);

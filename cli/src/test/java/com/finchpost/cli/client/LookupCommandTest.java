@@ -6,6 +6,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Query;
@@ -66,6 +67,13 @@ class LookupCommandTest {
     void onlyAnEmptyFirstPageClaimsThatThereAreNoReviews() throws IOException {
         assertThat(runLookup("--after=review/2", "large.example")).contains("no further reviews");
         assertThat(runLookup("first.example")).contains("no reviews (proven absent)");
+    }
+
+    @Test
+    void companyHashIsAccepted() throws IOException {
+        assertThat(runLookup(
+                        "--after=review/1", CompanyId.parse("large.example").formatHash()))
+                .contains("review/2", "short");
     }
 
     private String runLookup(String... arguments) throws IOException {
