@@ -6,10 +6,11 @@
 
 **Cause.** The leader reported its last entry before the flush. The follower took it as its watermark, and passed that on to the restarted leader.
 
-**Fix.** A report waits up to 1 s for the flush of its last entry, and otherwise fails. The rules of the gate are unchanged, so its models are too.
+**Fix.** A leader's report waits up to 1 s for the flush of its last entry, and otherwise fails. The rules of the gate are unchanged, so its models are too.
 
 **Rejected.** Reporting only the flushed prefix would need a new argument that the leader cannot later commit the rest with the rebooted node's forgotten acknowledgement.
 
-**Cost.** A peer with a stalled disk counts as absent for a rebooted node.
+**Cost.** A leader with a stalled disk counts as absent for a rebooted node.
 
-**Tests.** `StalledDiskTest.nodeReportsNoEntryBeforeItsFlush`.
+**Tests.** `StalledDiskTest.nodeReportsNoEntryBeforeItsFlush` and `leaderIsElectedAfterAFollowersRebootAndTheLossOfTheLeadersUnflushedEntry`.
+An independent tester, a model, found the first alone weaker than the original script, whose set-up waits for the report that no longer comes.

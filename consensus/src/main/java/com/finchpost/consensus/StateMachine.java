@@ -64,6 +64,11 @@ public interface StateMachine {
     /** Answers {@link ReplicatedLog#sendRequest}, also while the node is gated or has no state. May block. */
     byte[] handlePeerRequest(byte[] request);
 
+    /** While this is true, the node may have diverged, so the outcome of an append through it is unknown. Must not block. */
+    default boolean isDisputed() {
+        return false;
+    }
+
     /** Reports, once, that the log has stopped for good, for example on a full disk. The process should exit. Must not block. */
     void handleFatalError(Throwable cause);
 }

@@ -2,6 +2,7 @@ package com.finchpost.consensus;
 
 import static com.finchpost.consensus.TestGroup.awaitCondition;
 import static com.finchpost.consensus.TestGroup.readField;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,8 +12,10 @@ import com.finchpost.consensus.peer.PeerClient;
 import com.finchpost.consensus.peer.PeerMethod;
 import com.finchpost.consensus.ratis.RatisServer;
 import java.lang.reflect.Field;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,51 @@ class StalledDiskTest {
                 group.append("flushed");
                 assertThat(requestReport(peers, node)).isNotEmpty();
             }
+        }
+    }
+
+    @Test
+    void rebootedFollowerRejoinsWhileTheOtherFollowersLogStalls() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            List<Node> followers = group.getPeers(group.awaitLeader());
+            try (var _ = stallLog(followers.getFirst())) {
+                group.append("unflushed on one follower");
+                followers.getLast().stopAndDeleteMarker();
+                followers.getLast().start();
+                group.append("during the stall");
+            }
+            assertThat(group.awaitIdenticalEntries()).contains("unflushed on one follower", "during the stall");
+        }
+    }
+
+    @Test
+    void leaderIsElectedAfterAFollowersRebootAndTheLossOfTheLeadersUnflushedEntry() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.append("acknowledged");
+            Node leader = group.awaitLeader();
+            Node rebooted = group.getPeers(leader).getFirst();
+            try (var _ = stallLog(leader)) {
+                group.blockCallsFrom(leader);
+                var _ = leader.log.append("unflushed".getBytes(UTF_8));
+                rebooted.stopAndDeleteMarker();
+                rebooted.start();
+                awaitCondition()
+                        .until(() -> rebooted.log.getStatus().gateState() != LogStatus.GateState.AWAITING_PEERS);
+            }
+            leader.stopAndDeleteMarker();
+            // A power loss tears the entry.
+            for (Path segment : leader.listFiles("log_")) {
+                Files.writeString(
+                        segment,
+                        Files.readString(segment, ISO_8859_1).replace("unflushed", "\0".repeat(9)),
+                        ISO_8859_1);
+            }
+            group.unblockLinks();
+            leader.start();
+
+            assertThat(group.awaitIdenticalEntries()).contains("acknowledged").doesNotContain("unflushed");
         }
     }
 

@@ -29,9 +29,7 @@ final class IsolatedReads {
         // Only versions that are sealed after the catch-up reach the replica, and none may follow.
         boolean expectsVersion = state.log().hasQuorum()
                 && (!state.log().isCaughtUp() || publisher.getSigningAgeMillis() < ISOLATION_TIMEOUT.toMillis());
-        if (expectsVersion
-                || !state.log().isDiskCurrent()
-                || state.machine().getHistory().isDisputed()) {
+        if (expectsVersion || !state.log().isDiskCurrent() || state.machine().isDisputed()) {
             isolationTime.reset().start();
         } else if (isolationTime.elapsed().compareTo(ISOLATION_TIMEOUT) > 0) {
             isolationTime.reset().start();

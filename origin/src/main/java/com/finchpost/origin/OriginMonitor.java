@@ -191,7 +191,7 @@ final class OriginMonitor {
         if (!state.log().isCaughtUp()) {
             return "the node is replaying the log";
         }
-        if (state.machine().getHistory().isDisputed()) {
+        if (state.machine().isDisputed()) {
             return "the history of another origin node differs, and no majority confirms either;"
                     + " start the missing nodes, and delete no data";
         }

@@ -21,7 +21,6 @@ import com.finchpost.origin.directory.ShardRebalancer;
 import com.finchpost.origin.directory.ShardSplitter;
 import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.origin.state.HistoryComparison;
-import com.finchpost.origin.state.ManifestHistory;
 import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
@@ -169,10 +168,9 @@ public final class OriginNode implements AutoCloseable {
 
     private void startTasks() {
         IsolatedReads isolatedReads = new IsolatedReads(state, publisher);
-        ManifestHistory history = state.machine().getHistory();
         tasks.startTask("history", HistoryComparison.INTERVAL, new HistoryComparison(state)::compareWithMembers);
         tasks.startTask("publisher", Duration.ZERO, () -> {
-            publisher.publishNext(state.log().isCaughtUp() && !history.isDisputed());
+            publisher.publishNext(state.log().isCaughtUp() && !state.machine().isDisputed());
             isolatedReads.publishIfIsolated();
         });
         AtomicLong dueVersion = new AtomicLong();
@@ -266,7 +264,7 @@ public final class OriginNode implements AutoCloseable {
     }
 
     private void proposeSeal() throws InterruptedException {
-        if (state.log().isLeader() && !state.machine().getHistory().isDisputed()) {
+        if (state.log().isLeader() && !state.machine().isDisputed()) {
             state.commitEntry(state.machine().createSeal(time.requireMillis()));
         }
     }

@@ -3,8 +3,10 @@ package com.finchpost.origin;
 import static com.finchpost.origin.OriginCluster.COMPANY;
 import static com.finchpost.origin.OriginCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.consensus.AppendException;
 import com.finchpost.origin.state.LogEntry;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
@@ -50,15 +52,23 @@ class DivergenceTest {
             }
             for (OriginNode node : cluster.nodes.values()) {
                 long version = node.getStatus().signedVersion();
-                await().atMost(TIMEOUT)
-                        .ignoreExceptions()
-                        .untilAsserted(() ->
-                                getState(node).commitEntry(LogEntry.Seal.withoutManifest(System.currentTimeMillis())));
+                byte[] seal = LogEntry.Seal.withoutManifest(System.currentTimeMillis())
+                        .encode();
+                await().atMost(TIMEOUT).until(() -> {
+                    assertThatThrownBy(getState(node).log().append(seal)::get)
+                            .hasCauseInstanceOf(AppendException.class);
+                    return node.getStatus().signedVersion() > version;
+                });
+                assertThatThrownBy(getState(node)::requireControl).hasMessageContaining("disputed");
                 await().during(Duration.ofSeconds(1))
                         .atMost(TIMEOUT)
                         .until(() -> node.getStatus().version() <= version);
                 assertThat(node.getTermination()).isNotDone();
             }
+
+            long term = cluster.nodes.get(diverged).getStatus().log().term();
+            await().atMost(TIMEOUT)
+                    .until(() -> cluster.nodes.get(diverged).getStatus().log().term() > term);
 
             cluster.startNode(absent);
             awaitDivergence(cluster.nodes.get(diverged));
@@ -72,11 +82,11 @@ class DivergenceTest {
     void singleNodeStopsAtASealWhoseManifestDiffersOrIsAhead(long versionOffset) throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 1)) {
             OriginNode node = cluster.nodes.get(cluster.findNode(true));
-            getState(node)
-                    .commitEntry(new LogEntry.Seal(
-                            System.currentTimeMillis(),
-                            node.getStatus().signedVersion() + versionOffset,
-                            Hash.digest(new byte[0])));
+            var seal = new LogEntry.Seal(
+                    System.currentTimeMillis(),
+                    node.getStatus().signedVersion() + versionOffset,
+                    Hash.digest(new byte[0]));
+            var _ = getState(node).log().append(seal.encode());
 
             awaitDivergence(node);
         }

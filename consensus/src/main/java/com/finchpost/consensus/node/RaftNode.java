@@ -193,7 +193,8 @@ public final class RaftNode implements ReplicatedLog {
                         .startElection(StartLeaderElectionRequestProto.parseFrom(request))
                         .toByteArray();
             case REPORT_LOG -> Json.encode(createDurableReport());
-            case PROPOSE_ENTRY, PROPOSE_MEMBERS -> Futures.awaitResult(proposer.submitAsLeader(method, request));
+            case PROPOSE_ENTRY, PROPOSE_MEMBERS ->
+                Futures.awaitResult(proposer.submitAsLeader(method, request).thenCompose(this::checkReply));
             case OFFER_CHECKPOINT -> {
                 lifecycle.acceptOffer(Json.decode(request, CheckpointOffer.class));
                 yield NO_CONTENT;
@@ -253,10 +254,18 @@ public final class RaftNode implements ReplicatedLog {
                     "entry of " + entry.length + " bytes exceeds the limit of " + MAX_ENTRY_BYTES));
         }
         return proposer.propose(
-                PeerMethod.PROPOSE_ENTRY,
-                StateMachineAdapter.DATA_PREFIX
-                        .concat(UnsafeByteOperations.unsafeWrap(entry))
-                        .toByteArray());
+                        PeerMethod.PROPOSE_ENTRY,
+                        StateMachineAdapter.DATA_PREFIX
+                                .concat(UnsafeByteOperations.unsafeWrap(entry))
+                                .toByteArray())
+                .thenCompose(this::checkReply);
+    }
+
+    private CompletableFuture<byte[]> checkReply(byte[] reply) {
+        return stateMachine.isDisputed()
+                ? CompletableFuture.failedFuture(new AppendException.OutcomeUnknown(
+                        "the history of node " + config.nodeId() + " is disputed", null))
+                : CompletableFuture.completedFuture(reply);
     }
 
     @Override

@@ -278,12 +278,23 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
         synchronized (division) {
             return new LogReport(
                     division.getMemberId().getGroupId().getUuid(),
-                    new Watermark(division.getInfo().getCurrentTerm(), getLastPosition()),
+                    new Watermark(division.getInfo().getCurrentTerm(), getReportedPosition()),
                     watermark,
                     refilling,
                     getMembers(),
                     RatisTypes.toMembers(division.getRaftConf().getPreviousPeers()));
         }
+    }
+
+    /** Only a leader can still commit its unflushed entries with acknowledgements that a peer has forgotten. */
+    private LogPosition getReportedPosition() {
+        LogPosition last = getLastPosition();
+        long flushIndex = division.getRaftLog().getFlushIndex();
+        if (division.getInfo().isLeader() || flushIndex >= last.index()) {
+            return last;
+        }
+        TermIndex flushed = division.getRaftLog().getTermIndex(flushIndex);
+        return flushed == null ? getAppliedPosition() : RatisTypes.toPosition(flushed);
     }
 
     /** Returns once the log is on disk up to {@code index}. */

@@ -28,8 +28,12 @@ public final class HistoryComparison {
 
     private static final int REQUEST_BYTES = 1 + Long.BYTES;
 
+    /** A disputed leader seals nothing, but another member may be able to. */
+    private static final int MAX_DISPUTED_ROUNDS_AS_LEADER = 10;
+
     private final ReplicatedState state;
     private final ManifestHistory history;
+    private int disputedRoundCount;
 
     public HistoryComparison(ReplicatedState state) {
         this.state = state;
@@ -76,6 +80,11 @@ public final class HistoryComparison {
                 .skip(members.size() / 2)
                 .findFirst()
                 .ifPresent(history::confirmVersion);
+        disputedRoundCount = history.isDisputed() ? disputedRoundCount + 1 : 0;
+        if (disputedRoundCount == MAX_DISPUTED_ROUNDS_AS_LEADER) {
+            disputedRoundCount = 0;
+            state.log().transferLeadership();
+        }
     }
 
     /** Returns the latest entry up to {@code version} of each member that replies, this node included. */

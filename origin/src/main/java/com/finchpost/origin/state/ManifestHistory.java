@@ -9,17 +9,17 @@ import java.util.TreeMap;
  * The hashes of this node's latest manifests, and whether another node contradicts them. Each manifest has the hash of
  * the previous one, so nodes that agree on a version agree on all before it. Thread-safe.
  */
-public final class ManifestHistory {
+final class ManifestHistory {
     private static final int COMPARED_VERSION_COUNT = 256;
     private static final long UNDISPUTED = -1;
 
-    public record Entry(long version, Hash manifestHash) {}
+    record Entry(long version, Hash manifestHash) {}
 
     private final NavigableMap<Long, Hash> hashByVersion = new TreeMap<>();
     private long disputedVersion = UNDISPUTED;
 
     /** Whether this node or another one has diverged, and no majority has yet decided which. */
-    public synchronized boolean isDisputed() {
+    synchronized boolean isDisputed() {
         return disputedVersion != UNDISPUTED;
     }
 

@@ -91,8 +91,13 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         return logFormat;
     }
 
-    public ManifestHistory getHistory() {
+    ManifestHistory getHistory() {
         return history;
+    }
+
+    @Override
+    public boolean isDisputed() {
+        return history.isDisputed();
     }
 
     public Optional<StateStore> getStore() {

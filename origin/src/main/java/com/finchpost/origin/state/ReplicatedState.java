@@ -20,10 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What request handlers and background tasks use: this node's copy of the state, and the log that changes it. */
 public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
-    /** Throws status 503 while the state may be older than what this node once served. */
+    /** Throws status 503 while the state may be older than what this node once served, or may have diverged. */
     public ControlState requireControl() {
         if (!log.isCaughtUp()) {
             throw new HttpException(503, "this origin node is catching up");
+        }
+        if (machine.isDisputed()) {
+            throw new HttpException(503, "this origin node's history is disputed");
         }
         return machine.getControl();
     }

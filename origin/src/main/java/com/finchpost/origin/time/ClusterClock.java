@@ -135,22 +135,44 @@ public final class ClusterClock {
         }
         OptionalLong median = computeMedian(recent, now);
         if (median.isEmpty()) {
-            // Extrapolated on one of the disagreeing clocks, it would come to favour that one.
+            // Both are extrapolated on the local clock, which may be the wrong one.
             holdover = null;
+            lastTime = null;
             return median;
         }
+        holdover = new Reading(median.getAsLong(), now);
+        if (isContested(holdover, recent)) {
+            lastTime = null;
+            return OptionalLong.empty();
+        }
         for (Sample sample : recent) {
-            if (Math.abs(sample.extrapolateTo(now) - median.getAsLong()) > TOLERANCE_MILLIS) {
+            if (isOutlier(sample, holdover)) {
                 outlierIds.add(sample.memberId());
             } else {
                 outlierIds.remove(sample.memberId());
             }
         }
-        holdover = new Reading(median.getAsLong(), now);
         advanceFloor(holdover);
         lowerBound = new Reading(floorMillis, now);
         lastTime = new LastTime(floorMillis, now, wallClock.millis());
         return OptionalLong.of(floorMillis);
+    }
+
+    /** After a pause that both of its clocks missed, a node concludes that the other has stepped, and so does the other. */
+    private static boolean isContested(Reading median, List<Sample> recent) {
+        long opposingCount = recent.stream()
+                .filter(sample -> {
+                    Long reported = sample.report().holdoverMillis();
+                    return reported != null
+                            && Math.abs(reported - sample.report().wallMillis()) <= TOLERANCE_MILLIS
+                            && isOutlier(sample, median);
+                })
+                .count();
+        return 2 * opposingCount >= recent.size();
+    }
+
+    private static boolean isOutlier(Sample sample, Reading median) {
+        return Math.abs(sample.extrapolateTo(median.monotonicMillis()) - median.timeMillis()) > TOLERANCE_MILLIS;
     }
 
     /** The median measures the elapsed time, because the local rate may be wrong. The local clock only bridges a step. */

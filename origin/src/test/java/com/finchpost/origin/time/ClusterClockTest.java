@@ -122,6 +122,7 @@ class ClusterClockTest {
             advanceWithDrift(driftPerSampleMillis);
             reportSkews(driftMillis, 0);
             assertThat(clock.readMillis(THREE).isPresent()).isEqualTo(Math.abs(driftMillis) <= 2_000);
+            assertThat(clock.readUpperBoundMillis(THREE)).isEqualTo(clock.readMillis(THREE));
         }
         reportSkews(driftMillis, 0, 0);
         assertThat(clock.readMillis(THREE)).hasValue(getTrueMillis());
@@ -146,6 +147,21 @@ class ClusterClockTest {
         driftMillis -= 25_000;
         assertThat(clock.readUpperBoundMillis(THREE).orElseThrow())
                 .isBetween(getTrueMillis(), getTrueMillis() + 10_000);
+    }
+
+    @Test
+    void twoNodesThatEachBlameTheOthersClockGiveNoTime() {
+        reportSkews(0, 0);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        // A pause that both local clocks miss.
+        elapsedMillis += 10_000;
+        driftMillis -= 10_000;
+        for (int sample = 0; sample < 100; sample++) {
+            advanceWithDrift(0);
+            clock.recordReport("0", clock.createReport(), 0);
+            clock.recordReport("1", new ClusterClock.Report(getTrueMillis(), getTrueMillis()), 0);
+            assertThat(clock.readUpperBoundMillis(THREE)).isEmpty();
+        }
     }
 
     private void advanceWithDrift(long addedDriftMillis) {
