@@ -148,6 +148,15 @@ tests:
         eval_time: 130m
         exp_samples: []
 
+  - name: a delisting fires without an hour of samples, and after a reinstatement
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_mirrors{status="delisted"}', values: 3x4 2x4 3x8}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 4m
+        exp_samples: [{value: 1}]
+
   - name: a mirror without updates fires 210 s before its root expires
     interval: 15s
     input_series:

@@ -48,10 +48,10 @@ groups:
         annotations:
           summary: A shard has fewer than 3 online mirrors in this region.
       - alert: FinchpostMirrorDelisted
-        expr: max(finchpost_origin_mirrors{status="delisted"}) > max(finchpost_origin_mirrors{status="delisted"} offset 1h)
+        expr: max(finchpost_origin_mirrors{status="delisted"}) > max(min_over_time(finchpost_origin_mirrors{status="delisted"}[1h]))
         labels: {severity: warning}
         annotations:
-          summary: More mirrors are delisted than an hour ago.
+          summary: More mirrors are delisted than at some time in the last hour.
       - alert: FinchpostCertificateExpiring
         # A short-lived certificate is renewed with a third of its lifetime left.
         expr: >-

@@ -28,6 +28,7 @@ export interface Origin {
   readonly status?: {
     readonly ready: boolean;
     readonly problem?: string;
+    readonly fork?: string;
     readonly leader: boolean;
     readonly version: number;
     readonly clock_offset_millis?: number;
@@ -46,6 +47,7 @@ export interface Mirror {
     readonly shards: readonly number[];
   };
   readonly status_reason: string;
+  readonly status_since_millis: number;
   readonly contact?: string;
   readonly version_lag?: number;
   readonly root_expired: boolean;

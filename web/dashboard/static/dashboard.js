@@ -162,6 +162,7 @@ function renderAlerts({ newest_root: root, origins, directory_error }, coverage)
   for (const { url, id = 'Origin node', status } of origins) {
     if (!status) alerts.push(['critical', `${id} is unreachable at ${url}.`]);
     else if (status.problem) alerts.push(['warning', `${id}: ${status.problem}`]);
+    if (status?.fork) alerts.push(['critical', `${id}: the history has forked: ${status.fork}`]);
   }
   if (directory_error) alerts.push(['warning', `Cannot refresh the directory: ${directory_error}`]);
   for (const [region, copyCounts] of coverage) {
@@ -355,7 +356,7 @@ function renderMirrors() {
         createNumberCell(mirror.lookups_per_second),
         createNumberCell(mirror.version_lag),
         createNumberCell(entry.shards.length),
-        `${entry.status}: ${mirror.status_reason}`,
+        `${entry.status} since ${new Date(mirror.status_since_millis).toLocaleString()}: ${mirror.status_reason}`,
       ),
     ),
   );

@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { type ChildProcess, execFile, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { readFile } from 'node:fs/promises';
+import { readFile, writeFile } from 'node:fs/promises';
 import { get, type IncomingMessage } from 'node:http';
 import { join } from 'node:path';
 import { createInterface } from 'node:readline';
@@ -90,6 +90,7 @@ function createMirror(index: number): Mirror {
       shards: [Math.floor(index / 8) % 16],
     },
     status_reason: 'audited',
+    status_since_millis: Date.UTC(2020, 5),
     root_expired: false,
     version_lag: index === 1399 ? 70 : 0,
   };
@@ -135,6 +136,50 @@ describe('monitoring pages in Chromium', () => {
     await waitForText(page, '#latency strong', /^[\d,.]+ ms$/);
     await waitForText(page, '#local-share strong, #origin-share strong', /^[\d.]+% [\d.]+%$/);
     await waitForText(page, '#mirrors td:nth-child(6)', /^(\d+\.\d+\.\d+ ?){4}$/);
+  });
+
+  it("counts a burst at the origin over the mirrors' interval", async () => {
+    const config = JSON.parse(
+      await readFile(join(cluster.directory, 'client.json'), 'utf8'),
+    ) as object;
+    await writeFile(
+      join(cluster.directory, 'origin-only.json'),
+      JSON.stringify({ ...config, mirrors: [] }),
+    );
+    await runCommand(
+      'lookup',
+      '--config=origin-only.json',
+      '--state=origin-only-state.json',
+      'shop.example',
+    );
+    let originRate = 0;
+    await waitUntil(async () => {
+      const { lookups } = await fetchSnapshot();
+      originRate = (lookups?.per_second ?? 0) * (lookups?.origin_share ?? 0);
+      return originRate > 0;
+    }, 60_000);
+    let lookupCount = 0;
+    for (const { url } of (await fetchSnapshot()).origins) {
+      const metrics = await (await fetch(`${url}/metrics`)).text();
+      for (const [, count] of metrics.matchAll(/^finchpost_lookups_total\S* (.*)$/gm)) {
+        lookupCount += Number(count);
+      }
+    }
+    assert.ok(originRate <= lookupCount / 10, `${originRate}/s for ${lookupCount} lookups`);
+  });
+
+  it("shows a forked history, and the time of a mirror's status", async () => {
+    const status = { ready: true, leader: true, version: 9, fork: 'two roots of version 7' };
+    const page = await openPage(dashboardUrl, {
+      ...createSnapshot([createMirror(0)]),
+      origins: [{ url: 'https://origin.example', status }],
+    });
+    await waitForText(page, '#row-range', /of 1$/);
+    assert.match(
+      (await readTexts(page, '#alerts .critical')).join(),
+      /forked: two roots of version 7/,
+    );
+    assert.match((await readTexts(page, '#mirrors td')).join(), /online since .*2020.*: audited/);
   });
 
   it('keeps every mirror reachable across a key rotation', async () => {
@@ -207,6 +252,7 @@ describe('monitoring pages in Chromium', () => {
         {
           entry: { ...entry, url: markup, region: markup },
           status_reason: markup,
+          status_since_millis: 0,
           root_expired: false,
           contact: markup,
           software_version: markup,

@@ -58,6 +58,7 @@ final class NetworkMonitor implements AutoCloseable {
     // Each of these is confined to one polling thread.
     private final Queue<Double> egressSamples = EvictingQueue.create(EGRESS_SAMPLE_COUNT);
     private final TrafficSampler originSampler = new TrafficSampler();
+    private final TrafficSampler originLookupSampler = new TrafficSampler();
     private final TrafficSampler mirrorSampler = new TrafficSampler();
 
     private volatile @Nullable KnownDirectory directory;
@@ -66,7 +67,6 @@ final class NetworkMonitor implements AutoCloseable {
     private volatile @Nullable List<NetworkSnapshot.Mirror> mirrors;
     private volatile NetworkSnapshot.@Nullable Lookups lookups;
     private volatile List<NetworkSnapshot.Origin> origins = List.of();
-    private volatile Collection<Traffic> originTraffic = List.of();
     private volatile List<Double> egressHistory = List.of();
 
     private interface PollTask {
@@ -163,7 +163,6 @@ final class NetworkMonitor implements AutoCloseable {
                 .<Callable<NetworkSnapshot.Origin>>map(url -> () -> probeOrigin(url, trafficByUrl.get(url)))
                 .toList();
         origins = executor.invokeAll(probes).stream().map(Future::resultNow).toList();
-        originTraffic = trafficByUrl.values();
         egressSamples.add(
                 trafficByUrl.values().stream().mapToDouble(Traffic::egressMbps).sum());
         egressHistory = List.copyOf(egressSamples);
@@ -197,6 +196,10 @@ final class NetworkMonitor implements AutoCloseable {
                 .map(mirror -> mirror.entry().url())
                 .filter(mirrorRoots::containsKey)
                 .toList();
+        // Rates add up only if they cover the same interval.
+        Collection<Traffic> originTraffic = originLookupSampler
+                .sampleTraffic(originTransport, listReachableOriginUrls())
+                .values();
         Map<String, Traffic> trafficByUrl = mirrorSampler.sampleTraffic(transport, reportingUrls);
         lookups = TrafficSampler.summarizeLookups(originTraffic, trafficByUrl.values());
         mirrors = records.stream()
@@ -206,10 +209,11 @@ final class NetworkMonitor implements AutoCloseable {
                     return new NetworkSnapshot.Mirror(
                             mirror.entry(),
                             mirror.statusReason(),
+                            mirror.statusSinceMillis(),
                             mirror.getContact(),
                             header == null ? null : Math.max(0, referenceVersion - header.version()),
                             header != null && computeAgeMillis(header) > Limits.MAX_ROOT_AGE_MILLIS,
-                            traffic == null ? null : requireNonNullElse(traffic.softwareVersion(), "before 0.5.0"),
+                            mirrorSampler.findSoftwareVersion(mirror.entry().url()),
                             traffic == null || traffic.softwareVersion() == null ? null : traffic.lookupRate());
                 })
                 .toList();

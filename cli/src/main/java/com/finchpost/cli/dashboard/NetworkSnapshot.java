@@ -48,6 +48,7 @@ record NetworkSnapshot(
     record Mirror(
             DirectoryEntry entry,
             String statusReason,
+            long statusSinceMillis,
             @Nullable String contact,
             @Nullable Long versionLag,
             boolean rootExpired,

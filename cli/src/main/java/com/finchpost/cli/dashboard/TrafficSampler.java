@@ -1,5 +1,7 @@
 package com.finchpost.cli.dashboard;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.server.MetricSamples;
 import com.finchpost.transport.HttpTransport;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives the traffic of a set of nodes from successive readings of their metrics. Not thread-safe. */
 final class TrafficSampler {
     private static final int MAX_VERSION_LENGTH = 32;
+    private static final String SENT_BYTES = "finchpost_network_sent_bytes_total";
 
     /**
      * What one node reports of itself. Rates are per second.
@@ -35,15 +38,19 @@ final class TrafficSampler {
     private Map<String, MetricSamples> previousReadings = Map.of();
     private long previousNanos;
 
-    /** Returns the traffic since the previous call by URL, for the nodes that answered both times. */
+    /** Returns the traffic since the previous call by URL, for the nodes that answered both times without a restart. */
     Map<String, Traffic> sampleTraffic(HttpTransport transport, List<String> urls) throws InterruptedException {
         long nowNanos = System.nanoTime();
         Map<String, MetricSamples> readings = new FanOutClient(transport, urls)
                 .fetchFromAll("/metrics", response -> MetricSamples.parse(response.getBodyText()));
+        return recordReadings(readings, nowNanos);
+    }
+
+    Map<String, Traffic> recordReadings(Map<String, MetricSamples> readings, long nowNanos) {
         Map<String, Traffic> trafficByUrl = new HashMap<>();
         readings.forEach((url, reading) -> {
             MetricSamples previous = previousReadings.get(url);
-            if (previous != null) {
+            if (previous != null && reading.sumSeries(SENT_BYTES) >= previous.sumSeries(SENT_BYTES)) {
                 trafficByUrl.put(
                         url,
                         describeTraffic(reading.computeRates(previous, (double) (nowNanos - previousNanos) / 1e9)));
@@ -52,6 +59,15 @@ final class TrafficSampler {
         previousReadings = readings;
         previousNanos = nowNanos;
         return trafficByUrl;
+    }
+
+    /** Returns null for a node that did not answer the latest call. */
+    @Nullable
+    String findSoftwareVersion(String url) {
+        MetricSamples reading = previousReadings.get(url);
+        return reading == null
+                ? null
+                : requireNonNullElse(describeTraffic(reading).softwareVersion(), "before 0.5.0");
     }
 
     /** Returns null while no node reports a lookup. */
@@ -94,7 +110,7 @@ final class TrafficSampler {
                 rates.sumSeries("finchpost_lookups_total"),
                 rates.sumSeries("finchpost_lookups_total{source=\"local\""),
                 rates.sumSeries("finchpost_http_shed_requests_total{class=\"client\""),
-                rates.sumSeries("finchpost_network_sent_bytes_total") * 8 / 1e6,
+                rates.sumSeries(SENT_BYTES) * 8 / 1e6,
                 ratesByMaxSeconds);
     }
 

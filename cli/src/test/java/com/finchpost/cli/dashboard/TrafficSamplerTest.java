@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.cli.dashboard.TrafficSampler.Traffic;
 import com.finchpost.server.MetricSamples;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TrafficSamplerTest {
@@ -25,6 +26,20 @@ class TrafficSamplerTest {
 
         assertThat(TrafficSampler.summarizeLookups(List.of(), List.of(restarted, invalid)))
                 .isNull();
+    }
+
+    @Test
+    void restartedNodeHasAVersionButNoRateUntilItsSecondReading() {
+        TrafficSampler sampler = new TrafficSampler();
+        long nowNanos = 0;
+        for (int sentBytes : List.of(9_000, 10, 20)) {
+            var reading =
+                    MetricSamples.parse(formatMetrics(0, 0, 0) + "finchpost_network_sent_bytes_total " + sentBytes);
+
+            assertThat(sampler.recordReadings(Map.of("url", reading), ++nowNanos))
+                    .hasSize(sentBytes == 20 ? 1 : 0);
+            assertThat(sampler.findSoftwareVersion("url")).isEqualTo("9.9.9");
+        }
     }
 
     private static String formatMetrics(int localCount, int remoteCount, int shedCount) {

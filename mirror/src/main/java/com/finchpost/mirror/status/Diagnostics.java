@@ -16,6 +16,9 @@ final class Diagnostics {
     /** Far above the age of a root on a working mirror, and far below the age at which clients reject it. */
     private static final long MAX_NORMAL_ROOT_AGE_MILLIS = 30_000;
 
+    /** The version with which a mirror starts counts as an arrival until it is overdue, however old it is. */
+    private static final long START_UP_SECONDS = 10;
+
     /** Shorter than the remaining lifetime at which even a 6-day certificate is renewed. */
     private static final long CERTIFICATE_WARNING_MILLIS = DAYS.toMillis(2);
 
@@ -98,7 +101,9 @@ final class Diagnostics {
                     "starting",
                     "The mirror is downloading the current top tree and directory.",
                     "Wait; it answers as soon as it has them.");
-        } else if (!sync.overdue() && Math.abs(newestAgeMillis) > MAX_NORMAL_ROOT_AGE_MILLIS) {
+        } else if (!sync.overdue()
+                && status.uptimeSeconds() > START_UP_SECONDS
+                && Math.abs(newestAgeMillis) > MAX_NORMAL_ROOT_AGE_MILLIS) {
             addProblem(
                     "clock",
                     "Versions arrive, but by this machine's clock the newest is " + newestAgeMillis / 1000 + " s old.",

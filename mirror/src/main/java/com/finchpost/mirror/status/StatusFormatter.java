@@ -23,8 +23,11 @@ public final class StatusFormatter {
     public static String formatHeadline(MirrorStatus status) {
         boolean serving = status.fresh() && !status.traffic().monthlyCapExhausted();
         boolean unlisted = status.problems().stream().anyMatch(problem -> UNLISTED_CODES.contains(problem.code()));
+        boolean offline =
+                status.problems().stream().anyMatch(problem -> problem.code().equals("offline"));
+        String servingText = offline ? " is ready, but has passed no recent audit" : " is serving";
         return "Mirror " + status.id()
-                + (unlisted ? " is not listed for clients" : serving ? " is serving" : " is not serving");
+                + (unlisted ? " is not listed for clients" : serving ? servingText : " is not serving");
     }
 
     /** Returns texts by label, in display order. */
@@ -37,6 +40,7 @@ public final class StatusFormatter {
                 .filter(peer -> peer.announcedVersion() != null)
                 .map(SyncStatus.Peer::id)
                 .toList();
+        String noUpstreamText = traffic.monthlyCapExhausted() ? "none" : "none; updates are requested from the origin";
         Map<String, String> rows = new LinkedHashMap<>();
         rows.put(
                 "Version",
@@ -62,10 +66,11 @@ public final class StatusFormatter {
                                         storage.readyShards().size(),
                                         storage.heldShards().size(),
                                         storage.heldShards()));
-        rows.put("Disk", formatUsage(storage.usedBytes(), storage.quotaBytes()));
         rows.put(
-                "Upstreams",
-                upstreamIds.isEmpty() ? "none; updates are requested from the origin" : String.join(", ", upstreamIds));
+                "Disk",
+                formatUsage(storage.usedBytes(), storage.quotaBytes())
+                        + "; includes the space reserved for the page file");
+        rows.put("Upstreams", upstreamIds.isEmpty() ? noUpstreamText : String.join(", ", upstreamIds));
         rows.put("Subscribers", Integer.toString(status.sync().subscriberCount()));
         rows.put(
                 "Traffic",

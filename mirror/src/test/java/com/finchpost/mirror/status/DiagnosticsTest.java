@@ -45,12 +45,44 @@ class DiagnosticsTest {
                 .contains("no shard to a disk quota of 100000000 bytes");
     }
 
+    @Test
+    void oldVersionWithWhichAMirrorStartsIsNotBlamedOnItsClock() {
+        assertThat(formatPage(false, null, 90_000, false, 1, false)).doesNotContain("clock");
+        assertThat(formatPage(false, null, 90_000, false, 60, false)).contains("clock");
+    }
+
+    @Test
+    void mirrorThatNoAuditReachesIsNotSaidToServe() {
+        assertThat(formatPage(true, createEntry(Status.OFFLINE, List.of(0)), 2_000))
+                .doesNotContain("is serving");
+    }
+
+    @Test
+    void cappedMirrorIsNotSaidToRequestUpdates() {
+        assertThat(formatPage(false, null, 90_000, true, 60, true)).doesNotContain("updates are requested");
+    }
+
+    @Test
+    void diskFigureNamesTheReservedSpace() {
+        assertThat(formatPage(false, null, 2_000)).contains("reserved for the page file");
+    }
+
     private static DirectoryEntry createEntry(Status status, List<Integer> shards) {
         return new DirectoryEntry(
                 "mirror", "europe", "https://mirror.example", 40, status, KEY, "operator", 16, shards);
     }
 
     private static String formatPage(boolean hasDirectory, DirectoryEntry entry, long rootAgeMillis) {
+        return formatPage(hasDirectory, entry, rootAgeMillis, rootAgeMillis > 10_000, 60, false);
+    }
+
+    private static String formatPage(
+            boolean hasDirectory,
+            DirectoryEntry entry,
+            long rootAgeMillis,
+            boolean overdue,
+            long uptimeSeconds,
+            boolean capped) {
         List<Integer> shards = entry == null ? List.of() : entry.shards();
         long signedAtMillis = NOW_MILLIS - rootAgeMillis;
         var status = new MirrorStatus(
@@ -58,15 +90,15 @@ class DiagnosticsTest {
                 "mirror",
                 KEY,
                 NOW_MILLIS,
-                60,
+                uptimeSeconds,
                 7L,
                 signedAtMillis,
                 true,
                 true,
                 entry,
                 new MirrorStatus.Storage(hasDirectory, shards, shards, 0, 0, 0, 100_000_000L),
-                new MirrorStatus.Traffic(0, 0, 0, 0, 0, null, false),
-                new SyncStatus(7L, signedAtMillis, rootAgeMillis > 10_000, List.of(), List.of(), 0, null, null),
+                new MirrorStatus.Traffic(0, 0, 0, 0, 0, null, capped),
+                new SyncStatus(7L, signedAtMillis, overdue, List.of(), List.of(), 0, null, null),
                 null,
                 List.of());
         return StatusFormatter.formatPage(status.withProblems(Diagnostics.findProblems(status, null, null, null)));

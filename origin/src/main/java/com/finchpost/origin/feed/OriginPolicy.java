@@ -51,6 +51,7 @@ final class OriginPolicy implements FeedPolicy {
     /** The lowest version that each slot holder can still get without queueing. */
     private final Map<Grant, Long> nextVersions = new HashMap<>();
 
+    private volatile boolean hasDirectory;
     private SlotSchedule schedule = new SlotSchedule(List.of(), List.of());
     private int originCount = 1;
     private long newestVersion;
@@ -69,6 +70,7 @@ final class OriginPolicy implements FeedPolicy {
 
     void setDirectory(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {
         authenticator.setMirrors(mirrors);
+        hasDirectory = true;
 
         SlotSchedule newSchedule = new SlotSchedule(mirrors, origins);
         synchronized (this) {
@@ -112,6 +114,9 @@ final class OriginPolicy implements FeedPolicy {
     }
 
     private DirectoryEntry requireSigner(FeedCredential credential) {
+        if (!hasDirectory) {
+            throw new HttpException(503, "this origin node is catching up");
+        }
         DirectoryEntry mirror = authenticator.findSigner(credential);
         if (mirror == null) {
             throw new HttpException(

@@ -65,6 +65,14 @@ class OriginPolicyTest {
     }
 
     @Test
+    void nodeWithoutADirectoryCallsNoMirrorUnlisted() {
+        OriginPolicy starting = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler);
+
+        assertThatThrownBy(() -> starting.admitSubscriber(new FeedCredential("mirror", "")))
+                .hasMessageContaining("catching up");
+    }
+
+    @Test
     void slotHolderGetsAPayloadOnceWithoutQueueing() {
         long version = sealVersion();
         String holderId = new SlotSchedule(MIRRORS, ORIGINS)
