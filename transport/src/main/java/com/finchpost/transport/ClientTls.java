@@ -85,6 +85,9 @@ public final class ClientTls {
 
     SslHandler createHandler(ByteBufAllocator allocator, String host, int sessionKey) {
         // An SSLEngine uses the peer port only as part of its session cache key.
-        return context.newHandler(allocator, host, sessionKey);
+        SslHandler handler = context.newHandler(allocator, host, sessionKey);
+        // Until a close completes, a peer that reads nothing can keep sending. The value 0 would disable the timeout.
+        handler.setCloseNotifyFlushTimeoutMillis(1);
+        return handler;
     }
 }

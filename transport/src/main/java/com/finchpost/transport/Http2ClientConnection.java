@@ -19,6 +19,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.netty.util.concurrent.ScheduledFuture;
@@ -43,6 +44,11 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
     /** Large enough that flow control adds no round trip; each call's size cap bounds memory instead. */
     private static final int WINDOW_BYTES = 16 << 20;
 
+    /** The burst of replies to the peer's PINGs, SETTINGS and stream errors, which use this node's uplink. */
+    private static final int MAX_REPLY_TOKENS = 64;
+
+    private static final double REPLY_TOKENS_PER_SECOND = 10;
+
     private final Channel channel;
     private final ConnectionPool pool;
     private final AsciiString scheme;
@@ -56,6 +62,8 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
     private long lastSendNanos = lastReadNanos;
     private long busySinceNanos = lastReadNanos;
     private long pingSentNanos;
+    private double replyTokens = MAX_REPLY_TOKENS;
+    private long lastReplyNanos = lastReadNanos;
     private boolean pingPending;
     private boolean livenessCheckScheduled;
     private boolean hasCompletedCall;
@@ -140,6 +148,8 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
             return;
         }
         lastSendNanos = System.nanoTime();
+        // Some proxies measure the bandwidth with a PING per request.
+        replyTokens++;
         if (callsByStreamId.isEmpty()) {
             busySinceNanos = lastSendNanos;
         }
@@ -185,6 +195,10 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        if (disconnected) {
+            ReferenceCountUtil.release(message);
+            return;
+        }
         lastReadNanos = System.nanoTime();
         if (pingPending) {
             pingPending = false;
@@ -200,6 +214,42 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
         sendQueuedCalls();
         if (idleCheck != null) {
             idleCheck.cancel(false);
+        }
+    }
+
+    /** Netty would keep reading until its GOAWAY is written, which the peer can prevent. */
+    @Override
+    protected void onConnectionError(
+            ChannelHandlerContext context, boolean outbound, Throwable cause, @Nullable Http2Exception error) {
+        disconnect();
+    }
+
+    /** Frames that were in flight when their stream was reset need no further reset. */
+    @Override
+    protected void onStreamError(
+            ChannelHandlerContext context, boolean outbound, Throwable cause, Http2Exception.StreamException error) {
+        if (disconnected
+                || (error.error() == Http2Error.STREAM_CLOSED && connection().stream(error.streamId()) == null)) {
+            return;
+        }
+        if (outbound || tryAcquireReplyToken()) {
+            super.onStreamError(context, outbound, cause, error);
+        } else {
+            disconnect();
+        }
+    }
+
+    private boolean tryAcquireReplyToken() {
+        long now = System.nanoTime();
+        replyTokens =
+                Math.min(MAX_REPLY_TOKENS, replyTokens + (now - lastReplyNanos) / 1e9 * REPLY_TOKENS_PER_SECOND) - 1;
+        lastReplyNanos = now;
+        return replyTokens >= 0;
+    }
+
+    private void acquireReplyToken() throws Http2Exception {
+        if (!tryAcquireReplyToken()) {
+            throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "too many PING or SETTINGS frames");
         }
     }
 
@@ -313,6 +363,16 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
                 }
             }
             return data.readableBytes() + padding;
+        }
+
+        @Override
+        public void onPingRead(ChannelHandlerContext context, long data) throws Http2Exception {
+            acquireReplyToken();
+        }
+
+        @Override
+        public void onSettingsRead(ChannelHandlerContext context, Http2Settings settings) throws Http2Exception {
+            acquireReplyToken();
         }
 
         @Override
