@@ -106,7 +106,7 @@ public final class ReplicaEndpoints {
                         () -> replica.getForkDetector().getAlert() == null ? 0 : 1);
 
         router.get(ReadPaths.TIME, TrafficClass.TIME, time);
-        new RepairEndpoints(replica, runtime.getExecutor(), server.getMetrics()).registerRoutes(router);
+        new RepairEndpoints(replica, runtime.getDiskExecutor(), server.getMetrics()).registerRoutes(router);
         return sections;
     }
 
