@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.primitives.Ints;
+import java.util.Collection;
 
 /**
  * Decides how many shards fit in a disk quota, so that the store rarely has to refuse a write. The origin normally
@@ -40,15 +41,24 @@ final class QuotaPolicy {
         return shardLimit;
     }
 
+    /** Omits empty shards, whose download has not begun. */
+    static long computeMeanShardBytes(Collection<Long> bytesOfShards) {
+        return (long) bytesOfShards.stream()
+                .mapToLong(Long::longValue)
+                .filter(bytes -> bytes > 0)
+                .average()
+                .orElse(0);
+    }
+
     /**
      * Returns the most shards to hold: as many as fit by their estimated size, or one fewer than now if the store stays full.
      *
      * @param otherBytes the size of the files in the data directory that belong to neither the store nor the cache
      * @param reservedBytes the size of all files in the data directory, plus the space that compactions can need
      */
-    int updateShardLimit(int ownedCount, long largestShardBytes, long otherBytes, long reservedBytes, long nowNanos) {
+    int updateShardLimit(int ownedCount, long meanShardBytes, long otherBytes, long reservedBytes, long nowNanos) {
         if (ownedCount > 0) {
-            shardBytes = largestShardBytes;
+            shardBytes = meanShardBytes;
         }
         long fittingCount = Math.max(0, (long) (MAX_SHARD_FILL * quotaBytes) - otherBytes) / Math.max(1, shardBytes);
         if (reservedBytes <= MAX_RESERVED_FILL * quotaBytes) {

@@ -77,11 +77,10 @@ public final class ShardOwnership {
             nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
             try {
                 bytesByShard = Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard));
-                long largestShardBytes =
-                        bytesByShard.values().stream().max(Long::compare).orElse(0L);
+                long meanShardBytes = QuotaPolicy.computeMeanShardBytes(bytesByShard.values());
                 long reservedBytes = store.getReservedBytes() - PageFileBudget.measureFileBytes(dataDirectory);
                 shardLimit = quotaPolicy.updateShardLimit(
-                        ownedShards.size(), largestShardBytes, measureOtherBytes(), reservedBytes, now);
+                        ownedShards.size(), meanShardBytes, measureOtherBytes(), reservedBytes, now);
             } catch (StoreException _) {
                 // A closed store does not grow, so the last limit remains valid.
             }

@@ -4,10 +4,19 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class QuotaPolicyTest {
     private final QuotaPolicy policy = new QuotaPolicy(1_000, 0);
+
+    @Test
+    void oneLargeShardDoesNotDisplaceSmallOnesThatFit() {
+        long meanShardBytes = QuotaPolicy.computeMeanShardBytes(List.of(600L, 40L, 40L, 40L));
+
+        assertThat(new QuotaPolicy(1000, 0).updateShardLimit(4, meanShardBytes, 0, 800, 0))
+                .isGreaterThanOrEqualTo(4);
+    }
 
     @Test
     void firstDownloadedShardLimitsTheOthersBeforeTheQuotaIsReached() {
