@@ -49,7 +49,6 @@ public final class HttpServer implements AutoCloseable {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(2);
-    private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofHours(1);
 
     private final ServerConfig config;
     private final NodeRuntime runtime;
@@ -139,10 +138,13 @@ public final class HttpServer implements AutoCloseable {
         }
         listener.bind(resolveAddress(config.listen()));
         if (acme != null) {
-            startPeriodicTask(RENEWAL_CHECK_INTERVAL, acme::renewIfDue);
+            startPeriodicTask(acme::computeCheckDelay, acme::renewIfDue);
         }
-        startPeriodicTask(MAINTENANCE_INTERVAL, () -> {
+        startPeriodicTask(() -> MAINTENANCE_INTERVAL, () -> {
             monthlyTraffic.update();
+            if (monthlyTraffic.isExceeded()) {
+                transports.forEach(HttpTransport::closeConnections);
+            }
             if (tls != null) {
                 tls.reloadIfChanged();
             }
@@ -259,7 +261,7 @@ public final class HttpServer implements AutoCloseable {
         return problem.map(message -> Response.ofRetryAfter(503, 1, message)).orElse(Response.ofText(200, "ready\n"));
     }
 
-    private void startPeriodicTask(Duration interval, Runnable task) {
+    private void startPeriodicTask(Supplier<Duration> interval, Runnable task) {
         backgroundTasks.add(runtime.getExecutor().submit(() -> {
             while (true) {
                 try {
@@ -267,7 +269,7 @@ public final class HttpServer implements AutoCloseable {
                 } catch (RuntimeException e) {
                     LOG.error("A periodic server task failed and will run again", e);
                 }
-                Thread.sleep(interval);
+                Thread.sleep(interval.get());
             }
         }));
     }

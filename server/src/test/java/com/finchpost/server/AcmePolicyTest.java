@@ -13,6 +13,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -63,6 +64,20 @@ class AcmePolicyTest extends ServerFixture {
                             .withHeader("retry-after", Integer.toString(retryAfterSeconds))
                             .toFuture();
                 });
+    }
+
+    @Test
+    void checkAfterAFailedRenewalFollowsTheBackoff() {
+        assertThat(createClient("mirror.test", 0).computeCheckDelay()).hasHours(1);
+        List<Long> delayMinutes = new ArrayList<>();
+        for (int second = 0; delayMinutes.size() < 4; ) {
+            AcmeClient client = createClient("mirror.test", second);
+            client.renewIfDue();
+            delayMinutes.add(client.computeCheckDelay().toMinutes());
+            second += (int) client.computeCheckDelay().toSeconds();
+        }
+        assertThat(delayMinutes).containsExactly(1L, 4L, 16L, 59L);
+        assertThat(orders).hasSize(4);
     }
 
     @Test

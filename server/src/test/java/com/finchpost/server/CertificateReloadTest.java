@@ -10,6 +10,7 @@ import com.finchpost.transport.HttpTransport;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +47,25 @@ class CertificateReloadTest extends ServerFixture {
         tls.reloadIfChanged();
         assertThat(tls.getExpiry()).isEqualTo(expiry);
         assertThatThrownBy(() -> startServer(config)).hasMessageContaining("key.pem does not match");
+    }
+
+    @Test
+    void failedReadIsRetriedAlthoughTheFileAttributesAreUnchanged() throws Exception {
+        ServerConfig config = createTlsConfig();
+        Path certificateFile = Path.of(config.tls().certificateFile());
+        ServerTls tls = new ServerTls(certificateFile, Path.of(config.tls().keyFile()), new Metrics());
+        tls.loadCertificate();
+        int previousBytes = tls.getHandshakeBytes();
+        String chain = Files.readString(certificateFile) + authority.getCertificatePem();
+        // Permissions do not stop root, so other content of the same size and time causes the failure.
+        Files.writeString(certificateFile, "x".repeat(chain.length()));
+        FileTime modifiedTime = Files.getLastModifiedTime(certificateFile);
+        tls.reloadIfChanged();
+
+        Files.setLastModifiedTime(Files.writeString(certificateFile, chain), modifiedTime);
+        tls.reloadIfChanged();
+
+        assertThat(tls.getHandshakeBytes()).isGreaterThan(previousBytes);
     }
 
     @Test

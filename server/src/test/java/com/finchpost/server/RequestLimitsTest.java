@@ -38,6 +38,19 @@ class RequestLimitsTest extends ServerFixture {
     private static final String HELLO = "GET /hello HTTP/1.0\r\n\r\n";
 
     @Test
+    void headRequestIsChargedLikeGet() throws IOException {
+        HttpServer server = startServer(ServerConfig.ofLoopback(0).withUplinkMbps(0.1));
+        server.getRouter()
+                .get(
+                        "/large",
+                        TrafficClass.CLIENT,
+                        _ -> Response.ofBinary(new byte[1_000_000]).toFuture());
+
+        assertThat(exchangeRawText(server, "HEAD /large HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+        assertThat(exchangeRawText(server, "HEAD /large HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 429");
+    }
+
+    @Test
     void oversizedAndMalformedHttp1RequestsGetANamedError() throws Exception {
         HttpServer server = startServer(ServerConfig.ofLoopback(0));
         server.getRouter()

@@ -1,6 +1,7 @@
 package com.finchpost.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -60,7 +61,7 @@ class ReverseProxySampleTest extends ServerFixture {
         assertThat(response.version()).isEqualTo(HttpClient.Version.HTTP_2);
 
         mirror.close();
-        assertThat(client.send(request, BodyHandlers.ofString()).statusCode()).isEqualTo(502);
+        assertThatThrownBy(() -> client.send(request, BodyHandlers.ofString())).hasMessageContaining("RST_STREAM");
         assertThat(directory.resolve("nginx.log")).content().doesNotContain("secret", "client:");
     }
 }

@@ -2,6 +2,7 @@ package com.finchpost.server.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
@@ -34,7 +35,7 @@ public final class AdmissionController {
      * limits the write rate, because a write holds its body until its version is signed.
      */
     private static final int WRITE_MEMORY_BYTES =
-            Math.clamp(Runtime.getRuntime().maxMemory() / 32, 64 << 20, 256 << 20);
+            computeWriteMemoryBytes(Runtime.getRuntime().maxMemory());
 
     private static final double BAND_WIDTH = 0.1;
 
@@ -59,6 +60,9 @@ public final class AdmissionController {
     /** Just above the band of forwarded lookups, so that one large response leaves the level below that of time proofs. */
     private static final double RESERVED_REPAIR_MAX_LOAD = 1.15;
 
+    /** The share of the uplink for the overhead of one client behind a reverse proxy, which is only estimated. */
+    private static final double MAX_FORWARDED_OVERHEAD_SHARE = 0.25;
+
     /** A client below this rank connects at most half as often as the mean. */
     private static final double INFREQUENT_RANK = 1.0 / 3;
 
@@ -76,6 +80,10 @@ public final class AdmissionController {
     private final MemoryBudget.Pool connectionMemory = memoryBudget.new Pool();
     private final RecentDemand connectionAttempts;
     private final RecentDemand overhead;
+
+    /** Separate, because these clients must not count as competitors of the proxy that carries them. */
+    private final RecentDemand forwardedOverhead;
+
     private final TrafficMeter trafficMeter;
     private final MonthlyTraffic monthlyTraffic;
     private final Metrics metrics;
@@ -94,6 +102,7 @@ public final class AdmissionController {
         connections = new FairQuota(limits.maxConnections());
         connectionAttempts = new RecentDemand(nanoTime.getAsLong());
         overhead = new RecentDemand(nanoTime.getAsLong());
+        forwardedOverhead = new RecentDemand(nanoTime.getAsLong());
         MemoryBudget writeBudget = new MemoryBudget(WRITE_MEMORY_BYTES);
         for (TrafficClass trafficClass : TrafficClass.values()) {
             FairQuota requests = new FairQuota(IntMath.saturatedMultiply(
@@ -123,6 +132,11 @@ public final class AdmissionController {
                 metrics.registerCounter("finchpost_http_accepted_connections_total", "Connections accepted.");
         refusedConnectionCount = metrics.registerCounter(
                 "finchpost_http_refused_connections_total", "Connections closed by admission control.");
+    }
+
+    /** One client's 80% of the result cover the largest request and its head. */
+    static int computeWriteMemoryBytes(long heapBytes) {
+        return Math.clamp(heapBytes / 32, WriteRequest.MAX_BODY_BYTES / 4 * 5 + (2 << 20), 256 << 20);
     }
 
     /** Returns the top of the class's band of load levels. */
@@ -247,6 +261,21 @@ public final class AdmissionController {
         overhead.applyDecay(nowNanos);
         return overhead.hasOtherClients(clientSlot, nowNanos)
                 && trafficMeter.computeUplinkShare(overhead.estimateBytesPerSecond(clientSlot)) > MAX_PRIORITY_SHARE;
+    }
+
+    /** Attributes overhead to a client behind a reverse proxy. The proxy's connection charges the uplink for it. */
+    public void recordForwardedOverhead(int clientSlot, int byteCount, long nowNanos) {
+        forwardedOverhead.applyDecay(nowNanos);
+        forwardedOverhead.addDemand(clientSlot, byteCount);
+    }
+
+    /** Like {@link #causesExcessOverhead}, for a client behind a reverse proxy. */
+    public boolean causesExcessForwardedOverhead(int clientSlot, long nowNanos) {
+        forwardedOverhead.applyDecay(nowNanos);
+        // Below the band of demoted clients, in which the level settles during a flood.
+        return trafficMeter.measureLoad(false, nowNanos) > BAND_WIDTH
+                && trafficMeter.computeUplinkShare(forwardedOverhead.estimateBytesPerSecond(clientSlot))
+                        > MAX_FORWARDED_OVERHEAD_SHARE;
     }
 
     public void recordRejection(TrafficClass trafficClass, Rejection rejection) {

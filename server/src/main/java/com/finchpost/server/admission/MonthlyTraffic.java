@@ -122,7 +122,7 @@ public final class MonthlyTraffic {
     }
 
     /** Returns whether no bytes are left even for refusing requests. */
-    boolean isExceeded() {
+    public boolean isExceeded() {
         return capBytes != Long.MAX_VALUE && getUsedBytes() >= capBytes;
     }
 

@@ -32,6 +32,9 @@ final class Exchange {
     /** Refusing a response of this size would save nothing. */
     private static final int SMALL_RESPONSE_BYTES = 256;
 
+    /** The usual size of an HTTP/1.1 status line and header fields. */
+    private static final int RESPONSE_HEAD_BYTES = 256;
+
     /** The heap of an exchange, its stream, its futures and a blocked handler's stack. */
     static final int BASE_BYTES = 3 * 1024;
 
@@ -55,6 +58,7 @@ final class Exchange {
     private State state = State.READING;
     private TrafficClass trafficClass = TrafficClass.CLIENT;
     private int clientSlot;
+    private boolean forwarded;
     private boolean headOnly;
     private boolean handlerRunning;
 
@@ -113,7 +117,7 @@ final class Exchange {
         // The target is held again as the path and query.
         headBytes = BASE_BYTES + fieldBytes + 2L * target.length();
         InetAddress clientAddress = identifyClient(forwardedValues);
-        MemoryBudget.Account account = tryAdmit(now);
+        MemoryBudget.Account account = tryAdmit(clientAddress, now);
         if (account == null) {
             return;
         }
@@ -240,6 +244,7 @@ final class Exchange {
                     value.substring(value.lastIndexOf(',') + 1).strip());
             if (address != null) {
                 clientSlot = dispatcher.admission.computeClientSlot(address);
+                forwarded = true;
                 return address;
             }
         }
@@ -247,8 +252,14 @@ final class Exchange {
     }
 
     /** Returns the account of the admitted request, or null after shedding it. */
-    private MemoryBudget.@Nullable Account tryAdmit(long nowNanos) {
+    private MemoryBudget.@Nullable Account tryAdmit(InetAddress clientAddress, long nowNanos) {
         dispatcher.getCounters(trafficClass).requests().increment();
+        if (forwarded && !dispatcher.admission.mayStayConnected(clientAddress)) {
+            connection.shedExchangeCount++;
+            dispatcher.admission.recordRejection(trafficClass, Rejection.MONTHLY_CAP);
+            completeWrite(false);
+            return null;
+        }
         Rejection rejection = connection.isDraining() && trafficClass == TrafficClass.SYNC
                 ? Rejection.DRAINING
                 : dispatcher.admission.admitRequest(
@@ -287,7 +298,12 @@ final class Exchange {
 
     private void shedRequest(Rejection rejection) {
         dispatcher.admission.recordRejection(trafficClass, rejection);
-        sendResponse(rejection.getResponse());
+        if (forwarded && dispatcher.admission.causesExcessForwardedOverhead(clientSlot, System.nanoTime())) {
+            // The counterpart of closing a direct client's connections: the refusals themselves would fill the uplink.
+            completeWrite(false);
+        } else {
+            sendResponse(rejection.getResponse());
+        }
     }
 
     private void refuseLargeBody(Router.Match match) {
@@ -373,6 +389,16 @@ final class Exchange {
             dispatcher.getCounters(trafficClass).errors().increment();
         }
         boolean includeBody = !headOnly && response.getStatus() != 204;
+        if (forwarded) {
+            int unchargedBodyBytes = memory == null ? response.getContentLength() : 0;
+            dispatcher.admission.recordForwardedOverhead(
+                    clientSlot, RESPONSE_HEAD_BYTES + unchargedBodyBytes, transferStartNanos);
+        }
+        if (headOnly && memory != null) {
+            // The node may have fetched the body from another node, so HEAD must not be cheaper than GET.
+            dispatcher.admission.chargeResponse(
+                    trafficClass, clientSlot, connection.demand, response.getContentLength(), transferStartNanos);
+        }
         startWrite(includeBody ? response.getContentLength() : 0);
         if (bodyStream != null && includeBody) {
             writer.writeStreamHead(response).addListener(written -> continueStream(written.isSuccess()));

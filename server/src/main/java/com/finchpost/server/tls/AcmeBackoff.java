@@ -43,6 +43,13 @@ final class AcmeBackoff {
         }
     }
 
+    /** Returns the rest of the last failure's delay, or empty if none is in progress. */
+    Optional<Duration> findRemainingDelay() {
+        return readFailure()
+                .map(failure -> Duration.ofMillis(failure.retryMillis() - clock.millis()))
+                .filter(Duration::isPositive);
+    }
+
     boolean hasFailure() {
         return readFailure().isPresent();
     }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.ClientTls;
+import com.google.common.collect.Comparators;
 import com.google.common.net.InetAddresses;
 import java.io.Closeable;
 import java.io.IOException;
@@ -56,6 +57,7 @@ public final class AcmeClient {
 
     private static final Logger LOG = LoggerFactory.getLogger(AcmeClient.class);
     private static final Duration STEP_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofHours(1);
     private static final Duration MAX_RENEWAL_INFO_AGE = Duration.ofDays(1);
 
     /** Let's Encrypt certifies IP addresses only in this profile, for 160 hours. */
@@ -105,6 +107,14 @@ public final class AcmeClient {
         } catch (IOException e) {
             LOG.warn("Certificate renewal failed: {}", e.getMessage());
         }
+    }
+
+    /** Returns the time until the next {@link #renewIfDue}. */
+    public Duration computeCheckDelay() {
+        // The margin covers the drift between the wall clock and the clock of a sleep.
+        return backoff.findRemainingDelay()
+                .map(delay -> Comparators.min(delay.plusSeconds(1), RENEWAL_CHECK_INTERVAL))
+                .orElse(RENEWAL_CHECK_INTERVAL);
     }
 
     /** Returns empty if the stored certificate is missing, unreadable or for other domains. */

@@ -53,6 +53,7 @@ public final class ServerTls {
     private final Path keyFile;
     private volatile @Nullable Loaded loaded;
     private String fileVersions = "";
+    private String loggedFailure = "";
 
     public ServerTls(Path certificateFile, Path keyFile, Metrics metrics) {
         this.certificateFile = certificateFile;
@@ -71,7 +72,7 @@ public final class ServerTls {
 
     /** Reads the files. If they are invalid, the previous certificate stays in use. */
     public synchronized void loadCertificate() throws IOException {
-        fileVersions = readFileVersions();
+        String versions = readFileVersions();
         List<X509Certificate> chain = Pem.readCertificates(certificateFile);
         PrivateKey key = Pem.readPrivateKey(keyFile);
         if (!isKeyOfCertificate(key, chain.getFirst())) {
@@ -85,6 +86,9 @@ public final class ServerTls {
                         OpenSslCertificateCompressionConfig.newBuilder().build()));
         Instant expiry = chain.getFirst().getNotAfter().toInstant();
         if (expiry.isBefore(Instant.now())) {
+            if (getExpiry().filter(Instant.now()::isBefore).isPresent()) {
+                throw new IOException("the certificate in " + certificateFile + " expired at " + expiry);
+            }
             LOG.warn("The certificate in {} expired at {}; clients will refuse it", certificateFile, expiry);
         }
         loaded = new Loaded(
@@ -97,9 +101,11 @@ public final class ServerTls {
                 expiry,
                 Duration.between(chain.getFirst().getNotBefore().toInstant(), expiry),
                 HANDSHAKE_OVERHEAD_BYTES + countEncodedBytes(chain));
+        fileVersions = versions;
+        loggedFailure = "";
     }
 
-    /** Loads the files again if either has changed since the last attempt, and logs the outcome. */
+    /** Loads the files again if either has changed since the last success, and logs each new outcome. */
     public synchronized void reloadIfChanged() {
         if (fileVersions.equals(readFileVersions())) {
             return;
@@ -108,7 +114,10 @@ public final class ServerTls {
             loadCertificate();
             LOG.info("Reloaded the certificate in {}", certificateFile);
         } catch (IOException | IllegalArgumentException e) {
-            LOG.warn("Keeping the previous certificate: {}", e.toString());
+            if (!loggedFailure.equals(e.toString())) {
+                loggedFailure = e.toString();
+                LOG.warn("Keeping the previous certificate: {}", loggedFailure);
+            }
         }
     }
 

@@ -3,6 +3,7 @@ package com.finchpost.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
@@ -67,6 +68,14 @@ class AdmissionControllerTest {
                     / UPLINK_BYTES_PER_SECOND
                     / SECONDS;
         }
+    }
+
+    @Test
+    void oneClientCanHoldTheLargestWriteRequestWithASmallHeap() {
+        MemoryBudget budget = new MemoryBudget(AdmissionController.computeWriteMemoryBytes(1L << 30));
+
+        assertThat(budget.new Pool().openAccount(0).tryCharge(WriteRequest.MAX_BODY_BYTES + 64 * 1024))
+                .isTrue();
     }
 
     @Test

@@ -1,0 +1,41 @@
+package com.finchpost.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** The test's sockets take the role of a reverse proxy. */
+class ForwardedClientTest extends ServerFixture {
+    private static final ServerConfig CONFIG = ServerConfig.ofLoopback(0).withForwardedHeader("X-Forwarded-For");
+
+    @Test
+    void refusalsOfOneClientLeaveTheUplinkToOthers() throws IOException {
+        HttpServer server = startServer(CONFIG.withUplinkMbps(0.1));
+        assertThat(sendForwarded(server, "/hello", "192.0.2.2")).startsWith("HTTP/1.1 200");
+
+        for (int index = 0; index < 1000; index++) {
+            sendForwarded(server, "/hello", "192.0.2.1");
+        }
+
+        // Of the 24 s that a response to each request would take.
+        assertThat(server.getMetrics().getTotal("finchpost_uplink_backlog_seconds"))
+                .isLessThan(1);
+        await().atMost(TIMEOUT)
+                .until(() -> sendForwarded(server, "/hello", "192.0.2.2").startsWith("HTTP/1.1 200"));
+    }
+
+    @Test
+    void exceededMonthlyCapLeavesOperationsOnlyToLoopback() throws IOException {
+        HttpServer server = startServer(CONFIG.withMonthlyTrafficGb(1e-6));
+        assertThat(sendForwarded(server, "/metrics", "192.0.2.1")).startsWith("HTTP/1.1 200");
+
+        assertThat(sendForwarded(server, "/metrics", "192.0.2.1")).isEmpty();
+        assertThat(sendForwarded(server, "/metrics", "127.0.0.1")).startsWith("HTTP/1.1 200");
+    }
+
+    private String sendForwarded(HttpServer server, String path, String clientAddress) throws IOException {
+        return exchangeRawText(server, "GET " + path + " HTTP/1.0\r\nX-Forwarded-For: " + clientAddress + "\r\n\r\n");
+    }
+}
