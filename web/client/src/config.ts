@@ -55,6 +55,7 @@ const CONFIG_RULES: MemberRules = {
 
 /**
  * Validates parsed `client.json` contents, including the trust root's signatures.
+ * The result omits each mirror whose international host name this runtime rejects.
  *
  * @throws TypeError naming the invalid or unknown member
  */
@@ -62,12 +63,16 @@ export async function parseClientConfig(
   json: unknown,
 ): Promise<{ config: ClientConfig; trustRoot: TrustRoot }> {
   checkMembers('config', json, CONFIG_RULES);
-  const config = json as ClientConfig;
-  for (const list of ['origins', 'mirrors'] as const) {
-    config[list].forEach((node, index) =>
-      checkMembers(`config.${list}[${index}]`, node, NODE_RULES),
-    );
-  }
+  const listed = json as ClientConfig;
+  listed.origins.forEach((node, index) =>
+    checkMembers(`config.origins[${index}]`, node, NODE_RULES),
+  );
+  const mirrors = listed.mirrors.filter((node, index) => {
+    if (hasUnparsableHost(node)) return false;
+    checkMembers(`config.mirrors[${index}]`, node, NODE_RULES);
+    return true;
+  });
+  const config = { ...listed, mirrors };
   if (config.origins.length + config.mirrors.length === 0) {
     throw new TypeError('config.origins and config.mirrors are both empty');
   }
@@ -89,6 +94,12 @@ export function isNodeAddress(value: unknown): value is NodeAddress & Record<str
   return (
     isObject(value) && Object.entries(NODE_RULES).every(([key, [, isValid]]) => isValid(value[key]))
   );
+}
+
+/** Volunteers choose these hosts, and which Punycode is valid depends on the runtime's Unicode version. */
+function hasUnparsableHost(node: unknown): boolean {
+  const url = isObject(node) ? node['url'] : undefined;
+  return isString(url) && /^https:\/\/[^/]*xn--/.test(url) && !URL.canParse(url);
 }
 
 function checkMembers(path: string, value: unknown, rules: MemberRules): void {

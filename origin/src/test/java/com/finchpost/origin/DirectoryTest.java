@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.config.NodeSpec;
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
@@ -31,6 +33,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,7 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DirectoryTest {
     private static final String NODE = "origin-0";
-    private static final String CONTACT = "volunteer@mirror.example";
+    private static final String CONTACT = "José 山田 🐦 <volunteer@mirror.example>";
     private static final long LARGE_QUOTA_BYTES = 8L << 30;
 
     private final SigningKey mirrorKey = SigningKey.generate("mirror");
@@ -130,6 +134,94 @@ class DirectoryTest {
                     .doesNotContain("monthly_traffic_gb");
             assertThat(cluster.sendGet(cappedId, "/metrics").getBodyText())
                     .containsPattern("audits_total\\{result=\"offline\"} 0\\b");
+        }
+    }
+
+    @Test
+    void aliasOfAnOriginNodeStaysOffline() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1)) {
+            String alias = cluster.nodes.get(NODE).getUrl().replace("127.0.0.1", "localhost");
+            sendStatement(
+                    cluster,
+                    createStatement(mirrorKey, "mirror", alias, "europe", 1),
+                    mirrorKey,
+                    createInvitation(cluster, 1));
+
+            MirrorRecord audited = await().atMost(TIMEOUT)
+                    .until(
+                            () -> cluster.admin.fetchOverview().mirrors().getFirst(),
+                            mirror -> !mirror.statusReason().equals("not audited yet"));
+            assertThat(audited.entry().status()).isEqualTo(Status.OFFLINE);
+            assertThat(audited.statusReason()).contains("served by node 'origin-0'");
+        }
+    }
+
+    @Test
+    void otherSpellingOfAListedUrlIsRefused() throws Exception {
+        OriginSettings withoutAudits = new OriginSettings(50, 100, 0, null);
+        try (OriginCluster cluster = OriginCluster.start(directory, OriginCluster.createSpec(1, withoutAudits, true))) {
+            String invitation = createInvitation(cluster, 2);
+            sendStatement(
+                    cluster,
+                    createStatement(mirrorKey, "mirror", "https://localhost", "europe", 1),
+                    mirrorKey,
+                    invitation);
+            SigningKey otherKey = SigningKey.generate("other");
+
+            for (String alias : List.of("https://localhost:443", "https://localhost.", "https://localhost.:443")) {
+                assertThat(sendStatement(
+                                        cluster,
+                                        createStatement(otherKey, "other", alias, "europe", 1),
+                                        otherKey,
+                                        invitation)
+                                .getBodyText())
+                        .contains("belongs to node 'mirror'");
+            }
+        }
+    }
+
+    @Test
+    void conflictingStatementIsRefusedBeforeItsHostIsResolved() throws Exception {
+        try (OriginCluster cluster =
+                OriginCluster.start(directory, OriginCluster.createSpec(1, OriginCluster.SETTINGS, false))) {
+            MirrorStatement statement = createStatement(mirrorKey, NODE, "https://localhost", "europe", 1);
+
+            assertThat(sendStatement(cluster, statement, mirrorKey, createInvitation(cluster, 1))
+                            .getBodyText())
+                    .contains("belongs to origin node");
+        }
+    }
+
+    @Test
+    void leaderWithoutOutgoingConnectionsBlamesNoMirror() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            AtomicBoolean disconnected = new AtomicBoolean();
+            AtomicInteger failedAuditCount = new AtomicInteger();
+            cluster.stopNode(NODE);
+            cluster.nodes.put(
+                    NODE,
+                    OriginNode.start(
+                            cluster.readConfig(NODE), cluster.runtime.withClientCustomizer((channel, address) -> {
+                                if (disconnected.get()) {
+                                    failedAuditCount.addAndGet(address.getPort() == mirror.getPort() ? 1 : 0);
+                                    var _ = channel.close();
+                                }
+                            })));
+            cluster.awaitReady();
+            enrolMirror(cluster, mirror);
+            awaitStatus(cluster, Status.ONLINE);
+
+            disconnected.set(true);
+            await().atMost(TIMEOUT).until(() -> failedAuditCount.get() >= 6);
+
+            assertThat(cluster.admin
+                            .fetchOverview()
+                            .mirrors()
+                            .getFirst()
+                            .entry()
+                            .status())
+                    .isEqualTo(Status.ONLINE);
         }
     }
 

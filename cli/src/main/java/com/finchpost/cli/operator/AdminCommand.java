@@ -6,12 +6,14 @@ import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TextTable;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -174,9 +176,16 @@ public final class AdminCommand extends PrintingCommand {
 
     @Command(
             name = "client-config",
-            description = "Print a client.json with the current trust root and every mirror, for a release.")
+            description =
+                    "Print a client.json with the current trust root and the mirrors that are not delisted, for a release.")
     void printClientConfig(@Mixin AdminOptions options) throws IOException, InterruptedException {
-        getOutput().println(Json.encodeIndented(options.fetchOverview().toClientConfig()));
+        AdminApi.Overview overview = options.fetchOverview();
+        List<NodeAddress> mirrors = overview.mirrors().stream()
+                .map(MirrorRecord::entry)
+                .filter(entry -> entry.status() != DirectoryEntry.Status.DELISTED)
+                .map(DirectoryEntry::toAddress)
+                .toList();
+        getOutput().println(Json.encodeIndented(overview.toClientConfig().withNodes(overview.origins(), mirrors)));
     }
 
     @Command(name = "purge", description = "Make every node erase removed records from its disk now.")

@@ -2,6 +2,7 @@ package com.finchpost.origin.config;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.transport.AddressPolicy;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.InetAddresses;
@@ -9,6 +10,7 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Checks a URL before the signed directory makes browsers, mirrors and the origin call it. */
@@ -19,6 +21,9 @@ public final class AdvertisedUrl {
             109, 110, 111, 113, 115, 117, 119, 123, 135, 137, 139, 143, 161, 179, 389, 427, 465, 512, 513, 514, 515,
             526, 530, 531, 532, 540, 548, 554, 556, 563, 587, 601, 636, 989, 990, 993, 995, 1719, 1720, 1723, 2049,
             3659, 4045, 4190, 5060, 5061, 6000, 6566, 6665, 6666, 6667, 6668, 6669, 6679, 6697, 10080);
+
+    private static final Pattern HOST_WITH_FINAL_DOT = Pattern.compile("^(https?://[^/:]+)\\.(?=[:/]|$)");
+    private static final Pattern DEFAULT_PORT = Pattern.compile("^(?:(https://[^/]+):443|(http://[^/]+):80)(?=/|$)");
 
     private AdvertisedUrl() {}
 
@@ -34,6 +39,7 @@ public final class AdvertisedUrl {
         checkArgument(
                 !BLOCKED_PORTS.contains(URI.create(url).getPort()), "url '%s' has a port that browsers block", url);
         String host = extractHost(url);
+        checkPunycode(host, url);
         // Browsers read 0x7f000001 and 0177.0.0.1 as IPv4 addresses.
         checkArgument(
                 InetAddresses.isInetAddress(host) || !host.matches("(.*\\.)?([0-9]+|0x[0-9a-f]*)\\.?"),
@@ -59,6 +65,24 @@ public final class AdvertisedUrl {
                     url);
         } catch (UnknownHostException e) {
             throw new IllegalArgumentException("the host of url '" + url + "' does not resolve", e);
+        }
+    }
+
+    /** Returns {@code url} without a default port or a dot at the end of its host, for comparisons. */
+    public static String normalizeUrl(String url) {
+        return DEFAULT_PORT
+                .matcher(HOST_WITH_FINAL_DOT.matcher(url).replaceFirst("$1"))
+                .replaceFirst("$1$2");
+    }
+
+    private static void checkPunycode(String host, String url) {
+        try {
+            if (host.contains("xn--")) {
+                var _ = CompanyHost.normalize(host);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "the host of url '" + url + "' is not a valid international domain name", e);
         }
     }
 

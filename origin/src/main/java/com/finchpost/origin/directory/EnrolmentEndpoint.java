@@ -14,6 +14,7 @@ import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.enrolment.EnrolmentRequest;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.server.Handler;
@@ -24,9 +25,12 @@ import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/mirrors}: enrols a mirror by invitation, or updates it by its own key. */
 public final class EnrolmentEndpoint {
@@ -37,6 +41,7 @@ public final class EnrolmentEndpoint {
     private final String networkId;
     private final boolean allowPrivateAddresses;
     private final ClusterTime time;
+    private final UrlChecker publicAddressChecker = new UrlChecker(AdvertisedUrl::checkPublic);
     private final Cache<String, Boolean> recentlyUpdatedKeys =
             Caffeine.newBuilder().expireAfterWrite(MIN_UPDATE_INTERVAL).build();
 
@@ -67,11 +72,36 @@ public final class EnrolmentEndpoint {
         long nowMillis = time.requireMillis();
         String invitationHash = body.invitationSecret() == null ? null : Tokens.hashToken(body.invitationSecret());
         String operator = authorizeMirror(control, statement, control.findInvitation(invitationHash, nowMillis));
-        checkUrl(statement.url());
+        checkUrl(() -> AdvertisedUrl.checkSyntax(statement.url()));
         if (statement.contact() != null && state.machine().getLogFormat() == LogFormat.INITIAL) {
             throw new HttpException(409, "contact needs release 0.5.0 on every origin node; omit it until then");
         }
 
+        // A dry run keeps refused and replayed statements away from the resolver, the planner and the log.
+        MirrorRecord existing = control.mirrors().get(statement.id());
+        int shardCount = state.requireLayout(control).shardCount();
+        MirrorRecord unplanned = simulateCommand(
+                control, new RegisterMirror(statement, invitationHash, shardCount, List.of(), nowMillis));
+        if (unplanned.equals(existing)) {
+            return JsonBodies.createResponse(unplanned.entry());
+        }
+        if (existing == null || !existing.entry().url().equals(statement.url())) {
+            checkNoAlias(control, statement);
+        }
+        if (existing != null && recentlyUpdatedKeys.asMap().putIfAbsent(statement.key(), true) != null) {
+            throw new HttpException(429, "a mirror may send one update in " + MIN_UPDATE_INTERVAL.toSeconds() + " s");
+        }
+        if (!allowPrivateAddresses) {
+            checkUrl(() -> publicAddressChecker.checkUrl(operator, statement.url()));
+        }
+        return JsonBodies.createResponse(
+                registerMirror(statement, invitationHash, operator).entry());
+    }
+
+    private MirrorRecord registerMirror(MirrorStatement statement, @Nullable String invitationHash, String operator)
+            throws InterruptedException {
+        ControlState control = state.requireControl();
+        long nowMillis = time.requireMillis();
         ShardBudget budget = ShardBudget.of(state, control);
         RegisterMirror command = new RegisterMirror(
                 statement,
@@ -79,22 +109,29 @@ public final class EnrolmentEndpoint {
                 budget.shardCount(),
                 budget.planMirror(control, statement, operator, nowMillis),
                 nowMillis);
-        MirrorRecord result;
+        MirrorRecord result = simulateCommand(control, command);
+        state.commitCommand(command);
+        return result;
+    }
+
+    private static MirrorRecord simulateCommand(ControlState control, RegisterMirror command) {
         try {
-            // A dry run keeps refused and replayed statements out of the log.
-            result = requireNonNull(command.applyTo(control).mirrors().get(statement.id()));
+            return requireNonNull(
+                    command.applyTo(control).mirrors().get(command.statement().id()));
         } catch (IllegalArgumentException e) {
             throw new HttpException(409, e.getMessage());
         }
-        MirrorRecord existing = control.mirrors().get(statement.id());
-        if (!result.equals(existing)) {
-            if (existing != null && recentlyUpdatedKeys.asMap().putIfAbsent(statement.key(), true) != null) {
-                throw new HttpException(
-                        429, "a mirror may send one update in " + MIN_UPDATE_INTERVAL.toSeconds() + " s");
+    }
+
+    /** Refuses another spelling of a listed URL. Audits detect the aliases that only DNS or a proxy reveals. */
+    private static void checkNoAlias(ControlState control, MirrorStatement statement) {
+        String url = AdvertisedUrl.normalizeUrl(statement.url());
+        for (DirectoryEntry other : Iterables.concat(control.origins().values(), control.listMirrorEntries())) {
+            if (!other.id().equals(statement.id())
+                    && AdvertisedUrl.normalizeUrl(other.url()).equals(url)) {
+                throw new HttpException(409, "url " + statement.url() + " belongs to node '" + other.id() + "'");
             }
-            state.commitCommand(command);
         }
-        return JsonBodies.createResponse(result.entry());
     }
 
     /** Returns the mirror's operator. */
@@ -112,12 +149,9 @@ public final class EnrolmentEndpoint {
                                 "the mirror's key is not enrolled, and the invitation is missing, exhausted, expired or revoked"));
     }
 
-    private void checkUrl(String url) {
+    private static void checkUrl(Runnable check) {
         try {
-            AdvertisedUrl.checkSyntax(url);
-            if (!allowPrivateAddresses) {
-                AdvertisedUrl.checkPublic(url);
-            }
+            check.run();
         } catch (IllegalArgumentException e) {
             throw new HttpException(400, e.getMessage());
         }

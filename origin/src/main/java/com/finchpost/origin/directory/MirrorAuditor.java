@@ -23,6 +23,7 @@ import com.finchpost.transport.TransportException;
 import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -50,6 +51,7 @@ public final class MirrorAuditor {
 
     private final ReplicatedState state;
     private final ClusterTime time;
+    private final ConnectivityCheck connectivity;
     private final MirrorProbe probe;
     private final Executor executor;
     private final long intervalNanos;
@@ -85,7 +87,8 @@ public final class MirrorAuditor {
         this.state = state;
         this.time = time;
         this.executor = executor;
-        probe = new MirrorProbe(transports, replica);
+        connectivity = new ConnectivityCheck(transports, this::listReferenceUrls, interval.dividedBy(10));
+        probe = new MirrorProbe(transports, replica, connectivity);
         intervalNanos = interval.toNanos();
         auditCounts = Maps.toMap(
                 List.of(DirectoryEntry.Status.values()),
@@ -98,6 +101,9 @@ public final class MirrorAuditor {
 
     /** Starts the audits that are due and commits the finished ones. Call it many times per interval. */
     public void runRound() throws InterruptedException {
+        if (!state.machine().getControl().mirrors().isEmpty()) {
+            connectivity.establishBaseline();
+        }
         if (!state.log().isLeader()) {
             schedules.clear();
             finishedAudits.clear();
@@ -129,6 +135,17 @@ public final class MirrorAuditor {
                     localFailureMessage);
             state.log().transferLeadership();
         }
+    }
+
+    /** Returns the URLs of the other origin nodes, or this node's if it is the only one. */
+    private List<String> listReferenceUrls() {
+        Collection<DirectoryEntry> origins =
+                state.machine().getControl().origins().values();
+        String nodeId = state.log().getStatus().nodeId();
+        return origins.stream()
+                .filter(origin -> origins.size() == 1 || !origin.id().equals(nodeId))
+                .map(DirectoryEntry::url)
+                .toList();
     }
 
     private void startAuditIfDue(DirectoryEntry mirror, ControlState control, long nowMillis) {

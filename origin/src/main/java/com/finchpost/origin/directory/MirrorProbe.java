@@ -1,9 +1,11 @@
 package com.finchpost.origin.directory;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.Query;
@@ -21,11 +23,14 @@ import com.google.common.base.Ascii;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One audit: the lookup that a new client would send, verified as a client would verify it. */
 final class MirrorProbe {
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(1);
+    private static final String STATUS_PATH = "/v1/status";
+    private static final int MAX_STATUS_BYTES = 256 * 1024;
 
     /** An honest mirror is seconds behind. Beyond this it is of little use, although clients still accept its root. */
     private static final Duration MAX_LAG = Duration.ofSeconds(60);
@@ -35,7 +40,14 @@ final class MirrorProbe {
 
     private final Replica replica;
 
-    MirrorProbe(Supplier<HttpTransport> transports, Replica replica) {
+    private final ConnectivityCheck connectivity;
+
+    /** The member of {@code GET /v1/status} that names a node. Ids are unique among mirrors and origin nodes. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record NodeIdentity(String id) {}
+
+    MirrorProbe(Supplier<HttpTransport> transports, Replica replica, ConnectivityCheck connectivity) {
+        this.connectivity = connectivity;
         this.replica = replica;
         this.transports = transports;
     }
@@ -45,17 +57,23 @@ final class MirrorProbe {
             throws InterruptedException, TransportException {
         String url = mirror.url() + ReadPaths.LOOKUP + "?q=" + BinaryParameters.encode(query.encode());
         HttpResponse response;
+        NodeIdentity identity = null;
         try (HttpTransport transport = transports.get()) {
             response = transport.fetchResponse(
                     HttpRequest.get(url).withTimeout(TIMEOUT).withMaxResponseBytes(query.getMaxAnswerBytes()));
             if (response.status() == 200) {
                 sendNotice(transport, mirror);
+                identity = fetchIdentity(transport, mirror);
             }
         } catch (TransportException e) {
-            if (e.isLocal()) {
+            if (e.isLocal() || connectivity.isConnectivityLost()) {
                 throw e;
             }
             return createResult(mirror, DirectoryEntry.Status.OFFLINE, "unreachable: " + e.getMessage());
+        }
+        if (identity != null && !identity.id().equals(mirror.id())) {
+            return createResult(
+                    mirror, DirectoryEntry.Status.OFFLINE, "the URL is served by node '" + identity.id() + "'");
         }
         String trackingHeader = TrackingHeaders.findHeaderName(response);
         if (trackingHeader != null) {
@@ -67,6 +85,19 @@ final class MirrorProbe {
         return response.status() == 200
                 ? checkAnswer(mirror, response.body(), query, control, nowMillis)
                 : createResult(mirror, DirectoryEntry.Status.OFFLINE, "lookup ended with status " + response.status());
+    }
+
+    /** Returns null if the status is unavailable, since a reverse proxy may hide it. */
+    private static @Nullable NodeIdentity fetchIdentity(HttpTransport transport, DirectoryEntry mirror)
+            throws InterruptedException {
+        try {
+            HttpResponse response = transport.fetchResponse(HttpRequest.get(mirror.url() + STATUS_PATH)
+                    .withTimeout(TIMEOUT)
+                    .withMaxResponseBytes(MAX_STATUS_BYTES));
+            return response.status() == 200 ? Json.decode(response.body(), NodeIdentity.class) : null;
+        } catch (TransportException | IllegalArgumentException _) {
+            return null;
+        }
     }
 
     /** Lets the mirror subtract the lookup from its clients'. Sent afterwards, so that the mirror cannot prefer audits. */

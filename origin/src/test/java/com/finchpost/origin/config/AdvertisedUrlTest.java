@@ -9,6 +9,13 @@ import org.junit.jupiter.api.Test;
 /** Uses only literals and syntax checks, so nothing is resolved or contacted. */
 class AdvertisedUrlTest {
     @Test
+    void punycodeMustBeValid() {
+        AdvertisedUrl.checkSyntax("https://xn--mnchen-3ya.volunteer.example");
+        assertThatThrownBy(() -> AdvertisedUrl.checkSyntax("https://xn--a.volunteer.example"))
+                .hasMessageContaining("international domain name");
+    }
+
+    @Test
     void ordinaryUrlsPassTheSyntaxCheck() {
         assertThat(List.of(
                         "https://mirror.example",

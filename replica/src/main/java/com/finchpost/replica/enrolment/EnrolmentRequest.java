@@ -10,6 +10,7 @@ import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.note.VerifierKey;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.json.JsonWriteFeature;
 
 /**
  * The body of {@code POST /v1/mirrors}, which enrols or updates a mirror and returns its directory entry.
@@ -25,7 +26,10 @@ public record EnrolmentRequest(String statement, @Nullable String invitationSecr
 
     public static EnrolmentRequest sign(
             MirrorStatement statement, String networkId, SigningKey mirrorKey, @Nullable String invitationSecret) {
-        SignedNote note = SignedNote.sign(List.of(TYPE_LINE, networkId, Json.encodeLine(statement)), mirrorKey);
+        // A note is ASCII.
+        String json =
+                Json.MAPPER.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(statement);
+        SignedNote note = SignedNote.sign(List.of(TYPE_LINE, networkId, json), mirrorKey);
         return new EnrolmentRequest(note.getEncoded().toUtf8(), invitationSecret);
     }
 

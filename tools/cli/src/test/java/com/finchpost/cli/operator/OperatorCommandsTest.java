@@ -111,6 +111,16 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void clientConfigOmitsDelistedMirrors() {
+        String url = spec.mirrors().getFirst().url() + '"';
+        assertThat(runCommand("admin client-config" + ADMIN)).contains(url);
+
+        runCommand("admin delist-mirror mirror" + ADMIN);
+
+        assertThat(runCommand("admin client-config" + ADMIN)).doesNotContain(url);
+    }
+
+    @Test
     void moderatorEditsReachTheMirrorAcrossKeyRotations() {
         assertThat(executeCommand("admin add-credential --output @network.json/unwritable moderator" + ADMIN)
                         .exitCode())
