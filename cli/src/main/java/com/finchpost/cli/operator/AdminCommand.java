@@ -181,6 +181,7 @@ public final class AdminCommand extends PrintingCommand {
     void printClientConfig(@Mixin AdminOptions options) throws IOException, InterruptedException {
         AdminApi.Overview overview = options.fetchOverview();
         List<NodeAddress> mirrors = overview.mirrors().stream()
+                .filter(mirror -> !mirror.hasAliasUrl())
                 .map(MirrorRecord::entry)
                 .filter(entry -> entry.status() != DirectoryEntry.Status.DELISTED)
                 .map(DirectoryEntry::toAddress)

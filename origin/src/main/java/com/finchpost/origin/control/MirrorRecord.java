@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record MirrorRecord(
         DirectoryEntry entry, @Nullable Enrolment enrolment, long statusSinceMillis, String statusReason) {
+    /** Starts the status reason of a mirror whose URL another node serves. */
+    public static final String ALIAS_REASON_PREFIX = "the URL is served by node ";
+
     /** The private part of the latest statement, and the invitation that admitted the mirror. */
     public record Enrolment(
             long diskQuotaBytes,
@@ -26,6 +29,10 @@ public record MirrorRecord(
 
     public @Nullable String getContact() {
         return enrolment == null ? null : enrolment.contact();
+    }
+
+    public boolean hasAliasUrl() {
+        return statusReason.startsWith(ALIAS_REASON_PREFIX);
     }
 
     MirrorRecord withStatus(DirectoryEntry.Status status, long nowMillis, String reason) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
@@ -180,12 +181,12 @@ public final class MirrorAuditor {
                 continue;
             }
             schedule.failureCount = result.status() == DirectoryEntry.Status.OFFLINE ? schedule.failureCount + 1 : 0;
-            if (schedule.failureCount > 0 && schedule.failureCount < FAILURES_UNTIL_OFFLINE) {
+            MirrorRecord mirror = requireNonNull(control.mirrors().get(result.mirrorId()));
+            if (result.reason().startsWith(MirrorRecord.ALIAS_REASON_PREFIX) && !mirror.hasAliasUrl()) {
+                changes.add(result);
+            } else if (schedule.failureCount > 0 && schedule.failureCount < FAILURES_UNTIL_OFFLINE) {
                 schedule.dueNanos = System.nanoTime() + intervalNanos / 4;
-            } else if (result.status()
-                            != requireNonNull(control.mirrors().get(result.mirrorId()))
-                                    .entry()
-                                    .status()
+            } else if (result.status() != mirror.entry().status()
                     // This replaces "not audited yet" with the reason why a new mirror fails.
                     || schedule.failureCount == FAILURES_UNTIL_OFFLINE) {
                 changes.add(result);

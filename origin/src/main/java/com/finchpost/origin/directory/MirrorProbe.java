@@ -3,6 +3,7 @@ package com.finchpost.origin.directory;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
@@ -73,7 +74,9 @@ final class MirrorProbe {
         }
         if (identity != null && !identity.id().equals(mirror.id())) {
             return createResult(
-                    mirror, DirectoryEntry.Status.OFFLINE, "the URL is served by node '" + identity.id() + "'");
+                    mirror,
+                    DirectoryEntry.Status.OFFLINE,
+                    MirrorRecord.ALIAS_REASON_PREFIX + "'" + identity.id() + "'");
         }
         String trackingHeader = TrackingHeaders.findHeaderName(response);
         if (trackingHeader != null) {

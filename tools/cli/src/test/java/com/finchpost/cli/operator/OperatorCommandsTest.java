@@ -1,5 +1,6 @@
 package com.finchpost.cli.operator;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -108,6 +109,17 @@ class OperatorCommandsTest {
         mirror.close(Duration.ZERO);
         origins.stopNodes();
         runtime.close();
+    }
+
+    @Test
+    void clientConfigOmitsAnAliasOfAnOriginNode() throws Exception {
+        String alias = spec.origins().getFirst().url().replace("127.0.0.1", "localhost");
+        String invitation = origins.admin.createInvitation("other", 1, Instant.now().plusSeconds(600)).encodeToken();
+        // A follower knows the invitation only once it has applied that entry.
+        await().atMost(TIMEOUT).untilAsserted(() -> runCommand("mirror join " + invitation + " --enrol-only --id alias --region europe --directory @alias --url " + alias));
+
+        await().atMost(TIMEOUT).until(() -> !runCommand("admin client-config" + ADMIN).contains(alias));
+        assertThat(runCommand("admin mirrors" + ADMIN)).contains("alias");
     }
 
     @Test
