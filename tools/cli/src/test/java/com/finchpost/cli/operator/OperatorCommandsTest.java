@@ -1,6 +1,5 @@
 package com.finchpost.cli.operator;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -33,6 +32,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -114,11 +114,16 @@ class OperatorCommandsTest {
     @Test
     void clientConfigOmitsAnAliasOfAnOriginNode() throws Exception {
         String alias = spec.origins().getFirst().url().replace("127.0.0.1", "localhost");
-        String invitation = origins.admin.createInvitation("other", 1, Instant.now().plusSeconds(600)).encodeToken();
+        String invitation = origins.admin
+                .createInvitation("other", 1, Instant.now().plusSeconds(600))
+                .encodeToken();
         // A follower knows the invitation only once it has applied that entry.
-        await().atMost(TIMEOUT).untilAsserted(() -> runCommand("mirror join " + invitation + " --enrol-only --id alias --region europe --directory @alias --url " + alias));
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> runCommand("mirror join " + invitation
+                        + " --enrol-only --id alias --region europe --directory @alias --url " + alias));
 
-        await().atMost(TIMEOUT).until(() -> !runCommand("admin client-config" + ADMIN).contains(alias));
+        await().atMost(TIMEOUT)
+                .until(() -> !runCommand("admin client-config" + ADMIN).contains(alias));
         assertThat(runCommand("admin mirrors" + ADMIN)).contains("alias");
     }
 
