@@ -132,7 +132,7 @@ describe('availability', { concurrency: true }, () => {
   it('a late answer on an open connection is followed by a tail probe', async () => {
     const fleet = createFleet({ near: 1 }, () => undefined);
     // The budget must be full even if the first lookup was slow enough to hedge.
-    const client = await fleet.openClient({ parameters: { refillMillis: 1 } });
+    const client = await fleet.openClient({ parameters: { refillMillis: 1, tailProbeCount: 1 } });
     await client.lookupCompanies(SHOP);
     const hasTailProbe = () =>
       fleet.listRequests('/v1/root').some(({ nodeId }) => nodeId === 'near-0');

@@ -142,6 +142,27 @@ it(
   },
 );
 
+it('Node reports the progress of a request, and closes its connection after a timeout', async (context) => {
+  const pem = await createCertificate('test');
+  const sessions: Http2Session[] = [];
+  const server = createSecureServer({ cert: pem, key: pem }, (_request, response) =>
+    response.write('part'),
+  );
+  await once(
+    server.on('session', (session) => sessions.push(session)).listen(0, '127.0.0.1'),
+    'listening',
+  );
+  context.after(() => [...sessions, server].forEach((resource) => resource.close()));
+  const url = `https://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const fetch = createNodeFetch({ ...config, ca_certificate: pem });
+  const events: string[] = [];
+  const { signal } = new AbortController();
+  const connection = new NodeConnection(fetch, url, 3000, signal, (type) => events.push(type));
+  await assert.rejects(connection.fetchBody('/v1/root', {}, 1000), { reason: 'timeout' });
+  assert.deepEqual(events, ['Connected', 'ResponseStarted']);
+  await waitUntil(() => sessions.every(({ destroyed }) => destroyed));
+});
+
 it('Node sends concurrent requests to an HTTP/1.1 mirror at the same time', async (context) => {
   const pem = await createCertificate('test');
   const responses: ServerResponse[] = [];

@@ -32,6 +32,7 @@ export class HostSession {
 
   readonly #closeController = new AbortController();
   readonly #sockets = new Set<Socket>();
+  readonly #connectListeners = new Set<() => void>();
   readonly #http2Client: Client;
   readonly #http1Pool: Pool;
   readonly #pollTimer = setInterval(() => this.#checkTraffic(), POLL_INTERVAL_MS).unref();
@@ -64,12 +65,18 @@ export class HostSession {
       allowH2: true,
       keepAliveTimeout: IDLE_TIMEOUT_MS,
       pingInterval: 0,
-      connect: (target, callback) =>
-        connect(target, (...outcome) => {
-          if (outcome[1]) this.#addSocket(outcome[1]);
-          this.#endHandshake?.();
-          callback(...outcome);
-        }),
+      connect: (target, callback) => {
+        // The connector returns its socket, although its type does not say so.
+        const socket = (connect as (...args: Parameters<typeof connect>) => Socket)(
+          target,
+          (...outcome) => {
+            if (outcome[1]) this.#addSocket(outcome[1]);
+            this.#endHandshake?.();
+            callback(...outcome);
+          },
+        );
+        socket.once('connect', () => [...this.#connectListeners].forEach((listener) => listener()));
+      },
     };
     this.#http2Client = new Client(origin, { ...options, pipelining: MAX_CONCURRENT_STREAMS });
     this.#http1Pool = new Pool(origin, options);
@@ -84,7 +91,10 @@ export class HostSession {
     return this.#pendingCount === 0;
   }
 
-  async sendRequest(url: string, init: RequestInit): Promise<Response> {
+  async sendRequest(
+    url: string,
+    { onConnected, ...init }: RequestInit & { onConnected?: () => void },
+  ): Promise<Response> {
     init.signal?.throwIfAborted();
     const headers = new Headers(init.headers);
     headers.set('Accept-Encoding', 'identity');
@@ -92,8 +102,12 @@ export class HostSession {
     const ended = new Promise<void>((resolve) => (endRequest = () => resolve()));
     init.signal?.addEventListener('abort', endRequest);
     this.#pendingCount++;
+    if (onConnected) this.#connectListeners.add(onConnected);
     void ended.then(() => {
       init.signal?.removeEventListener('abort', endRequest);
+      if (onConnected) this.#connectListeners.delete(onConnected);
+      // Resetting the stream would leave the bytes in the node's socket buffer to fill a slow link.
+      if ((init.signal?.reason as Error | undefined)?.name === 'TimeoutError') this.retireSession();
       this.#releaseRequest();
     });
     try {

@@ -14,7 +14,8 @@ const MAX_GET_PARAMETER_LENGTH = 6000;
 const ROOT_TIMEOUT_MS = 5000;
 
 export interface FetchFunction {
-  (url: string, init: RequestInit): Promise<Response>;
+  /** `onConnected` may be called when a new TCP connection for the request is established. */
+  (url: string, init: RequestInit & { onConnected?: () => void }): Promise<Response>;
   /** Closes each connection once it has no pending request. Later requests open new ones. */
   closeConnections?: () => void;
 }
@@ -40,6 +41,7 @@ export class NodeConnection {
     private readonly baseUrl: string,
     private readonly timeoutMs: number,
     private readonly signal: AbortSignal,
+    private readonly reportProgress?: (type: 'Connected' | 'ResponseStarted') => void,
   ) {}
 
   async fetchBody(
@@ -59,7 +61,10 @@ export class NodeConnection {
     const encoded = new URLSearchParams(parameters).toString();
     const isPost = encoded.length > MAX_GET_PARAMETER_LENGTH;
     const deadline = new AbortController();
-    const timer = setTimeout(() => deadline.abort(), this.timeoutMs);
+    const timer = setTimeout(
+      () => deadline.abort(new DOMException('timeout', 'TimeoutError')),
+      this.timeoutMs,
+    );
     try {
       const response = await this.fetch(
         this.baseUrl + path + (isPost || !encoded ? '' : `?${encoded}`),
@@ -72,8 +77,10 @@ export class NodeConnection {
           headers: { 'Accept-Language': '*' },
           redirect: 'error',
           referrerPolicy: 'no-referrer',
+          onConnected: () => this.reportProgress?.('Connected'),
         },
       );
+      this.reportProgress?.('ResponseStarted');
       if (response.status === 200) {
         const dateMs = Date.parse(response.headers.get('Date') ?? '');
         const timeProof = response.headers.get('Time-Proof');

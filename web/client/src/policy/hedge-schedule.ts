@@ -2,6 +2,7 @@ import { isTemporary } from './failure.js';
 import type { MirrorSelector } from './mirror-selector.js';
 import type { NodeEntry } from './node-directory.js';
 import type { PolicyContext } from './policy-context.js';
+import type { ScanSchedule } from './scan-schedule.js';
 import { type Attempt, NEVER, type Search } from './search.js';
 
 const FIRST_ROUND = 0;
@@ -15,6 +16,7 @@ export class HedgeSchedule {
   constructor(
     private readonly context: PolicyContext,
     private readonly selector: MirrorSelector,
+    private readonly scan: ScanSchedule,
   ) {}
 
   startRound(search: Search): void {
@@ -35,18 +37,28 @@ export class HedgeSchedule {
     } else if (roundIndex === NEARBY_ROUND) {
       // A response that is late for an open connection may be on time for one that has closed unnoticed.
       const [pending] = search.listAttempts();
-      if (pending) this.#sendTailProbe(pending);
-      else this.#tryStartAttempt(search, this.selector.selectInside(search, region));
-      delayMillis = latency.getHandshakeMillis();
-    } else if (roundIndex > FAILOVER_ROUND && this.#isScanning(search)) {
-      this.#scanMirrors(search);
+      if (!pending) this.#tryStartAttempt(search, this.selector.selectInside(search, region));
+      else if (this.context.parameters.tailProbeCount > 0) this.#sendTailProbe(pending);
+      delayMillis = latency.getColdDelayMillis() - latency.getNearbyDelayMillis();
+    } else if (roundIndex > FAILOVER_ROUND && this.scan.tryAcquireScan(search)) {
+      this.scan.startRound(search);
     } else {
-      this.#widenSearch(search, region, roundIndex === FAILOVER_ROUND);
+      // The region of the first node that failed is reachable, which the usual region may not be.
+      this.#widenSearch(search, search.responderRegion ?? region, roundIndex === FAILOVER_ROUND);
     }
     const isRoundIdle =
       search.attemptCount === earlierAttemptCount && this.context.budget.allowsConnectionStart();
     this.#repeatAttempts(search, isRoundIdle);
     search.hedgeDueMillis = nowMillis + delayMillis;
+  }
+
+  /** The first connection of a race shows the nearest region, so the others are spared their TLS handshakes. */
+  recordConnection(search: Search, { region }: NodeEntry): void {
+    const isRacing =
+      this.context.latency.getSearchRegion() === undefined && search.roundCount === NEARBY_ROUND;
+    if (!isRacing || search.connectedUrls.size > 0) return;
+    search.responderRegion = region;
+    this.context.cancelAttempts(search, ({ node }) => node.region !== region);
   }
 
   /** Returns the delay before the next round. */
@@ -58,7 +70,7 @@ export class HedgeSchedule {
       this.#tryStartAttempt(search, first ?? selector.selectInside(search, region));
     }
     if (search.listAttempts().some(({ wasConnected }) => wasConnected)) {
-      return context.latency.getWarmDelayMillis();
+      return context.latency.getNearbyDelayMillis();
     }
     // The mirror may have gone offline since the connection closed, so the nearby hedge does not wait.
     for (let count = 1; count < context.parameters.coldWidth; count++) {
@@ -68,11 +80,12 @@ export class HedgeSchedule {
     return context.latency.getColdDelayMillis();
   }
 
-  /** A full budget shows that no recent attempt has needed a hedge, so the delay is probably a lost packet and not a queue. */
+  /** Only without recent hedges and queues is the delay probably a lost packet. Otherwise probes would add to an overload. */
   #sendTailProbe({ node, wasConnected, verifiedMillis }: Attempt): void {
-    const { actions, budget, parameters } = this.context;
+    const { actions, budget, latency, parameters } = this.context;
     const hasTokens = budget.hasTokens(parameters.budgetTokens);
-    if (!wasConnected || verifiedMillis !== NEVER || !hasTokens) return;
+    if (!wasConnected || verifiedMillis !== NEVER || !hasTokens || latency.hasQueueingDelay())
+      return;
     actions.push({ type: 'SendTailProbe', node });
   }
 
@@ -103,7 +116,11 @@ export class HedgeSchedule {
   /** A wide round finds a working mirror behind silent ones sooner, but it would add to an overload. */
   #widenSearch(search: Search, region: string | undefined, isFailoverRound: boolean): void {
     const { raceWidth, failoverWidth, laterWidth } = this.context.parameters;
-    let nearbyCount = isFailoverRound ? raceWidth : 1;
+    // A mirror that has answered recently is probably only slow.
+    const awaitsKnownMirror = search
+      .listAttempts()
+      .some(({ node, wasConnected }) => wasConnected && !this.context.directory.isOrigin(node));
+    let nearbyCount = isFailoverRound && !awaitsKnownMirror ? raceWidth : 1;
     let distantCount = isFailoverRound ? failoverWidth : laterWidth;
     if (search.suspectsOverload) nearbyCount = distantCount = 1;
     for (let count = 0; count < nearbyCount + distantCount; count++) {
@@ -112,27 +129,6 @@ export class HedgeSchedule {
           ? this.selector.selectInside(search, region)
           : this.selector.selectOutside(search, region);
       if (!this.#tryStartAttempt(search, mirror)) return;
-    }
-  }
-
-  /** Only the oldest search scans. The others follow its winner, or fail with it. */
-  #isScanning(search: Search): boolean {
-    const { nowMillis, parameters } = this.context;
-    return (
-      search.earlierFailedMillis + nowMillis - search.startMillis >= parameters.scanDelayMillis &&
-      this.context.listLookups().find((other) => !other.isPaused()) === search
-    );
-  }
-
-  /** A scan needs no tokens, because one honest mirror must suffice. */
-  #scanMirrors(search: Search): void {
-    const { context } = this;
-    search.scanWidth = Math.min(2 * search.scanWidth, context.parameters.maxConnectionStarts);
-    for (let count = 0; count < search.scanWidth; count++) {
-      if (!context.budget.allowsScanConnection()) return;
-      const mirror = this.selector.selectScanned(search);
-      if (!mirror) return;
-      context.startAttempt(search, mirror);
     }
   }
 

@@ -15,7 +15,9 @@ export class LatencyEstimator {
   homeRoundTripMillis = 0;
   readonly isHomeConfigured: boolean;
 
-  /** @param homeRegion the configured region, or else the nearest one that has been measured */
+  /** @param homeRegion the configured region, or else the nearest one that has been measured */ /** The home region, while its last TCP handshake took at most `nearbyMillis`. A mirror's queue does not delay one. */
+  #nearbyRegion: string | undefined;
+
   constructor(
     private readonly parameters: PolicyParameters,
     public homeRegion: string | undefined,
@@ -27,6 +29,10 @@ export class LatencyEstimator {
   addSample(region: string, sampleMillis: number): void {
     const earlierMillis = region === this.currentRegion ? this.samplesMillis : [];
     this.currentRegion = region;
+    if (this.homeRegion === undefined && this.#nearbyRegion !== undefined) {
+      this.homeRegion = this.#nearbyRegion;
+      this.homeRoundTripMillis = this.parameters.nearbyMillis;
+    }
     this.samplesMillis = [...earlierMillis, sampleMillis].slice(-this.parameters.sampleCount);
     if (
       !this.isHomeConfigured &&
@@ -36,6 +42,16 @@ export class LatencyEstimator {
     ) {
       this.adoptCurrentRegion();
     }
+  }
+
+  recordConnectTime(region: string, connectMillis: number): void {
+    if (region === this.homeRegion || (this.homeRegion ?? this.#nearbyRegion) === undefined) {
+      this.#nearbyRegion = connectMillis <= this.parameters.nearbyMillis ? region : undefined;
+    }
+  }
+
+  isHomeNearby(): boolean {
+    return this.#nearbyRegion !== undefined && this.#nearbyRegion === this.homeRegion;
   }
 
   adoptCurrentRegion(): void {
@@ -57,6 +73,22 @@ export class LatencyEstimator {
     return this.samplesMillis.length === 0
       ? this.parameters.initialRoundTripMillis
       : Math.min(...this.samplesMillis);
+  }
+
+  /** The delay of the nearby round after a request on an open connection. A tail probe needs it early. */
+  getNearbyDelayMillis(): number {
+    const { tailProbeCount, hedgeMarginMillis } = this.parameters;
+    const warmMillis = this.getWarmDelayMillis();
+    return tailProbeCount === 0
+      ? warmMillis
+      : Math.min(this.getRoundTripMillis() + hedgeMarginMillis, warmMillis);
+  }
+
+  /** Without queues, the fastest quarter of the responses takes one round trip. */
+  hasQueueingDelay(): boolean {
+    return (
+      this.#getPercentileMillis(25) > this.getRoundTripMillis() + this.parameters.hedgeMarginMillis
+    );
   }
 
   /** The time after which a response on an open connection is late. */
@@ -82,9 +114,9 @@ export class LatencyEstimator {
   }
 
   /** Unlike the round trip, this rises with the mirrors' queues, so a client hedges less in an overload. */
-  #getPercentileMillis(): number {
+  #getPercentileMillis(percentile = this.parameters.hedgePercentile): number {
     const sorted = this.samplesMillis.toSorted((left, right) => left - right);
-    const index = Math.floor(((sorted.length - 1) * this.parameters.hedgePercentile) / 100);
+    const index = Math.floor(((sorted.length - 1) * percentile) / 100);
     return sorted[index] ?? this.parameters.initialRoundTripMillis;
   }
 }

@@ -37,10 +37,12 @@ export class MirrorSelector {
     return mirror ?? this.#selectAny(search, isEligible);
   }
 
-  /** Returns a mirror outside `region`, or of any region if there is none left. */
+  /** Returns a mirror outside `region`, or of any region if there is none left. Regions without a pending attempt come first. */
   selectOutside(search: Search, region: string | undefined): NodeEntry | undefined {
     const { mirrors } = this.context.directory;
+    const regions = [region, ...search.listAttempts().map(({ node }) => node.region)];
     return (
+      this.#selectUntried(search, mirrors, (node) => !regions.includes(node.region)) ??
       this.#selectUntried(search, mirrors, (node) => node.region !== region) ??
       this.#selectAny(search, () => true)
     );
@@ -59,12 +61,12 @@ export class MirrorSelector {
   /** Returns one of `mirrors` that is neither demoted nor the first preferred one. */
   selectProbed(mirrors: readonly NodeEntry[]): NodeEntry | undefined {
     const { context } = this;
-    return this.#drawMirror(mirrors, (node) =>
-      context.isDemoted(node) ||
-      (!context.latency.usesOrigin() && context.preferredUrls[0] === node.url)
-        ? EXCLUDED
-        : this.#rankMirror(node),
-    );
+    return this.#drawMirror(mirrors, (node) => {
+      const isCurrent = !context.latency.usesOrigin() && context.preferredUrls[0] === node.url;
+      if (context.isDemoted(node) || isCurrent) return EXCLUDED;
+      // The probe would wait for the same unanswered handshake.
+      return context.budget.isConnecting(node) ? PENALIZED : this.#rankMirror(node);
+    });
   }
 
   /** Preferred mirrors come first, then those of concurrent lookups, because both save a handshake. */

@@ -112,6 +112,8 @@ export class PolicyContext {
         : parameters.repeatTimeoutMillis;
     if (this.needsConnection(node)) {
       this.budget.recordConnectionStart(node, nowMillis + timeoutMillis);
+    } else if (!this.isConnected(node)) {
+      search.joinedUrls.add(node.url);
     }
     search.attemptsByUrl.set(node.url, {
       node,
@@ -119,6 +121,8 @@ export class PolicyContext {
       wasConnected: this.isConnected(node),
       verifiedMillis: NEVER,
     });
+    if (this.isConnected(node)) search.connectedUrls.add(node.url);
+    else search.connectedUrls.delete(node.url);
     search.attemptCount++;
     this.actions.push({ type: 'StartAttempt', searchId: search.id, node, timeoutMillis });
   }

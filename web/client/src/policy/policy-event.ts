@@ -4,6 +4,10 @@ import type { NodeEntry } from './node-directory.js';
 /** An event of one search. It is ignored if the search or the attempt has ended. */
 export type SearchEvent = { readonly searchId: number } & (
   | { readonly type: 'TimerFired' | 'Cancelled' }
+  /** The TCP connection of a lookup's attempt is established. A browser cannot report this. */
+  | { readonly type: 'Connected'; readonly node: NodeEntry }
+  /** The response headers of a lookup's attempt have arrived. */
+  | { readonly type: 'ResponseStarted'; readonly node: NodeEntry }
   /** The response is authentic. Its acceptance, which may wait for a time proof or the disk, starts now. */
   | { readonly type: 'Verified'; readonly node: NodeEntry }
   | { readonly type: 'Accepted'; readonly node: NodeEntry; readonly rootAgeMillis: number }

@@ -1,4 +1,4 @@
-import { createFailure } from './failure.js';
+import { createFailure, type Failure } from './failure.js';
 import type { MirrorSelector } from './mirror-selector.js';
 import type { NodeEntry } from './node-directory.js';
 import type { PolicyContext } from './policy-context.js';
@@ -17,6 +17,9 @@ export class ProbeSchedule {
   #rootAgeMillis = 0;
   #lagDueMillis = 0;
   #wasProbeAsOld = false;
+  /** A client on the origin probes its home region and any region in turn. */
+  #hasProbedHome = false;
+  #hasLeftOverload = false;
 
   constructor(
     private readonly context: PolicyContext,
@@ -28,12 +31,19 @@ export class ProbeSchedule {
   }
 
   /** Called after a lookup whose winner has been recorded. */
-  startDueProbes(rootAgeMillis: number, hasChangedRegion: boolean): void {
+  startDueProbes(
+    rootAgeMillis: number,
+    hasChangedRegion: boolean,
+    suspectsOverload: boolean,
+  ): void {
     const { latency, nowMillis, parameters } = this.context;
     this.#rootAgeMillis = rootAgeMillis;
     if (hasChangedRegion) {
-      this.intervalMillis = parameters.probeIntervalMillis;
-      this.dueMillis = nowMillis;
+      this.#hasLeftOverload = this.#hasProbedHome = suspectsOverload;
+      // An early return from another region would renew the overload.
+      const delayMillis = suspectsOverload && !latency.usesOrigin() ? parameters.maxDelayMillis : 0;
+      this.intervalMillis = Math.max(2 * delayMillis, parameters.probeIntervalMillis);
+      this.dueMillis = nowMillis + delayMillis;
       this.probedRegions.clear();
     }
     if (rootAgeMillis < this.#suspectAgeMillis) {
@@ -45,6 +55,11 @@ export class ProbeSchedule {
       this.#tryStartProbes(mirrors.length > 0 ? mirrors : this.#selectIn(undefined));
     }
     if (nowMillis >= this.dueMillis) this.#probeNearerMirrors();
+  }
+
+  recordFailure(mirror: NodeEntry, failure: Failure): void {
+    this.context.penalizeMirror(mirror, failure);
+    this.#hasLeftOverload ||= failure.kind === 'busy';
   }
 
   recordAnswer(mirror: NodeEntry, roundTripMillis: number, probedAgeMillis: number): void {
@@ -68,7 +83,7 @@ export class ProbeSchedule {
       latency.addSample(mirror.region, roundTripMillis);
       this.#rootAgeMillis = probedAgeMillis;
       return;
-    } else if (isHome && !latency.isHomeConfigured) {
+    } else if (isHome && !latency.isHomeConfigured && !latency.isHomeNearby()) {
       // The device has moved, or the earlier measurement was wrong.
       latency.adoptCurrentRegion();
     }
@@ -85,17 +100,25 @@ export class ProbeSchedule {
     const maxMillis = parameters.maxProbeIntervalMillis;
     if (this.intervalMillis >= maxMillis) this.probedRegions.clear();
     const mirrors = this.#selectNearerMirrors();
-    if (this.#tryStartProbes(mirrors) || (mirrors.length === 0 && this.probedRegions.size > 0)) {
+    if (
+      this.#tryStartProbes(mirrors, this.probedRegions.size > 0) ||
+      (mirrors.length === 0 && (this.probedRegions.size > 0 || this.#defersRegionProbes()))
+    ) {
       this.dueMillis = nowMillis + Math.min(this.intervalMillis, maxMillis);
-      this.intervalMillis = Math.min(2 * this.intervalMillis, maxMillis);
+      // Silent mirrors pay nothing for a probe, and the origin must be relieved as soon as they return.
+      const awaitsMirrors = this.context.latency.usesOrigin() && !this.#hasLeftOverload;
+      this.intervalMillis = Math.min(
+        2 * this.intervalMillis,
+        awaitsMirrors ? 2 * parameters.probeIntervalMillis : maxMillis,
+      );
     }
   }
 
   #selectNearerMirrors(): NodeEntry[] {
     const { directory, latency, parameters } = this.context;
     if (latency.usesOrigin()) {
-      const isHomeDrawn = this.context.random.drawInteger(2) === 0;
-      const mirrors = isHomeDrawn ? this.#selectIn(latency.homeRegion) : [];
+      const mirrors = this.#hasProbedHome ? [] : this.#selectIn(latency.homeRegion);
+      this.#hasProbedHome = mirrors.length > 0;
       return mirrors.length > 0 ? mirrors : this.#selectIn(undefined);
     }
     if (latency.homeRegion !== latency.currentRegion) {
@@ -104,10 +127,22 @@ export class ProbeSchedule {
       if (latency.isHomeConfigured || isListed) return mirrors;
     }
     const isNearby = latency.getRoundTripMillis() <= parameters.nearbyMillis;
-    if (latency.isHomeConfigured || isNearby) return [];
-    return directory.regions
+    if (latency.isHomeConfigured || isNearby || this.#defersRegionProbes()) return [];
+    // Once some regions have answered, the last probe of each other one has failed.
+    const mirrors = directory.regions
       .filter((region) => region !== latency.currentRegion && !this.probedRegions.has(region))
+      .flatMap((region) => (this.probedRegions.size > 0 ? [region, region] : [region]))
       .flatMap((region) => this.#selectIn(region));
+    return [...new Set(mirrors)];
+  }
+
+  /**
+   * Slow responses of a nearby region show queues, and probes of all regions would spread that overload.
+   * They still run at the longest interval, because a proxy may have answered the TCP handshake.
+   */
+  #defersRegionProbes(): boolean {
+    const { latency, parameters } = this.context;
+    return latency.isHomeNearby() && this.intervalMillis < parameters.maxProbeIntervalMillis;
   }
 
   /** Returns at most one mirror. */
@@ -119,18 +154,18 @@ export class ProbeSchedule {
     return mirror ? [mirror] : [];
   }
 
-  #tryStartProbes(mirrors: readonly NodeEntry[]): boolean {
+  #tryStartProbes(mirrors: readonly NodeEntry[], isRepeat = false): boolean {
     const { context } = this;
     const { budget, parameters } = context;
     const cost = mirrors.reduce((sum, mirror) => sum + context.computeCost(mirror), 0);
-    // Probes leave tokens for hedges, unless they are what would relieve the origin.
-    const reservedCount = context.latency.usesOrigin()
-      ? 0
-      : Math.floor(parameters.budgetTokens / 4);
-    const requiredCount = Math.min(cost + reservedCount, parameters.budgetTokens);
+    // Probes leave tokens for hedges. Those that relieve the origin or repeat failed ones are free.
+    const requiredCount =
+      context.latency.usesOrigin() || isRepeat
+        ? 0
+        : Math.min(cost + Math.floor(parameters.budgetTokens / 4), parameters.budgetTokens);
     if (mirrors.length === 0 || !budget.hasTokens(requiredCount)) return false;
     if (!budget.allowsConnectionStart()) return false;
-    budget.spendTokens(cost);
+    budget.spendTokens(requiredCount === 0 ? 0 : cost);
     for (const node of mirrors) {
       if (context.needsConnection(node)) {
         budget.recordConnectionStart(node, context.nowMillis + parameters.attemptTimeoutMillis);

@@ -24,6 +24,14 @@ export interface FailedNode {
 export class Search {
   readonly attemptsByUrl = new Map<string, Attempt>();
   readonly failuresByUrl = new Map<string, FailedNode>();
+  /** The nodes whose last attempt has, or had, an established connection. */
+  readonly connectedUrls = new Set<string>();
+  /** The nodes whose connection another request was already opening when this search asked them. */
+  readonly joinedUrls = new Set<string>();
+  /** The mirrors that this search has taken from the scan's position. */
+  readonly scannedUrls = new Set<string>();
+  /** The nodes that have finally failed a concurrent lookup, for a reason that does not depend on its query. */
+  readonly sharedFailureUrls = new Set<string>();
   /** When the first authentic answer arrived, while its acceptance lasts. More requests would not shorten that. */
   pausedMillis = NEVER;
   timerMillis = NEVER;
@@ -38,6 +46,7 @@ export class Search {
   hasVerifiedAnswer = false;
   /** A node was busy or closed the connection, so more connections may be what the network lacks capacity for. */
   suspectsOverload = false;
+  hasPostponedOrigin = false;
   /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
   responderRegion: string | undefined;
   /** Of a time search: when an answer began to wait for it. */

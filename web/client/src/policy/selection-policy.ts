@@ -3,6 +3,7 @@
  * and draws its random numbers from a seed. This directory has the same classes as the Java package
  * `com.finchpost.client.policy`, and test-vectors/decisions.json holds the two together: change both.
  */
+import { CongestionControl } from './congestion-control.js';
 import { type Failure, isTemporary } from './failure.js';
 import { HedgeSchedule } from './hedge-schedule.js';
 import { HANDSHAKE_ROUND_TRIPS, ORIGIN_REGION } from './latency-estimator.js';
@@ -15,6 +16,7 @@ import type { PolicyEvent, SearchEvent } from './policy-event.js';
 import type { PolicyParameters } from './policy-parameters.js';
 import type { PolicyState } from './policy-state.js';
 import { ProbeSchedule } from './probe-schedule.js';
+import { ScanSchedule } from './scan-schedule.js';
 import { type Attempt, NEVER, Search } from './search.js';
 import { TimeSchedule } from './time-schedule.js';
 
@@ -25,13 +27,13 @@ const PASS_COUNT = 2;
 export class SelectionPolicy {
   readonly #context: PolicyContext;
   readonly #selector: MirrorSelector;
+  readonly #scan: ScanSchedule;
   readonly #hedges: HedgeSchedule;
+  readonly #congestion: CongestionControl;
   readonly #origins: OriginSchedule;
   readonly #time: TimeSchedule;
   readonly #probes: ProbeSchedule;
   #failedMillis = 0;
-  /** When a lookup last failed on every node. */
-  #exhaustedMillis = -1;
 
   /** All times are whole milliseconds on one clock that does not run backwards. */
   constructor(
@@ -45,7 +47,9 @@ export class SelectionPolicy {
     const context = new PolicyContext(parameters, directory, configuredRegion, seed, nowMillis);
     this.#context = context;
     this.#selector = new MirrorSelector(context);
-    this.#hedges = new HedgeSchedule(context, this.#selector);
+    this.#scan = new ScanSchedule(context, this.#selector);
+    this.#hedges = new HedgeSchedule(context, this.#selector, this.#scan);
+    this.#congestion = new CongestionControl(context);
     this.#origins = new OriginSchedule(context);
     this.#time = new TimeSchedule(context, this.#selector, this.#origins);
     this.#probes = new ProbeSchedule(context, this.#selector);
@@ -70,7 +74,7 @@ export class SelectionPolicy {
       case 'ProbeFailed':
         context.budget.recordConnectionEnd(event.node, context.nowMillis);
         if (!context.directory.isOrigin(event.node)) {
-          context.penalizeMirror(event.node, event.failure);
+          this.#probes.recordFailure(event.node, event.failure);
         }
         break;
       default: {
@@ -161,6 +165,13 @@ export class SelectionPolicy {
       case 'TimerFired':
         search.timerMillis = NEVER;
         break;
+      case 'Connected':
+        this.#recordConnection(search, event.node);
+        return;
+      case 'ResponseStarted':
+        search.connectedUrls.add(event.node.url);
+        this.#congestion.recordResponseStart(search, event.node);
+        return;
       case 'Verified':
         this.#recordVerified(search, event.node);
         break;
@@ -168,7 +179,7 @@ export class SelectionPolicy {
         const winner = search.attemptsByUrl.get(event.node.url);
         search.attemptsByUrl.delete(event.node.url);
         this.#endSearch(search);
-        if (winner && search.isLookup) this.#recordWinner(winner, event.rootAgeMillis);
+        if (winner && search.isLookup) this.#recordWinner(search, winner, event.rootAgeMillis);
         return;
       }
       case 'Overtaken':
@@ -178,9 +189,7 @@ export class SelectionPolicy {
         }
         break;
       case 'Failed':
-        if (this.#removeAttempt(search, event.node)) {
-          this.#recordFailure(search, event.node, event.failure);
-        }
+        this.#handleFailure(search, event.node, event.failure);
         break;
       case 'ProofAwaited':
         this.#time.recordWaitingAnswer(search, event.node);
@@ -218,6 +227,10 @@ export class SelectionPolicy {
       if (nowMillis < resumeMillis) return resumeMillis;
       search.resumeSearch(nowMillis);
     }
+    this.#congestion.expireExclusiveAttempt();
+    if (this.#congestion.hasExclusiveAttempt() && search.attemptCount > 0) {
+      return nowMillis + parameters.laterHedgeMillis;
+    }
     if (this.#isExhausted(search)) {
       this.#failSearch(search);
       return NEVER;
@@ -225,6 +238,18 @@ export class SelectionPolicy {
     if (nowMillis >= search.originDueMillis) this.#origins.askOrigin(search);
     if (nowMillis >= search.hedgeDueMillis) this.#hedges.startRound(search);
     return Math.min(search.hedgeDueMillis, search.originDueMillis);
+  }
+
+  #recordConnection(search: Search, node: NodeEntry): void {
+    const { directory, latency, nowMillis } = this.#context;
+    const attempt = search.attemptsByUrl.get(node.url);
+    if (!attempt) return;
+    // An attempt that has joined a handshake in progress would understate the round trip.
+    if (!directory.isOrigin(node) && !search.joinedUrls.has(node.url)) {
+      this.#hedges.recordConnection(search, node);
+      latency.recordConnectTime(node.region, nowMillis - attempt.startMillis);
+    }
+    search.connectedUrls.add(node.url);
   }
 
   /**
@@ -251,10 +276,21 @@ export class SelectionPolicy {
     if (search.hasVerifiedAnswer) return;
     search.hasVerifiedAnswer = true;
     search.pausedMillis = context.nowMillis;
+    if (context.directory.isOrigin(node)) this.#penalizePendingMirrors(search);
+    this.#scan.requeueRecentAttempts(search);
     context.cancelAttempts(search, ({ verifiedMillis }) => verifiedMillis === NEVER);
   }
 
-  #recordWinner(winner: Attempt, rootAgeMillis: number): void {
+  /** Directs the first probes to other mirrors than those that were slower than the origin. */
+  #penalizePendingMirrors(search: Search): void {
+    const context = this.#context;
+    for (const { node } of search.listAttempts()) {
+      if (context.directory.isOrigin(node) || search.connectedUrls.has(node.url)) continue;
+      context.extendPenalty(node, context.parameters.originPreferenceMillis);
+    }
+  }
+
+  #recordWinner(search: Search, winner: Attempt, rootAgeMillis: number): void {
     const context = this.#context;
     const { node, wasConnected } = winner;
     const responseMillis = Math.min(winner.verifiedMillis, context.nowMillis) - winner.startMillis;
@@ -268,7 +304,31 @@ export class SelectionPolicy {
     context.latency.addSample(region, sampleMillis);
     context.budget.refillTokens(1);
     this.#failedMillis = 0;
-    this.#probes.startDueProbes(rootAgeMillis, hasChangedRegion);
+    this.#scan.recordAnswer();
+    this.#congestion.recordAnswer(search);
+    this.#probes.startDueProbes(rootAgeMillis, hasChangedRegion, search.suspectsOverload);
+  }
+
+  #handleFailure(search: Search, node: NodeEntry, failure: Failure): void {
+    const { nowMillis, parameters } = this.#context;
+    const attempt = search.attemptsByUrl.get(node.url);
+    if (!attempt) return;
+    const isUnreachable = failure.kind === 'unreachable';
+    // The margin allows for a timer that fires early.
+    const hasTimedOut =
+      isUnreachable &&
+      nowMillis - attempt.startMillis + parameters.hedgeMarginMillis >=
+        parameters.attemptTimeoutMillis;
+    const suspectsCongestion = hasTimedOut && this.#congestion.suspectsCongestion(search, node);
+    this.#removeAttempt(search, node);
+    this.#recordFailure(search, node, failure);
+    // A node can refuse one query, such as for a shard without a holder, and answer another.
+    const mayDependOnQuery =
+      isTemporary(failure) || (isUnreachable && !hasTimedOut && search.connectedUrls.has(node.url));
+    if (search.isLookup && !mayDependOnQuery && hasFinallyFailed(search, node)) {
+      for (const other of this.#context.listLookups()) other.sharedFailureUrls.add(node.url);
+    }
+    if (suspectsCongestion) this.#congestion.startExclusiveAttempt(search, node);
   }
 
   #recordFailure(search: Search, node: NodeEntry, failure: Failure): void {
@@ -300,6 +360,12 @@ export class SelectionPolicy {
       return;
     }
     search.responderRegion ??= node.region;
+    const wasShed = isUnreachable ? search.connectedUrls.has(node.url) : failure.kind === 'busy';
+    if (wasShed && !search.hasPostponedOrigin && !directory.isOrigin(node)) {
+      // Rounds are narrow from now on, so mirrors with spare capacity take longer to find.
+      search.hasPostponedOrigin = true;
+      search.originDueMillis += parameters.laterHedgeMillis;
+    }
     search.suspectsOverload ||= isUnreachable || failure.kind === 'busy';
     if (search.attemptsByUrl.size > 0) return;
     search.hedgeDueMillis = nowMillis;
@@ -338,12 +404,9 @@ export class SelectionPolicy {
           (failure.kind === 'unreachable' && elapsedMillis < parameters.unreachableSearchMillis),
       );
     if (mayRecover) return false;
-    if (
-      [...directory.origins, ...directory.mirrors].every((node) => hasFinallyFailed(search, node))
-    ) {
-      this.#exhaustedMillis = nowMillis;
-    }
-    return this.#exhaustedMillis >= search.startMillis;
+    return [...directory.origins, ...directory.mirrors].every(
+      (node) => hasFinallyFailed(search, node) || search.sharedFailureUrls.has(node.url),
+    );
   }
 
   #failSearch(search: Search): void {
@@ -353,7 +416,9 @@ export class SelectionPolicy {
 
   #abandonSearch(search: Search): void {
     const { nowMillis, parameters } = this.#context;
+    this.#scan.recordAbandonedSearch(search);
     this.#endSearch(search);
+    this.#congestion.expireExclusiveAttempt();
     if (!search.isLookup) return;
     const totalMillis =
       search.earlierFailedMillis + Math.min(nowMillis, search.pausedMillis) - search.startMillis;

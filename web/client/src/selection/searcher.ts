@@ -52,6 +52,7 @@ export interface TimeSearch {
 
 interface RunningSearch {
   readonly id: number;
+  readonly isLookup: boolean;
   readonly task: SearchTask<unknown>;
   /** Aborted when the search ends. */
   readonly controller: AbortController;
@@ -145,6 +146,7 @@ export class Searcher {
       if (this.#closeReason) throw this.#closeReason;
       this.#searchesById.set(id, {
         id,
+        isLookup: type === 'LookupStarted',
         task,
         controller: new AbortController(),
         attemptsByUrl: new Map(),
@@ -217,7 +219,9 @@ export class Searcher {
     attemptsByUrl.set(node.url, controller);
     const attempt: Attempt = {
       node,
-      connection: new NodeConnection(this.options.fetch, node.url, timeoutMs, signal),
+      connection: new NodeConnection(this.options.fetch, node.url, timeoutMs, signal, (type) => {
+        if (search.isLookup && !signal.aborted) this.#dispatchEvent({ type, searchId, node });
+      }),
       searchSignal: search.controller.signal,
       reportVerified: () => {
         signal.throwIfAborted();

@@ -17,6 +17,7 @@ import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.proof.RangeResult;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.finchpost.transport.ProgressListener;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,7 +144,8 @@ final class DirectoryMaintenance {
 
     private VerifiedAnswer fetchFreshAnswer(NodeAddress node, KeyRange range)
             throws AttemptException, InterruptedException {
-        PendingAnswer pending = time.fetchAnswer(node, TreeId.DIRECTORY, Query.of(range), requestTimeout);
+        PendingAnswer pending =
+                time.fetchAnswer(node, TreeId.DIRECTORY, Query.of(range), requestTimeout, ProgressListener.NONE);
         time.checkAnswer(pending);
         return pending.getAnswer();
     }

@@ -44,7 +44,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
     @Override
     public Optional<Accepted<QueryResult>> runAttempt(Attempt attempt)
             throws AttemptException, IOException, InterruptedException {
-        PendingAnswer pending = time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout());
+        PendingAnswer pending = time.fetchAnswer(attempt.getNode(), tree, query, attempt.getTimeout(), attempt);
         attempt.reportVerified();
         AnswerClock clock = time.awaitClock(pending);
         commitLock.lockInterruptibly();

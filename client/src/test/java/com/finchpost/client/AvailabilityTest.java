@@ -141,7 +141,8 @@ class AvailabilityTest {
     void lateAnswerOnAnOpenConnectionIsFollowedByATailProbe() throws IOException {
         Node mirror = addOnlyMirror();
         // The budget must be full even if the first lookup was slow enough to hedge.
-        PolicyParameters parameters = PolicyParameters.DEFAULT.withValues(Map.of("refill_millis", 1));
+        PolicyParameters parameters =
+                PolicyParameters.DEFAULT.withValues(Map.of("refill_millis", 1, "tail_probe_count", 1));
         try (FinchpostClient client =
                 network.configureClient().parameters(parameters).build()) {
             client.lookupCompany(COMPANY, 0).join();

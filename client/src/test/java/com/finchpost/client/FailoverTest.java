@@ -173,11 +173,7 @@ class FailoverTest {
 
     @Test
     void mirrorsAreLearnedFromEveryDirectoryPageAndStored(@TempDir Path directory) throws IOException {
-        // While the origin is preferred, only a probe can find the near mirror, and each one selects its region at
-        // random.
-        PolicyParameters parameters = PolicyParameters.DEFAULT.withValues(Map.of("origin_preference_millis", 1));
-        ClientBuilder withoutMirrors =
-                network.configureClient().parameters(parameters).stateFile(directory.resolve("state"));
+        ClientBuilder withoutMirrors = network.configureClient().stateFile(directory.resolve("state"));
         network.addMirrors("far", 200).forEach(node -> node.behavior = FakeNetwork.REFUSING);
         Node lastEntry = network.addMirrors("near", 1).getFirst();
         network.mirrors.forEach(network::listInDirectory);

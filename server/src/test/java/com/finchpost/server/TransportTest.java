@@ -6,6 +6,7 @@ import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.ProgressListener;
 import com.finchpost.transport.TransportException;
 import com.finchpost.transport.TransportException.Reason;
 import io.netty.channel.ChannelHandlerContext;
@@ -16,6 +17,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -73,6 +75,27 @@ class TransportTest extends ServerFixture {
         assertThat(sendGet(transport, server, "/hello").join().status()).isEqualTo(200);
         awaitMetric(server, "finchpost_http_active_requests", 0);
         awaitMetric(server, "finchpost_http_accepted_connections_total", 1);
+    }
+
+    @Test
+    void progressListenerSeesANewConnectionAndEachResponse() throws Exception {
+        HttpServer server = startServer(createTlsConfig());
+        var events = new CopyOnWriteArrayList<String>();
+        HttpRequest request = HttpRequest.get(server.getLocalUrl() + "/hello").withProgress(new ProgressListener() {
+            @Override
+            public void onConnected() {
+                events.add("connected");
+            }
+
+            @Override
+            public void onResponseStarted() {
+                events.add("response");
+            }
+        });
+        HttpTransport transport = createTransport();
+        assertThat(transport.fetchResponse(request).status()).isEqualTo(200);
+        assertThat(transport.fetchResponse(request).status()).isEqualTo(200);
+        assertThat(events).containsExactly("connected", "response", "response");
     }
 
     @Test

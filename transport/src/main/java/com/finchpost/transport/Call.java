@@ -64,6 +64,7 @@ final class Call {
             return;
         }
         this.status = status;
+        request.progress().onResponseStarted();
         fields.forEachRemaining(field -> {
             String name = field.getKey().toString().toLowerCase(Locale.ROOT);
             headers.merge(

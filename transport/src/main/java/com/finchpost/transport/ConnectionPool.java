@@ -80,6 +80,11 @@ final class ConnectionPool implements Connector.Listener {
     }
 
     @Override
+    public void onTcpEstablished() {
+        List.copyOf(waitingCalls).forEach(call -> call.request.progress().onConnected());
+    }
+
+    @Override
     public void onConnected(Channel channel, boolean http2) {
         connecting = false;
         ClientConnection connection = http2

@@ -25,8 +25,11 @@ import org.jspecify.annotations.Nullable;
 /** Opens channels to one endpoint, one at a time: name resolution, address policy, TCP, proxy, TLS. Confined to its loop. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class Connector {
-    /** Receives exactly one call for each {@link #connect}. */
+    /** Receives exactly one outcome for each {@link #connect}. */
     interface Listener {
+        /** Called before TLS, unless a proxy is used. */
+        void onTcpEstablished();
+
         /** Called before the channel delivers any application data. */
         void onConnected(Channel channel, boolean http2);
 
@@ -175,6 +178,9 @@ final class Connector {
             pendingChannel = connected.channel();
             tcpAttempt = this;
             connected.addListener(result -> {
+                if (result.isSuccess() && proxy == null) {
+                    listener.onTcpEstablished();
+                }
                 if (!result.isSuccess()) {
                     failConnect(result.cause(), true);
                 } else if (!endpoint.secure()) {

@@ -22,7 +22,8 @@ public record HttpRequest(
         byte[] body,
         Duration timeout,
         int maxResponseBytes,
-        MemoryAccount memory) {
+        MemoryAccount memory,
+        ProgressListener progress) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int DEFAULT_MAX_RESPONSE_BYTES = 1 << 20;
     private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
@@ -44,24 +45,35 @@ public record HttpRequest(
 
     public static HttpRequest of(String method, String url, byte[] body) {
         return new HttpRequest(
-                method, url, Map.of(), body, DEFAULT_TIMEOUT, DEFAULT_MAX_RESPONSE_BYTES, MemoryAccount.UNLIMITED);
+                method,
+                url,
+                Map.of(),
+                body,
+                DEFAULT_TIMEOUT,
+                DEFAULT_MAX_RESPONSE_BYTES,
+                MemoryAccount.UNLIMITED,
+                ProgressListener.NONE);
     }
 
     public HttpRequest withHeader(String name, String value) {
         return new HttpRequest(
-                method, url, Headers.copyWith(headers, name, value), body, timeout, maxResponseBytes, memory);
+                method, url, Headers.copyWith(headers, name, value), body, timeout, maxResponseBytes, memory, progress);
     }
 
     public HttpRequest withTimeout(Duration timeout) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
     }
 
     public HttpRequest withMaxResponseBytes(int maxResponseBytes) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
     }
 
     public HttpRequest withMemory(MemoryAccount memory) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
+    }
+
+    public HttpRequest withProgress(ProgressListener progress) {
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
     }
 
     /** Omits the path and headers, which hold queries and credentials. */

@@ -3,6 +3,7 @@ package com.finchpost.client.fetch;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps connections to only a few nodes without a pending request, so that a wide search leaves no sockets or
@@ -49,7 +51,7 @@ public final class IdleLimitingTransport implements HttpTransport {
         Node node = acquireNode(extractBaseUrl(request.url()));
         CompletableFuture<HttpResponse> response = node.transport.send(request);
         var _ = response.handle((_, failure) -> {
-            releaseNode(node, failure == null);
+            releaseNode(node, failure);
             return node;
         });
         return response;
@@ -82,12 +84,16 @@ public final class IdleLimitingTransport implements HttpTransport {
         return node;
     }
 
-    private synchronized void releaseNode(Node node, boolean responded) {
-        if (responded) {
+    private synchronized void releaseNode(Node node, @Nullable Throwable failure) {
+        if (failure == null) {
             node.lastResponseNumber = ++responseCount;
         }
         if (--node.pendingCount > 0) {
             return;
+        }
+        if (failure instanceof TransportException cause && cause.getReason() == TransportException.Reason.TIMEOUT) {
+            // Resetting the stream would leave the bytes in the node's socket buffer to fill a slow link.
+            node.transport.closeConnections();
         }
         idleNodes.add(node);
         if (idleNodes.size() > MAX_IDLE_NODES) {

@@ -23,6 +23,7 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.ProgressListener;
 import com.finchpost.transport.TransportException;
 import com.google.common.base.Ascii;
 import java.time.Duration;
@@ -84,7 +85,13 @@ public final class NodeFetcher {
     }
 
     /** Returns an authentic, complete answer that was not below the floor when it was requested. */
-    public FetchedAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, @Nullable Hash nonce, Duration timeout)
+    public FetchedAnswer fetchAnswer(
+            NodeAddress node,
+            TreeId tree,
+            Query query,
+            @Nullable Hash nonce,
+            Duration timeout,
+            ProgressListener progress)
             throws AttemptException, InterruptedException {
         boolean sendsRoot = mayLackFloorRoot(node);
         TrustChain chain = EMPTY_CHAIN;
@@ -94,7 +101,8 @@ public final class NodeFetcher {
                 TrustState requested = trust.getSnapshot().followChain(chain).state();
                 SignedRoot floor = requested.floor();
                 HttpResponse response = sendRequest(buildQueryRequest(node, tree, query, requested, sendsRoot, nonce)
-                        .withTimeout(timeout));
+                        .withTimeout(timeout)
+                        .withProgress(progress));
                 if (response.status() != STATUS_BEHIND || floor == null) {
                     Answer answer = decodeRoot(Answer::decode, requireBody(response));
                     CandidateTrust signer =

@@ -16,11 +16,13 @@ final class HedgeSchedule {
     private final PolicyParameters parameters;
     private final LatencyEstimator latency;
     private final MirrorSelector selector;
+    private final ScanSchedule scan;
     private @Nullable Search racingSearch;
 
-    HedgeSchedule(PolicyContext context, MirrorSelector selector) {
+    HedgeSchedule(PolicyContext context, MirrorSelector selector, ScanSchedule scan) {
         this.context = context;
         this.selector = selector;
+        this.scan = scan;
         parameters = context.parameters;
         latency = context.latency;
     }
@@ -45,17 +47,29 @@ final class HedgeSchedule {
             // A response that is late for an open connection may be on time for one that has closed unnoticed.
             if (search.attemptsByUrl.isEmpty()) {
                 tryStartAttempt(search, selector.selectInside(search, region, _ -> true));
-            } else {
+            } else if (parameters.tailProbeCount() > 0) {
                 sendTailProbe(search.attemptsByUrl.values().iterator().next());
             }
-            delayMillis = latency.getHandshakeMillis();
-        } else if (roundIndex > FAILOVER_ROUND && isScanning(search)) {
-            scanMirrors(search);
+            delayMillis = latency.getColdDelayMillis() - latency.getNearbyDelayMillis();
+        } else if (roundIndex > FAILOVER_ROUND && scan.tryAcquireScan(search)) {
+            scan.startRound(search);
         } else {
-            widenSearch(search, region, roundIndex == FAILOVER_ROUND);
+            // The region of the first node that failed is reachable, which the usual region may not be.
+            widenSearch(
+                    search,
+                    search.responderRegion == null ? region : search.responderRegion,
+                    roundIndex == FAILOVER_ROUND);
         }
         repeatAttempts(search, search.attemptCount == earlierAttemptCount && context.budget.allowsConnectionStart());
         search.hedgeDueMillis = context.nowMillis + delayMillis;
+    }
+
+    /** The first connection of a race shows the nearest region, so the others are spared their TLS handshakes. */
+    void recordConnection(Search search, NodeAddress node) {
+        if (latency.getSearchRegion() == null && search.roundCount == NEARBY_ROUND && search.connectedUrls.isEmpty()) {
+            search.responderRegion = node.region();
+            context.cancelAttempts(search, attempt -> !attempt.node().region().equals(node.region()));
+        }
     }
 
     /** Returns the delay before the next round. */
@@ -71,7 +85,7 @@ final class HedgeSchedule {
             tryStartAttempt(search, first);
         }
         if (search.attemptsByUrl.values().stream().anyMatch(Search.Attempt::wasConnected)) {
-            return latency.getWarmDelayMillis();
+            return latency.getNearbyDelayMillis();
         }
         // The mirror may have gone offline since the connection closed, so the nearby hedge does not wait.
         for (int count = 1; count < parameters.coldWidth(); count++) {
@@ -81,9 +95,12 @@ final class HedgeSchedule {
         return latency.getColdDelayMillis();
     }
 
-    /** A full budget shows that no recent attempt has needed a hedge, so the delay is probably a lost packet and not a queue. */
+    /** Only without recent hedges and queues is the delay probably a lost packet. Otherwise probes would add to an overload. */
     private void sendTailProbe(Search.Attempt attempt) {
-        if (attempt.wasConnected() && !attempt.isVerified() && context.budget.hasTokens(parameters.budgetTokens())) {
+        if (attempt.wasConnected()
+                && !attempt.isVerified()
+                && !latency.hasQueueingDelay()
+                && context.budget.hasTokens(parameters.budgetTokens())) {
             context.actions.add(new PolicyAction.SendTailProbe(attempt.node()));
         }
     }
@@ -114,7 +131,10 @@ final class HedgeSchedule {
 
     /** A wide round finds a working mirror behind silent ones sooner, but it would add to an overload. */
     private void widenSearch(Search search, @Nullable String region, boolean isFailoverRound) {
-        int nearbyCount = isFailoverRound ? parameters.raceWidth() : 1;
+        // A mirror that has answered recently is probably only slow.
+        boolean awaitsKnownMirror = search.attemptsByUrl.values().stream()
+                .anyMatch(attempt -> attempt.wasConnected() && !context.directory.isOrigin(attempt.node()));
+        int nearbyCount = isFailoverRound && !awaitsKnownMirror ? parameters.raceWidth() : 1;
         int distantCount = isFailoverRound ? parameters.failoverWidth() : parameters.laterWidth();
         if (search.suspectsOverload) {
             nearbyCount = 1;
@@ -127,31 +147,6 @@ final class HedgeSchedule {
             if (!tryStartAttempt(search, mirror)) {
                 return;
             }
-        }
-    }
-
-    /** Only the oldest search scans. The others follow its winner, or fail with it. */
-    private boolean isScanning(Search search) {
-        return search.earlierFailedMillis + context.nowMillis - search.startMillis >= parameters.scanDelayMillis()
-                && context.searchesById.values().stream()
-                        .filter(other -> other.isLookup && !other.isPaused())
-                        .findFirst()
-                        .filter(search::equals)
-                        .isPresent();
-    }
-
-    /** A scan needs no tokens, because one honest mirror must suffice. */
-    private void scanMirrors(Search search) {
-        search.scanWidth = Math.min(2 * search.scanWidth, parameters.maxConnectionStarts());
-        for (int count = 0; count < search.scanWidth; count++) {
-            if (!context.budget.allowsScanConnection()) {
-                return;
-            }
-            NodeAddress mirror = selector.selectScanned(search);
-            if (mirror == null) {
-                return;
-            }
-            context.startAttempt(search, mirror);
         }
     }
 

@@ -27,6 +27,10 @@ final class LatencyEstimator {
     String homeRegion;
 
     long homeRoundTripMillis;
+
+    /** The home region, while its last TCP handshake took at most {@code nearbyMillis}. A mirror's queue does not delay one. */
+    private @Nullable String nearbyRegion;
+
     final boolean isHomeConfigured;
     private final PolicyParameters parameters;
 
@@ -46,11 +50,25 @@ final class LatencyEstimator {
         if (samplesMillis.size() > parameters.sampleCount()) {
             samplesMillis.removeFirst();
         }
+        if (homeRegion == null && nearbyRegion != null) {
+            homeRegion = nearbyRegion;
+            homeRoundTripMillis = parameters.nearbyMillis();
+        }
         if (!isHomeConfigured
                 && !region.equals(ORIGIN_REGION)
                 && (homeRegion == null || region.equals(homeRegion) || getRoundTripMillis() < homeRoundTripMillis)) {
             adoptCurrentRegion();
         }
+    }
+
+    void recordConnectTime(String region, long connectMillis) {
+        if (region.equals(homeRegion) || (homeRegion == null && nearbyRegion == null)) {
+            nearbyRegion = connectMillis <= parameters.nearbyMillis() ? region : null;
+        }
+    }
+
+    boolean isHomeNearby() {
+        return nearbyRegion != null && nearbyRegion.equals(homeRegion);
     }
 
     void adoptCurrentRegion() {
@@ -71,6 +89,18 @@ final class LatencyEstimator {
     /** Forwarding, queues and lost packets only ever add to a response time, so the least is the round trip. */
     long getRoundTripMillis() {
         return samplesMillis.isEmpty() ? parameters.initialRoundTripMillis() : Collections.min(samplesMillis);
+    }
+
+    /** Returns the delay of the nearby round after a request on an open connection. A tail probe needs it early. */
+    long getNearbyDelayMillis() {
+        return parameters.tailProbeCount() == 0
+                ? getWarmDelayMillis()
+                : Math.min(getRoundTripMillis() + parameters.hedgeMarginMillis(), getWarmDelayMillis());
+    }
+
+    /** Without queues, the fastest quarter of the responses takes one round trip. */
+    boolean hasQueueingDelay() {
+        return getPercentileMillis(25) > getRoundTripMillis() + parameters.hedgeMarginMillis();
     }
 
     /** Returns the time after which a response on an open connection is late. */
@@ -95,9 +125,13 @@ final class LatencyEstimator {
 
     /** Unlike the round trip, this rises with the mirrors' queues, so a client hedges less in an overload. */
     private long getPercentileMillis() {
+        return getPercentileMillis(parameters.hedgePercentile());
+    }
+
+    private long getPercentileMillis(int percentile) {
         List<Long> sorted = samplesMillis.stream().sorted().toList();
         return sorted.isEmpty()
                 ? parameters.initialRoundTripMillis()
-                : sorted.get((sorted.size() - 1) * parameters.hedgePercentile() / 100);
+                : sorted.get((sorted.size() - 1) * percentile / 100);
     }
 }

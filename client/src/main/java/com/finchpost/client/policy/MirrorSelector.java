@@ -38,11 +38,19 @@ final class MirrorSelector {
         return mirror != null ? mirror : selectAny(search, isEligible);
     }
 
-    /** Returns a mirror outside {@code region}, or of any region if there is none left. */
+    /** Returns a mirror outside {@code region}, or of any region if there is none left. Regions without a pending attempt come first. */
     @Nullable
     NodeAddress selectOutside(Search search, @Nullable String region) {
-        NodeAddress mirror = selectUntried(
-                search, context.directory.getMirrors(), node -> !node.region().equals(region));
+        List<NodeAddress> mirrors = context.directory.getMirrors();
+        List<String> pendingRegions = search.attemptsByUrl.values().stream()
+                .map(attempt -> attempt.node().region())
+                .toList();
+        Predicate<NodeAddress> isOutside = node -> !node.region().equals(region);
+        NodeAddress mirror =
+                selectUntried(search, mirrors, isOutside.and(node -> !pendingRegions.contains(node.region())));
+        if (mirror == null) {
+            mirror = selectUntried(search, mirrors, isOutside);
+        }
         return mirror != null ? mirror : selectAny(search, _ -> true);
     }
 
@@ -62,12 +70,14 @@ final class MirrorSelector {
     /** Returns one of {@code mirrors} that is neither demoted nor the first preferred one. */
     @Nullable
     NodeAddress selectProbed(List<NodeAddress> mirrors) {
-        return drawMirror(
-                mirrors,
-                node -> context.isDemoted(node)
-                                || (!context.latency.usesOrigin() && context.preferredUrls.indexOf(node.url()) == 0)
-                        ? EXCLUDED
-                        : rankMirror(node));
+        return drawMirror(mirrors, node -> {
+            if (context.isDemoted(node)
+                    || (!context.latency.usesOrigin() && context.preferredUrls.indexOf(node.url()) == 0)) {
+                return EXCLUDED;
+            }
+            // The probe would wait for the same unanswered handshake.
+            return context.budget.isConnecting(node) ? PENALIZED : rankMirror(node);
+        });
     }
 
     /** Preferred mirrors come first, then those of concurrent lookups, because both save a handshake. */

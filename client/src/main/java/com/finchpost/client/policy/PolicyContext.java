@@ -123,10 +123,13 @@ final class PolicyContext {
         return mirrors;
     }
 
+    List<Search> listLookups() {
+        return searchesById.values().stream().filter(search -> search.isLookup).toList();
+    }
+
     /** Returns the nodes that lookups are waiting for. */
     List<NodeAddress> listLookupNodes() {
-        return searchesById.values().stream()
-                .filter(search -> search.isLookup)
+        return listLookups().stream()
                 .flatMap(search -> search.attemptsByUrl.values().stream())
                 .map(Attempt::node)
                 .distinct()
@@ -140,8 +143,15 @@ final class PolicyContext {
                 : parameters.repeatTimeoutMillis();
         if (needsConnection(node)) {
             budget.recordConnectionStart(node, nowMillis + timeoutMillis);
+        } else if (!isConnected(node)) {
+            search.joinedUrls.add(node.url());
         }
         search.attemptsByUrl.put(node.url(), new Attempt(node, nowMillis, isConnected(node), Search.NEVER));
+        if (isConnected(node)) {
+            search.connectedUrls.add(node.url());
+        } else {
+            search.connectedUrls.remove(node.url());
+        }
         search.attemptCount++;
         actions.add(new StartAttempt(search.id, node, timeoutMillis));
     }

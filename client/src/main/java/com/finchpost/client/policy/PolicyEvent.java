@@ -16,6 +16,12 @@ public sealed interface PolicyEvent {
     /** The time of the last {@link PolicyAction.SetTimer} has come. */
     record TimerFired(int searchId) implements SearchEvent {}
 
+    /** The TCP connection of a lookup's attempt is established. A browser cannot report this. */
+    record Connected(int searchId, NodeAddress node) implements SearchEvent {}
+
+    /** The response headers of a lookup's attempt have arrived. */
+    record ResponseStarted(int searchId, NodeAddress node) implements SearchEvent {}
+
     /** The response is authentic. Its acceptance, which may wait for a time proof or the disk, starts now. */
     record Verified(int searchId, NodeAddress node) implements SearchEvent {}
 

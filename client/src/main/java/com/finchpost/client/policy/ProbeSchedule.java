@@ -32,6 +32,11 @@ final class ProbeSchedule {
     private long lagDueMillis;
     private boolean wasProbeAsOld;
 
+    /** A client on the origin probes its home region and any region in turn. */
+    private boolean hasProbedHome;
+
+    private boolean hasLeftOverload;
+
     ProbeSchedule(PolicyContext context, MirrorSelector selector) {
         this.context = context;
         this.selector = selector;
@@ -42,11 +47,15 @@ final class ProbeSchedule {
     }
 
     /** Called after a lookup whose winner has been recorded. */
-    void startDueProbes(long newRootAgeMillis, boolean hasChangedRegion) {
+    void startDueProbes(long newRootAgeMillis, boolean hasChangedRegion, boolean suspectsOverload) {
         rootAgeMillis = newRootAgeMillis;
         if (hasChangedRegion) {
-            intervalMillis = parameters.probeIntervalMillis();
-            dueMillis = context.nowMillis;
+            hasLeftOverload = suspectsOverload;
+            hasProbedHome = suspectsOverload;
+            // An early return from another region would renew the overload.
+            long delayMillis = suspectsOverload && !latency.usesOrigin() ? parameters.maxDelayMillis() : 0;
+            intervalMillis = Math.max(2 * delayMillis, parameters.probeIntervalMillis());
+            dueMillis = context.nowMillis + delayMillis;
             probedRegions.clear();
         }
         if (rootAgeMillis < suspectAgeMillis) {
@@ -55,11 +64,16 @@ final class ProbeSchedule {
             // Age alone does not tell a lagging mirror from an origin that has stopped. A whole region may lag too.
             lagDueMillis = context.nowMillis + parameters.probeIntervalMillis();
             NodeAddress mirror = wasProbeAsOld ? null : selectIn(latency.currentRegion);
-            tryStartProbes(listPresent(mirror != null ? mirror : selectIn(null)));
+            tryStartProbes(listPresent(mirror != null ? mirror : selectIn(null)), false);
         }
         if (context.nowMillis >= dueMillis) {
             probeNearerMirrors();
         }
+    }
+
+    void recordFailure(NodeAddress mirror, Failure failure) {
+        context.penalizeMirror(mirror, failure);
+        hasLeftOverload |= failure.kind() == Failure.Kind.BUSY;
     }
 
     void recordAnswer(NodeAddress mirror, long roundTripMillis, long probedAgeMillis) {
@@ -80,7 +94,7 @@ final class ProbeSchedule {
             latency.addSample(mirror.region(), roundTripMillis);
             rootAgeMillis = probedAgeMillis;
             return;
-        } else if (isHome && !latency.isHomeConfigured) {
+        } else if (isHome && !latency.isHomeConfigured && !latency.isHomeNearby()) {
             // The device has moved, or the earlier measurement was wrong.
             latency.adoptCurrentRegion();
         }
@@ -97,16 +111,22 @@ final class ProbeSchedule {
             probedRegions.clear();
         }
         List<NodeAddress> mirrors = selectNearerMirrors();
-        if (tryStartProbes(mirrors) || (mirrors.isEmpty() && !probedRegions.isEmpty())) {
+        if (tryStartProbes(mirrors, !probedRegions.isEmpty())
+                || (mirrors.isEmpty() && (!probedRegions.isEmpty() || defersRegionProbes()))) {
             dueMillis = context.nowMillis + Math.min(intervalMillis, parameters.maxProbeIntervalMillis());
-            intervalMillis = Math.min(2 * intervalMillis, parameters.maxProbeIntervalMillis());
+            // Silent mirrors pay nothing for a probe, and the origin must be relieved as soon as they return.
+            long maxMillis = latency.usesOrigin() && !hasLeftOverload
+                    ? 2L * parameters.probeIntervalMillis()
+                    : parameters.maxProbeIntervalMillis();
+            intervalMillis = Math.min(2 * intervalMillis, maxMillis);
         }
     }
 
     private List<NodeAddress> selectNearerMirrors() {
         String home = latency.homeRegion;
         if (latency.usesOrigin()) {
-            NodeAddress mirror = context.random.drawInteger(2) == 0 ? selectIn(home) : null;
+            NodeAddress mirror = hasProbedHome ? null : selectIn(home);
+            hasProbedHome = mirror != null;
             return listPresent(mirror != null ? mirror : selectIn(null));
         }
         if (!Objects.equals(home, latency.currentRegion)) {
@@ -116,14 +136,28 @@ final class ProbeSchedule {
             }
         }
         List<NodeAddress> mirrors = new ArrayList<>();
-        if (!latency.isHomeConfigured && latency.getRoundTripMillis() > parameters.nearbyMillis()) {
+        if (!latency.isHomeConfigured
+                && !defersRegionProbes()
+                && latency.getRoundTripMillis() > parameters.nearbyMillis()) {
             for (String region : context.directory.getRegions()) {
                 if (!region.equals(latency.currentRegion) && !probedRegions.contains(region)) {
                     mirrors.addAll(listPresent(selectIn(region)));
+                    if (!probedRegions.isEmpty()) {
+                        // The last probe of this region has failed.
+                        mirrors.addAll(listPresent(selectIn(region)));
+                    }
                 }
             }
         }
-        return mirrors;
+        return mirrors.stream().distinct().toList();
+    }
+
+    /**
+     * Slow responses of a nearby region show queues, and probes of all regions would spread that overload. They still run
+     * at the longest interval, because a proxy may have answered the TCP handshake.
+     */
+    private boolean defersRegionProbes() {
+        return latency.isHomeNearby() && intervalMillis < parameters.maxProbeIntervalMillis();
     }
 
     private @Nullable NodeAddress selectIn(@Nullable String region) {
@@ -131,15 +165,16 @@ final class ProbeSchedule {
                 region == null ? context.directory.getMirrors() : context.directory.getMirrorsIn(region));
     }
 
-    private boolean tryStartProbes(List<NodeAddress> mirrors) {
+    private boolean tryStartProbes(List<NodeAddress> mirrors, boolean isRepeat) {
         long cost = mirrors.stream().mapToLong(context::computeCost).sum();
-        // Probes leave tokens for hedges, unless they are what would relieve the origin.
-        long requiredCount =
-                Math.min(cost + (latency.usesOrigin() ? 0 : parameters.budgetTokens() / 4), parameters.budgetTokens());
+        // Probes leave tokens for hedges. Those that relieve the origin or repeat failed ones are free.
+        long requiredCount = latency.usesOrigin() || isRepeat
+                ? 0
+                : Math.min(cost + parameters.budgetTokens() / 4, parameters.budgetTokens());
         if (mirrors.isEmpty() || !context.budget.hasTokens(requiredCount) || !context.budget.allowsConnectionStart()) {
             return false;
         }
-        context.budget.spendTokens(cost);
+        context.budget.spendTokens(requiredCount == 0 ? 0 : cost);
         for (NodeAddress mirror : mirrors) {
             if (context.needsConnection(mirror)) {
                 context.budget.recordConnectionStart(mirror, context.nowMillis + parameters.attemptTimeoutMillis());

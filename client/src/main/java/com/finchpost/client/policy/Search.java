@@ -1,8 +1,10 @@
 package com.finchpost.client.policy;
 
 import com.finchpost.protocol.directory.NodeAddress;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one lookup or one search for a time proof. */
@@ -23,6 +25,18 @@ final class Search {
     final boolean isLookup;
     final Map<String, Attempt> attemptsByUrl = new LinkedHashMap<>();
     final Map<String, FailedNode> failuresByUrl = new LinkedHashMap<>();
+
+    /** The nodes whose last attempt has, or had, an established connection. */
+    final Set<String> connectedUrls = new HashSet<>();
+
+    /** The nodes whose connection another request was already opening when this search asked them. */
+    final Set<String> joinedUrls = new HashSet<>();
+
+    /** The mirrors that this search has taken from the scan's position. */
+    final Set<String> scannedUrls = new HashSet<>();
+
+    /** The nodes that have finally failed a concurrent lookup, for a reason that does not depend on its query. */
+    final Set<String> sharedFailureUrls = new HashSet<>();
 
     /** Moves by the length of a pause. */
     long startMillis;
@@ -45,6 +59,8 @@ final class Search {
 
     /** A node was busy or closed the connection, so more connections may be what the network lacks capacity for. */
     boolean suspectsOverload;
+
+    boolean hasPostponedOrigin;
 
     /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
     @Nullable

@@ -5,12 +5,14 @@ import com.finchpost.client.policy.PolicyAction.SetTimer;
 import com.finchpost.client.policy.PolicyAction.StartAttempt;
 import com.finchpost.client.policy.PolicyEvent.Accepted;
 import com.finchpost.client.policy.PolicyEvent.Cancelled;
+import com.finchpost.client.policy.PolicyEvent.Connected;
 import com.finchpost.client.policy.PolicyEvent.Failed;
 import com.finchpost.client.policy.PolicyEvent.LookupStarted;
 import com.finchpost.client.policy.PolicyEvent.Overtaken;
 import com.finchpost.client.policy.PolicyEvent.ProbeAnswered;
 import com.finchpost.client.policy.PolicyEvent.ProbeFailed;
 import com.finchpost.client.policy.PolicyEvent.ProofAwaited;
+import com.finchpost.client.policy.PolicyEvent.ResponseStarted;
 import com.finchpost.client.policy.PolicyEvent.SearchEvent;
 import com.finchpost.client.policy.PolicyEvent.TimeSearchStarted;
 import com.finchpost.client.policy.PolicyEvent.TimerFired;
@@ -19,6 +21,7 @@ import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.client.policy.Search.FailedNode;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's choice of nodes, as a function from its state and an event to actions. */
@@ -30,14 +33,13 @@ public final class SelectionPolicy {
     private final PolicyParameters parameters;
     private final LatencyEstimator latency;
     private final MirrorSelector selector;
+    private final ScanSchedule scan;
     private final HedgeSchedule hedges;
+    private final CongestionControl congestion;
     private final OriginSchedule origins;
     private final TimeSchedule time;
     private final ProbeSchedule probes;
     private long failedMillis;
-
-    /** When a lookup last failed on every node. */
-    private long exhaustedMillis = -1;
 
     /** Creates a policy. All times are milliseconds on one clock that does not run backwards. */
     public SelectionPolicy(
@@ -51,7 +53,9 @@ public final class SelectionPolicy {
         context = new PolicyContext(parameters, directory, configuredRegion, seed, nowMillis);
         latency = context.latency;
         selector = new MirrorSelector(context);
-        hedges = new HedgeSchedule(context, selector);
+        scan = new ScanSchedule(context, selector);
+        hedges = new HedgeSchedule(context, selector, scan);
+        congestion = new CongestionControl(context);
         origins = new OriginSchedule(context);
         time = new TimeSchedule(context, selector, origins);
         probes = new ProbeSchedule(context, selector);
@@ -79,7 +83,7 @@ public final class SelectionPolicy {
             case ProbeFailed(NodeAddress node, Failure failure) -> {
                 context.budget.recordConnectionEnd(node, context.nowMillis);
                 if (!context.directory.isOrigin(node)) {
-                    context.penalizeMirror(node, failure);
+                    probes.recordFailure(node, failure);
                 }
             }
         }
@@ -163,12 +167,21 @@ public final class SelectionPolicy {
     private void handleSearchEvent(Search search, SearchEvent event) {
         switch (event) {
             case TimerFired _ -> search.timerMillis = Search.NEVER;
+            case Connected(int _, NodeAddress node) -> {
+                recordConnection(search, node);
+                return;
+            }
+            case ResponseStarted(int _, NodeAddress node) -> {
+                search.connectedUrls.add(node.url());
+                congestion.recordResponseStart(search, node);
+                return;
+            }
             case Verified(int _, NodeAddress node) -> recordVerified(search, node);
             case Accepted(int _, NodeAddress node, long rootAgeMillis) -> {
                 Attempt winner = search.attemptsByUrl.remove(node.url());
                 endSearch(search);
                 if (winner != null && search.isLookup) {
-                    recordWinner(winner, rootAgeMillis);
+                    recordWinner(search, winner, rootAgeMillis);
                 }
                 return;
             }
@@ -178,11 +191,7 @@ public final class SelectionPolicy {
                     search.hedgeDueMillis = context.nowMillis + latency.getWarmDelayMillis();
                 }
             }
-            case Failed(int _, NodeAddress node, Failure failure) -> {
-                if (removeAttempt(search, node)) {
-                    recordFailure(search, node, failure);
-                }
-            }
+            case Failed(int _, NodeAddress node, Failure failure) -> handleFailure(search, node, failure);
             case ProofAwaited(int _, NodeAddress node) -> time.recordWaitingAnswer(search, node);
             case Cancelled _ -> {
                 abandonSearch(search);
@@ -216,6 +225,10 @@ public final class SelectionPolicy {
             }
             search.resumeSearch(nowMillis);
         }
+        congestion.expireExclusiveAttempt();
+        if (congestion.hasExclusiveAttempt() && search.attemptCount > 0) {
+            return nowMillis + parameters.laterHedgeMillis();
+        }
         if (isExhausted(search)) {
             failSearch(search);
             return Search.NEVER;
@@ -227,6 +240,19 @@ public final class SelectionPolicy {
             hedges.startRound(search);
         }
         return Math.min(search.hedgeDueMillis, search.originDueMillis);
+    }
+
+    private void recordConnection(Search search, NodeAddress node) {
+        Attempt attempt = search.attemptsByUrl.get(node.url());
+        if (attempt == null) {
+            return;
+        }
+        // An attempt that has joined a handshake in progress would understate the round trip.
+        if (!context.directory.isOrigin(node) && !search.joinedUrls.contains(node.url())) {
+            hedges.recordConnection(search, node);
+            latency.recordConnectTime(node.region(), context.nowMillis - attempt.startMillis());
+        }
+        search.connectedUrls.add(node.url());
     }
 
     /**
@@ -254,11 +280,25 @@ public final class SelectionPolicy {
         if (!search.hasVerifiedAnswer) {
             search.hasVerifiedAnswer = true;
             search.pausedMillis = nowMillis;
+            if (context.directory.isOrigin(node)) {
+                penalizePendingMirrors(search);
+            }
+            scan.requeueRecentAttempts(search);
             context.cancelAttempts(search, other -> !other.isVerified());
         }
     }
 
-    private void recordWinner(Attempt winner, long rootAgeMillis) {
+    /** Directs the first probes to other mirrors than those that were slower than the origin. */
+    private void penalizePendingMirrors(Search search) {
+        for (Attempt attempt : search.attemptsByUrl.values()) {
+            if (!context.directory.isOrigin(attempt.node())
+                    && !search.connectedUrls.contains(attempt.node().url())) {
+                context.extendPenalty(attempt.node(), parameters.originPreferenceMillis());
+            }
+        }
+    }
+
+    private void recordWinner(Search search, Attempt winner, long rootAgeMillis) {
         NodeAddress node = winner.node();
         long responseMillis = Math.min(winner.verifiedMillis(), context.nowMillis) - winner.startMillis();
         long sampleMillis = responseMillis / (winner.wasConnected() ? 1 : LatencyEstimator.HANDSHAKE_ROUND_TRIPS + 1);
@@ -272,7 +312,33 @@ public final class SelectionPolicy {
         latency.addSample(region, sampleMillis);
         context.budget.refillTokens(1);
         failedMillis = 0;
-        probes.startDueProbes(rootAgeMillis, hasChangedRegion);
+        scan.recordAnswer();
+        congestion.recordAnswer(search);
+        probes.startDueProbes(rootAgeMillis, hasChangedRegion, search.suspectsOverload);
+    }
+
+    private void handleFailure(Search search, NodeAddress node, Failure failure) {
+        Attempt attempt = search.attemptsByUrl.get(node.url());
+        if (attempt == null) {
+            return;
+        }
+        boolean isUnreachable = failure.kind() == Failure.Kind.UNREACHABLE;
+        // The margin allows for a timer that fires early.
+        boolean hasTimedOut = isUnreachable
+                && context.nowMillis - attempt.startMillis() + parameters.hedgeMarginMillis()
+                        >= parameters.attemptTimeoutMillis();
+        boolean suspectsCongestion = hasTimedOut && congestion.suspectsCongestion(search, node);
+        removeAttempt(search, node);
+        recordFailure(search, node, failure);
+        // A node can refuse one query, such as for a shard without a holder, and answer another.
+        boolean mayDependOnQuery =
+                failure.isTemporary() || (isUnreachable && !hasTimedOut && search.connectedUrls.contains(node.url()));
+        if (search.isLookup && !mayDependOnQuery && hasFinallyFailed(search, node)) {
+            context.listLookups().forEach(other -> other.sharedFailureUrls.add(node.url()));
+        }
+        if (suspectsCongestion) {
+            congestion.startExclusiveAttempt(search, node);
+        }
     }
 
     private void recordFailure(Search search, NodeAddress node, Failure failure) {
@@ -302,6 +368,13 @@ public final class SelectionPolicy {
         }
         if (search.responderRegion == null) {
             search.responderRegion = node.region();
+        }
+        boolean wasShed =
+                isUnreachable ? search.connectedUrls.contains(node.url()) : failure.kind() == Failure.Kind.BUSY;
+        if (wasShed && !search.hasPostponedOrigin && !context.directory.isOrigin(node)) {
+            // Rounds are narrow from now on, so mirrors with spare capacity take longer to find.
+            search.hasPostponedOrigin = true;
+            search.originDueMillis += parameters.laterHedgeMillis();
         }
         search.suspectsOverload |= isUnreachable || failure.kind() == Failure.Kind.BUSY;
         if (search.attemptsByUrl.isEmpty()) {
@@ -338,11 +411,8 @@ public final class SelectionPolicy {
                 return false;
             }
         }
-        if (context.directory.getOrigins().stream().allMatch(node -> hasFinallyFailed(search, node))
-                && context.directory.getMirrors().stream().allMatch(node -> hasFinallyFailed(search, node))) {
-            exhaustedMillis = context.nowMillis;
-        }
-        return exhaustedMillis >= search.startMillis;
+        return Stream.concat(context.directory.getOrigins().stream(), context.directory.getMirrors().stream())
+                .allMatch(node -> hasFinallyFailed(search, node) || search.sharedFailureUrls.contains(node.url()));
     }
 
     private static boolean hasFinallyFailed(Search search, NodeAddress node) {
@@ -357,7 +427,9 @@ public final class SelectionPolicy {
     }
 
     private void abandonSearch(Search search) {
+        scan.recordAbandonedSearch(search);
         endSearch(search);
+        congestion.expireExclusiveAttempt();
         if (search.isLookup) {
             long totalMillis =
                     search.earlierFailedMillis + Math.min(context.nowMillis, search.pausedMillis) - search.startMillis;

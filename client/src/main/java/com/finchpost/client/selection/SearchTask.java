@@ -1,6 +1,7 @@
 package com.finchpost.client.selection;
 
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.transport.ProgressListener;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -8,7 +9,7 @@ import java.util.Optional;
 /** The request of a search, whose result has type {@code R}. */
 public interface SearchTask<R> {
     /** One request to one node. */
-    interface Attempt {
+    interface Attempt extends ProgressListener {
         NodeAddress getNode();
 
         /** Returns the deadline for the whole response. */

@@ -292,6 +292,24 @@ public final class Searcher {
                 }
             }
 
+            @Override
+            public void onConnected() {
+                reportProgress(new PolicyEvent.Connected(id, node));
+            }
+
+            @Override
+            public void onResponseStarted() {
+                reportProgress(new PolicyEvent.ResponseStarted(id, node));
+            }
+
+            private void reportProgress(PolicyEvent event) {
+                synchronized (Searcher.this) {
+                    if (equals(attemptsByUrl.get(node.url()))) {
+                        dispatchEvent(event);
+                    }
+                }
+            }
+
             private void runTask() {
                 try {
                     Optional<SearchTask.Accepted<R>> accepted = task.runAttempt(this);

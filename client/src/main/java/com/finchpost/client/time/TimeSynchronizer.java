@@ -16,6 +16,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.transport.ProgressListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -102,13 +103,14 @@ public final class TimeSynchronizer {
      * Calls {@link NodeFetcher#fetchAnswer}, and keeps what {@link #awaitClock} needs to know about the response. A lookup
      * that will need a proof carries the nonce, so that the node relays it before the time request arrives.
      */
-    public PendingAnswer fetchAnswer(NodeAddress node, TreeId tree, Query query, Duration timeout)
+    public PendingAnswer fetchAnswer(
+            NodeAddress node, TreeId tree, Query query, Duration timeout, ProgressListener progress)
             throws AttemptException, InterruptedException {
         boolean needsProof = tree == TreeId.DATA && !bound.hasCoveredProof() && !isSignerMissing();
         Nonce nonce = needsProof ? getOrCreateNonce() : null;
         ClockReading sent = ClockReading.of(clock);
         NodeFetcher.FetchedAnswer fetched =
-                fetcher.fetchAnswer(node, tree, query, nonce == null ? null : nonce.value(), timeout);
+                fetcher.fetchAnswer(node, tree, query, nonce == null ? null : nonce.value(), timeout, progress);
         SignedTime provenTime = fetched.provenTime();
         if (nonce != null && provenTime != null) {
             recordProof(provenTime, nonce);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.finchpost.transport.TransportException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,17 @@ class IdleLimitingTransportTest {
                 .send(HttpRequest.get("https://origin.test/v1/root"))
                 .complete(new HttpResponse(503, Map.of(), new byte[0]));
         assertThat(transport.isConnected("https://origin.test")).isTrue();
+    }
+
+    @Test
+    void timeoutOfTheLastPendingRequestClosesTheConnection() {
+        var transport = new IdleLimitingTransport(OpenTransport::new);
+        var timeout = new TransportException(TransportException.Reason.TIMEOUT, "no complete response");
+        CompletableFuture<HttpResponse> last = transport.send(HttpRequest.get("https://mirror.test/v1/root"));
+        transport.send(HttpRequest.get("https://mirror.test/v1/root")).completeExceptionally(timeout);
+        assertThat(transport.isConnected("https://mirror.test")).isTrue();
+        last.completeExceptionally(timeout);
+        assertThat(transport.isConnected("https://mirror.test")).isFalse();
     }
 
     private final class OpenTransport implements HttpTransport {

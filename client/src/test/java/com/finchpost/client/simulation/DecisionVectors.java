@@ -104,6 +104,27 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.restartDevice();
             run.runLookups(3, 1, 20_000);
         }));
+        vectors.add(
+                recordVector("tail probes", "r0", Map.of("tail_probe_count", 1), run -> run.runLookups(24, 1, 700)));
+        vectors.add(recordVector("a slow link, then stalling nodes", null, Map.of(), run -> {
+            run.fleet.downlink = new SimulatedDownlink(run.fleet.time, 128, 90_000);
+            run.runLookups(1, 2, 40_000);
+            run.fleet.setMirrors(_ -> true, Behavior.STALLING);
+            run.fleet.setOrigins(Behavior.STALLING);
+            run.runLookups(1, 2, 120_000);
+        }));
+        Map<String, Integer> narrowScan = Map.of("scan_delay_millis", 2000, "outage_scan_width", 3);
+        vectors.add(recordVector("overlapping lookups take over a scan", "r0", narrowScan, run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.SILENT);
+            run.fleet.setMirrors(index -> index == 1, Behavior.BUSY);
+            run.fleet.setMirrors(index -> index == 2, Behavior.FROZEN);
+            run.fleet.setOrigins(Behavior.REFUSING);
+            run.fleet.time.advanceTime(310_000);
+            for (int count = 0; count < 8; count++) {
+                run.device.startLookup(3000, _ -> {});
+                run.fleet.time.advanceTime(1500);
+            }
+        }));
         Map<String, Integer> fewConnections = Map.of("max_connection_starts", 8, "busy_search_millis", 20_000);
         vectors.add(recordVector("scans that fail", "r0", fewConnections, run -> {
             run.fleet.setMirrors(_ -> true, Behavior.FORGING);

@@ -17,7 +17,7 @@ record LinkModel(double lossRate, int initialWindow) {
     private static final double MEAN_JITTER_MILLIS = 1.5;
 
     double drawConnectMillis(double roundTripMillis, RandomGenerator random) {
-        double millis = roundTripMillis + drawJitterMillis(random);
+        double millis = roundTripMillis + drawJitterMillis(random) + drawJitterMillis(random);
         for (double timeoutMillis = SYN_TIMEOUT_MILLIS; ; timeoutMillis *= 2) {
             boolean isSynLost = isLost(random);
             if (!isSynLost && !isLost(random)) {

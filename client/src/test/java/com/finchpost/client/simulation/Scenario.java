@@ -14,7 +14,7 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
     private static final int PEAK_CLIENT_COUNT = 5_770;
 
     /** The ratios that were measured on a small mirror, scaled so that it is full at about 2.7 times its share. */
-    private static final Costs SMALL_MIRROR_COSTS = new Costs(2, 3, 0.7);
+    private static final Costs SMALL_MIRROR_COSTS = new Costs(2, 0.7, 3, 0.7);
 
     private static final LinkModel LOSSY_LINK = new LinkModel(0.01, 32);
 
@@ -109,13 +109,8 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 }
                 clients.offerTraffic(10_000);
             }),
-            new Scenario("cpu 4 ms, 1 region", fleet -> {
-                var clients = new SimulatedPopulation(fleet.addNodes(10), index -> index == 0, 720);
-                fleet.setMirrors(index -> index > 0, Behavior.SILENT);
-                fleet.mirrors.forEach(mirror -> mirror.costs = Costs.ofExpensiveHandshakes(4));
-                clients.measureTraffic(30_000);
-                return clients;
-            }),
+            ofRegionalOverload(4),
+            ofRegionalOverload(8),
             ofOverload(4),
             ofOverload(5),
             ofOverload(8),
@@ -159,6 +154,17 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
             clients.offerTraffic(5_000);
             fault.inject(fleet, clients);
             clients.measureTraffic(10_000);
+            return clients;
+        });
+    }
+
+    /** The workload of the overload cases of {@link SimulatedPolicyTest}, for longer. */
+    private static Scenario ofRegionalOverload(int requestMillis) {
+        return new Scenario("1 region, cpu %d ms".formatted(requestMillis), fleet -> {
+            var clients = new SimulatedPopulation(fleet.addNodes(10), index -> index == 0, 720);
+            fleet.setMirrors(index -> index > 0, Behavior.SILENT);
+            fleet.mirrors.forEach(mirror -> mirror.costs = Costs.ofExpensiveHandshakes(requestMillis));
+            clients.measureTraffic(30_000);
             return clients;
         });
     }

@@ -23,7 +23,11 @@ final class SimulatedConnection {
     static final class Request {
         final Route route;
         private final Consumer<Failure> callback;
-        private boolean isDone;
+        boolean isDone;
+        Runnable onConnected = () -> {};
+        Runnable onResponseStarted = () -> {};
+        boolean carriesNonce;
+        boolean hasAttachedProof;
 
         Request(Route route, Consumer<Failure> callback) {
             this.route = route;
@@ -32,6 +36,12 @@ final class SimulatedConnection {
 
         void cancelRequest() {
             isDone = true;
+        }
+
+        void reportProgress(Runnable listener) {
+            if (!isDone) {
+                listener.run();
+            }
         }
 
         void completeRequest(Failure failure) {
@@ -56,6 +66,9 @@ final class SimulatedConnection {
     private final int roundTripMillis;
     private final List<Request> requests = new ArrayList<>();
     private State state = State.CONNECTING;
+
+    /** When the node has the proof of the nonce of the last lookup. */
+    private double prefetchedMillis = Double.POSITIVE_INFINITY;
 
     SimulatedConnection(SimulatedFleet fleet, SimulatedNode node, int regionIndex) {
         this.fleet = fleet;
@@ -99,6 +112,7 @@ final class SimulatedConnection {
             failRequests();
             return;
         }
+        List.copyOf(requests).forEach(request -> request.reportProgress(request.onConnected));
         boolean isAdmitted = node.tryAdmitHandshake();
         double queueMillis = node.enqueueWork(isAdmitted ? node.costs.handshakeMillis() : node.costs.refusalMillis());
         time.scheduleAction(queueMillis + fleet.link.drawTlsMillis(roundTripMillis, fleet.random), () -> {
@@ -123,34 +137,47 @@ final class SimulatedConnection {
             time.scheduleAction(roundTripMillis, this::failRequests);
         } else if (node.behavior != Behavior.SILENT && node.behavior != Behavior.STALLING) {
             transferBytes(1, () -> serveRequest(request));
+        } else if (node.behavior == Behavior.STALLING && fleet.stallsAfterHeaders) {
+            time.scheduleAction(roundTripMillis, () -> request.reportProgress(request.onResponseStarted));
         }
     }
 
     private void serveRequest(Request request) {
         Failure failure = selectFailure(request.route);
-        double serviceMillis = node.enqueueWork(
-                request.route == Route.LOOKUP && !BUSY.equals(failure)
-                        ? node.costs.lookupMillis()
-                        : node.costs.refusalMillis());
+        double workMillis = request.route == Route.LOOKUP ? node.costs.lookupMillis() : node.costs.smallRequestMillis();
+        double serviceMillis = node.enqueueWork(BUSY.equals(failure) ? node.costs.refusalMillis() : workMillis);
         int byteCount =
                 request.route == Route.LOOKUP && !BUSY.equals(failure) ? fleet.drawAnswerBytes() : SMALL_RESPONSE_BYTES;
         if (!BUSY.equals(failure)) {
             serviceMillis += switch (request.route) {
                 case LOOKUP -> fleet.drawForwardMillis(node, byteCount);
-                case TIME -> fleet.getRelayMillis(node);
+                case TIME -> Math.clamp(prefetchedMillis - time.nowMillis, 0, fleet.drawRelayMillis(node));
                 case PROBE -> 0;
             };
         }
+        if (request.route == Route.LOOKUP) {
+            prefetchedMillis = request.carriesNonce && fleet.isSigning() && failure == null
+                    ? time.nowMillis
+                            + node.enqueueWork(node.costs.smallRequestMillis() / 2)
+                            + fleet.drawRelayMillis(node)
+                    : Double.POSITIVE_INFINITY;
+            request.hasAttachedProof = prefetchedMillis <= time.nowMillis + serviceMillis;
+        }
+        Runnable onArrival = () -> {
+            respondedMillis = time.nowMillis;
+            request.reportProgress(request.onResponseStarted);
+            request.completeRequest(failure);
+        };
+        boolean usesDownlink = fleet.downlink != null && request.route == Route.LOOKUP;
         time.scheduleAction(
                 serviceMillis,
-                () -> transferBytes(byteCount, () -> {
-                    respondedMillis = time.nowMillis;
-                    request.completeRequest(failure);
-                }));
+                usesDownlink
+                        ? () -> fleet.downlink.startTransfer(request, onArrival)
+                        : () -> transferBytes(byteCount, onArrival));
     }
 
     private Failure selectFailure(Route route) {
-        if (route == Route.TIME ? !fleet.isSigning() || node.behavior == Behavior.BUSY : !node.tryAdmitRequest()) {
+        if (route == Route.TIME ? !fleet.isSigning() || node.isShedding() : !node.tryAdmitRequest()) {
             return BUSY;
         }
         return switch (node.behavior) {

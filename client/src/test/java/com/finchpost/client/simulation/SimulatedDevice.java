@@ -36,6 +36,7 @@ final class SimulatedDevice {
         final Route route;
         final Consumer<SimulatedNode> callback;
         long timerMillis;
+        SimulatedNode holder;
 
         RunningSearch(Route route, Consumer<SimulatedNode> callback) {
             this.route = route;
@@ -48,6 +49,9 @@ final class SimulatedDevice {
 
     /** The node of each lookup attempt. Null unless a test sets it. */
     List<SimulatedNode> askedNodes;
+
+    /** A busy mirror that nevertheless answers the queries of the lookups that start from now on. */
+    SimulatedNode holder;
 
     private final SimulatedFleet fleet;
     private final EventQueue time;
@@ -86,9 +90,19 @@ final class SimulatedDevice {
     void startLookup(double deadlineMillis, Consumer<SimulatedNode> callback) {
         int searchId = ++searchCount;
         searchesById.put(searchId, new RunningSearch(Route.LOOKUP, callback));
+        searchesById.get(searchId).holder = holder;
         dispatchEvent(new PolicyEvent.LookupStarted(searchId));
         startTimeSearchIfDue();
         time.scheduleAction(deadlineMillis, () -> endSearch(searchId, new PolicyEvent.Cancelled(searchId), null));
+    }
+
+    boolean hasPendingTimeRequest() {
+        RunningSearch search = searchesById.get(timeSearchId);
+        return search != null && search.requests.values().stream().anyMatch(request -> !request.isDone);
+    }
+
+    boolean hasAnswerAwaitingProof() {
+        return !waitingAcceptances.isEmpty();
     }
 
     private void startPolicy(PolicyState state) {
@@ -157,14 +171,25 @@ final class SimulatedDevice {
             askedNodes.add(node);
         }
         var request = new Request(search.route, failure -> {
-            if (failure != null) {
+            if (failure != null && !node.equals(search.holder)) {
                 dispatchEvent(new PolicyEvent.Failed(searchId, node.address, failure));
             } else if (search.route == Route.TIME) {
                 endSearch(searchId, new PolicyEvent.Accepted(searchId, node.address, 0), node);
             } else {
+                if (search.requests.get(node.address).hasAttachedProof) {
+                    learnTime();
+                    endSearch(timeSearchId, new PolicyEvent.Cancelled(timeSearchId), null);
+                }
                 verifyAnswer(searchId, node);
             }
         });
+        if (search.route == Route.LOOKUP) {
+            request.onResponseStarted = () -> dispatchEvent(new PolicyEvent.ResponseStarted(searchId, node.address));
+            if (!fleet.hasBrowsers) {
+                request.onConnected = () -> dispatchEvent(new PolicyEvent.Connected(searchId, node.address));
+            }
+        }
+        request.carriesNonce = !knowsTime;
         search.requests.put(node.address, request);
         sendRequest(node, request, timeoutMillis);
     }

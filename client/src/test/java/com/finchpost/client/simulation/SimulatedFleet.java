@@ -23,7 +23,7 @@ final class SimulatedFleet {
     private static final int MAX_PAGE_BYTES = 17_300;
 
     /** The share of forwarded lookups whose holder is slow or distant, by up to one remote round trip. */
-    private static final double SLOW_HOLDER_SHARE = 0.01;
+    private static final double SLOW_HOLDER_SHARE = 1 / 60.0;
 
     final EventQueue time = new EventQueue();
     final SplittableRandom random;
@@ -38,7 +38,7 @@ final class SimulatedFleet {
     int originCount = 5;
     double silentShare = 0.2;
     double faultyShare = 0.1;
-    double forwardedShare = 0.28;
+    double forwardedShare = 0.6;
 
     /** The share of answers that another process overtakes. */
     double overtakenShare;
@@ -51,6 +51,12 @@ final class SimulatedFleet {
 
     /** A browser completes the handshake of an aborted fetch, and keeps every connection. */
     boolean hasBrowsers;
+
+    /** Stalling nodes send the response headers first. */
+    boolean stallsAfterHeaders;
+
+    /** The link of the only device, or null for unlimited bandwidth. */
+    SimulatedDownlink downlink;
 
     /** The time of the last root, if the origin has stopped signing. */
     double lastSignedMillis = Double.POSITIVE_INFINITY;
@@ -143,13 +149,12 @@ final class SimulatedFleet {
     }
 
     /** Returns the round trip from {@code node} to the nearest origin node. */
-    int getRelayMillis(SimulatedNode node) {
-        return node.isOrigin
-                ? 0
-                : origins.stream()
-                        .mapToInt(origin -> getRoundTripMillis(node.regionIndex, origin.regionIndex))
-                        .min()
-                        .orElseThrow();
+    double drawRelayMillis(SimulatedNode node) {
+        int roundTripMillis = origins.stream()
+                .mapToInt(origin -> getRoundTripMillis(node.regionIndex, origin.regionIndex))
+                .min()
+                .orElseThrow();
+        return node.isOrigin ? 0 : drawExchangeMillis(1, roundTripMillis);
     }
 
     double getRootMillis(SimulatedNode node) {
@@ -168,14 +173,14 @@ final class SimulatedFleet {
         double slowMillis = random.nextDouble() < SLOW_HOLDER_SHARE ? random.nextInt(REMOTE_ROUND_TRIP_MILLIS) : 0;
         return slowMillis
                 + Math.min(
-                        drawExchangeMillis(answerBytes),
-                        3 * REGIONAL_ROUND_TRIP_MILLIS + drawExchangeMillis(answerBytes));
+                        drawExchangeMillis(answerBytes, REGIONAL_ROUND_TRIP_MILLIS),
+                        3 * REGIONAL_ROUND_TRIP_MILLIS + drawExchangeMillis(answerBytes, REGIONAL_ROUND_TRIP_MILLIS));
     }
 
-    private double drawExchangeMillis(int answerBytes) {
-        return REGIONAL_ROUND_TRIP_MILLIS
-                + link.drawTransferMillis(1, REGIONAL_ROUND_TRIP_MILLIS, random)
-                + link.drawTransferMillis(answerBytes, REGIONAL_ROUND_TRIP_MILLIS, random);
+    private double drawExchangeMillis(int responseBytes, int roundTripMillis) {
+        return roundTripMillis
+                + link.drawTransferMillis(1, roundTripMillis, random)
+                + link.drawTransferMillis(responseBytes, roundTripMillis, random);
     }
 
     private Behavior selectBehavior(double quantile) {

@@ -4,13 +4,13 @@ import com.finchpost.protocol.directory.NodeAddress;
 
 /** A mirror or origin node. Its processor is a FIFO queue, with a simplified form of the real admission control. */
 final class SimulatedNode {
-    /** The processor time of each kind of work. A refusal costs as much as any small request. */
-    record Costs(double lookupMillis, double handshakeMillis, double refusalMillis) {
-        static final Costs NONE = new Costs(0, 0, 0);
+    /** The processor time of each kind of work. Time requests and probes are small requests. */
+    record Costs(double lookupMillis, double smallRequestMillis, double handshakeMillis, double refusalMillis) {
+        static final Costs NONE = new Costs(0, 0, 0, 0);
 
         /** Assumes that connections are expensive, which is what makes an overload sustain itself. */
         static Costs ofExpensiveHandshakes(double lookupMillis) {
-            return new Costs(lookupMillis, 4 * lookupMillis, lookupMillis / 2);
+            return new Costs(lookupMillis, lookupMillis, 4 * lookupMillis, lookupMillis / 2);
         }
     }
 
@@ -67,7 +67,11 @@ final class SimulatedNode {
     }
 
     boolean tryAdmitRequest() {
-        return shedCount-- <= 0 && behavior != Behavior.BUSY && getDelayMillis() <= SHED_DELAY_MILLIS;
+        return shedCount-- <= 0 && !isShedding();
+    }
+
+    boolean isShedding() {
+        return behavior == Behavior.BUSY || getDelayMillis() > SHED_DELAY_MILLIS;
     }
 
     boolean tryAdmitHandshake() {

@@ -26,12 +26,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Waits and costs of the selection policy. Time is virtual, so the results do not depend on the machine. */
 class SimulatedPolicyTest {
 
-    private final SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
+    private SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
     private SimulatedPopulation clients;
 
-    @Test
-    void steadyTrafficMeetsTheTargetWithFewHandshakes() {
-        startFleet(175, _ -> true, 400);
+    @ParameterizedTest
+    @CsvSource({"80, 1", "400, 1.3"})
+    void steadyTrafficMeetsTheTargetWithFewHandshakes(int clientCount, double lookupsPerClientSecond) {
+        startFleet(175, _ -> true, clientCount);
+        clients.lookupsPerClientSecond = lookupsPerClientSecond;
         clients.measureTraffic(50_000);
         assertThat(clients.computeWaitMillis(99)).isLessThan(300);
         assertThat(clients.computeWaitMillis(99, ClientClass.WARM)).isLessThan(100);
@@ -72,8 +74,10 @@ class SimulatedPolicyTest {
         assertThat(clients.computeWaitMillis(99)).isLessThan(2500);
     }
 
-    @Test
-    void clientsDoNotCollapseMirrorsThatRunNearTheirCapacity() {
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void clientsDoNotCollapseMirrorsThatRunNearTheirCapacity(int seed) {
+        fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
         // 134 lookups/s for each of 7 honest mirrors take 84% of a processor, without any hedge.
         startOverloadedRegion(4);
         clients.measureTraffic(8_000);
@@ -81,8 +85,10 @@ class SimulatedPolicyTest {
         assertThat(clients.computeOriginShare()).isLessThan(0.005);
     }
 
-    @Test
-    void mirrorsKeepAnsweringFarAboveTheirCapacity() {
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void mirrorsKeepAnsweringFarAboveTheirCapacity(int seed) {
+        fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
         // With their handshakes, 7 honest mirrors can answer about 60% of the lookups.
         startOverloadedRegion(8);
         clients.offerTraffic(8_000);
@@ -103,7 +109,20 @@ class SimulatedPolicyTest {
     }
 
     @Test
-    void originAnswersWithoutASearchUntilAProbeFindsAMirror() {
+    void newClientsFindTheirRegionWhenHalfOfTheMirrorsAreSilent() {
+        fleet.silentShare = 0.5;
+        startFleet(175, _ -> true, 400);
+        runLookupsFor(15_000);
+        clients.closeConnections();
+        clients.runOneLookupEach();
+        // A cold lookup in another region takes 450 ms.
+        assertThat(clients.computeShare(outcome -> outcome.waitMillis() >= 450)).isLessThan(0.01);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void originAnswersWithoutASearchUntilAProbeFindsAMirror(int seed) {
+        fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
         startFleet(20, _ -> true, 40);
         fleet.setMirrors(_ -> true, Behavior.SILENT);
         clients.runOneLookupEach();
@@ -173,6 +192,27 @@ class SimulatedPolicyTest {
             });
             assertThat(runLookup(createDevice(region), 15_000)).isNotNull();
             assertThat(fleet.timeRequestCount - fleet.originCount).isBetween(4L, 5L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"r0, 0.2", ", 0"})
+    void startingClientInAnOriginOutageNeedsThreeSecondsUnlessATimeRequestIsUnanswered(
+            String region, double silentShare) {
+        fleet.silentShare = silentShare;
+        fleet.faultyShare = silentShare / 2;
+        fleet.addNodes(175);
+        for (int count = 0; count < 90; count++) {
+            fleet.stopOrigin();
+            SimulatedDevice device = createDevice(region);
+            List<SimulatedNode> winners = new ArrayList<>();
+            device.startLookup(8_000, winners::add);
+            fleet.time.advanceTime(3_000);
+            // A mirror that is only slow may hold the proof that the answer has expired, so it gets its 5 s.
+            if (device.hasAnswerAwaitingProof() && device.hasPendingTimeRequest()) {
+                fleet.time.advanceTime(5_000);
+            }
+            assertThat(winners).hasSize(1).doesNotContainNull();
         }
     }
 
@@ -247,15 +287,27 @@ class SimulatedPolicyTest {
     void onlyHonestMirrorAmong1400IsFoundWithinOnePass(Behavior others, int shedCount) {
         for (int index = 0; index < 1400; index += 200) {
             var network = new SimulatedFleet(PolicyParameters.DEFAULT, index).addNodes(175);
-            network.setMirrors(_ -> true, others);
-            network.setOrigins(Behavior.SILENT);
-            SimulatedNode honest = network.mirrors.get(index);
-            honest.behavior = Behavior.HONEST;
-            honest.shedCount = shedCount;
+            SimulatedNode honest = isolateHonestMirror(network, index, others, shedCount);
             List<SimulatedNode> winners = new ArrayList<>();
             new SimulatedDevice(network, 0, null, SimulatedDevice.Recorder.NONE).startLookup(75_000, winners::add);
             network.time.advanceTime(75_000);
             assertThat(winners).containsExactly(honest);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, 0", "1000, 1"})
+    void overlappingLookupsWithDeadlinesFindTheOnlyHonestMirrorWithinOnePass(int intervalMillis, int shedCount) {
+        for (int index = 0; index < 1400; index += 200) {
+            var network = new SimulatedFleet(PolicyParameters.DEFAULT, index).addNodes(175);
+            SimulatedNode honest = isolateHonestMirror(network, index, Behavior.SILENT, shedCount);
+            var device = new SimulatedDevice(network, 0, null, SimulatedDevice.Recorder.NONE);
+            List<SimulatedNode> winners = new ArrayList<>();
+            while (!winners.contains(honest) && network.time.nowMillis < 75_000) {
+                device.startLookup(10_000, winners::add);
+                network.time.advanceTime(intervalMillis);
+            }
+            assertThat(winners).as("mirror %s", index).contains(honest);
         }
     }
 
@@ -344,6 +396,16 @@ class SimulatedPolicyTest {
         for (int count = 0; count < 20; count++) {
             assertThat(runLookup(createDevice(null), 10_000)).isEqualTo(fleet.origins.getLast());
         }
+    }
+
+    private static SimulatedNode isolateHonestMirror(
+            SimulatedFleet network, int index, Behavior others, int shedCount) {
+        network.setMirrors(_ -> true, others);
+        network.setOrigins(Behavior.SILENT);
+        SimulatedNode honest = network.mirrors.get(index);
+        honest.behavior = Behavior.HONEST;
+        honest.shedCount = shedCount;
+        return honest;
     }
 
     private SimulatedDevice createDevice(String configuredRegion) {

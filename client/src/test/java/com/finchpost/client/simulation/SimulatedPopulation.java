@@ -8,9 +8,6 @@ import java.util.stream.IntStream;
 
 /** The devices of a {@link SimulatedFleet}, which offer the reference traffic. */
 final class SimulatedPopulation {
-    /** As in the fleet run: 150,000 lookups/s from 115,000 clients. */
-    static final double LOOKUPS_PER_CLIENT_SECOND = 1.3;
-
     private static final double DEADLINE_MILLIS = 10_000;
     private static final double NEW_SHARE = 0.02;
     private static final double COLD_SHARE = 0.1;
@@ -27,6 +24,10 @@ final class SimulatedPopulation {
     private record Member(SimulatedDevice device, List<ClientClass> pendingClasses) {}
 
     final List<Outcome> outcomes = new ArrayList<>();
+
+    /** As in the fleet run: 150,000 lookups/s from 115,000 clients. */
+    double lookupsPerClientSecond = 1.3;
+
     private final List<Member> members = new ArrayList<>();
     private final SimulatedFleet fleet;
     private final EventQueue time;
@@ -78,7 +79,7 @@ final class SimulatedPopulation {
 
     /** Offers Poisson arrivals, and does not wait for the last lookups. */
     void offerTraffic(long durationMillis) {
-        double meanGapMillis = 1000 / (LOOKUPS_PER_CLIENT_SECOND * members.size());
+        double meanGapMillis = 1000 / (lookupsPerClientSecond * members.size());
         double endMillis = time.nowMillis + (double) durationMillis;
         while (time.nowMillis < endMillis) {
             startRandomLookup();

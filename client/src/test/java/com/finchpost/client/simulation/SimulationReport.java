@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 
 /** Prints the simulated waits and costs that docs/performance/client.md and journal/client-policy.md quote. */
 final class SimulationReport {
+    private static final double TARGET_FORWARDED_SHARE = 0.28;
+
     private SimulationReport() {}
 
     /**
@@ -29,7 +31,7 @@ final class SimulationReport {
             }
         }
         IO.println("Waits are in ms, shares in percent, and counts per lookup.");
-        IO.println("scenario               p50   p99 p99.9 warm_p99 new_p50 failed origin remote frozen"
+        IO.println("scenario               p50   p99 p99.9 warm_p99 new_p50 new_p99 failed origin remote frozen"
                 + " requests connects handshakes to_origin variant");
         rows.parallelStream().map(Supplier::get).forEachOrdered(IO::println);
     }
@@ -39,8 +41,9 @@ final class SimulationReport {
                 Splitter.on(',').omitEmptyStrings().withKeyValueSeparator('=').split(variant);
         var fleet = new SimulatedFleet(
                 PolicyParameters.DEFAULT.withValues(Maps.transformValues(values, Integer::valueOf)), 1);
+        fleet.forwardedShare = TARGET_FORWARDED_SHARE;
         SimulatedPopulation clients = scenario.run().apply(fleet);
-        return "%-20s %5.0f %5.0f %5.0f %8.0f %7.0f %6.2f %6.2f %6.2f %6.2f %8.2f %8.3f %10.3f %9.3f %s"
+        return "%-20s %5.0f %5.0f %5.0f %8.0f %7.0f %7.0f %6.2f %6.2f %6.2f %6.2f %8.2f %8.3f %10.3f %9.3f %s"
                 .formatted(
                         scenario.name(),
                         clients.computeWaitMillis(50),
@@ -48,6 +51,7 @@ final class SimulationReport {
                         clients.computeWaitMillis(99.9),
                         clients.computeWaitMillis(99, ClientClass.WARM),
                         clients.computeWaitMillis(50, ClientClass.NEW),
+                        clients.computeWaitMillis(99, ClientClass.NEW),
                         100 * clients.computeFailedShare(),
                         100 * clients.computeOriginShare(),
                         100 * clients.computeRemoteShare(),

@@ -29,7 +29,8 @@ public record InterceptingTransport(HttpTransport delegate, ResponseFault fault,
                 request.body(),
                 request.timeout(),
                 request.maxResponseBytes(),
-                request.memory());
+                request.memory(),
+                request.progress());
     }
 
     @Override

@@ -1,0 +1,124 @@
+package com.finchpost.client.policy;
+
+import com.finchpost.client.policy.Search.Attempt;
+import com.finchpost.client.policy.Search.FailedNode;
+import com.finchpost.protocol.directory.NodeAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** The client's scan of all mirrors. One lookup at a time runs it, and the others follow its winner. */
+final class ScanSchedule {
+    private final PolicyContext context;
+    private final PolicyParameters parameters;
+    private final MirrorSelector selector;
+
+    /** Mirrors whose attempt was inconclusive. Each is queued at most once per pass, so that the scan advances. */
+    private final SequencedSet<String> retryUrls = new LinkedHashSet<>();
+
+    private @Nullable Search scanningSearch;
+    private int roundWidth = 1;
+
+    /** Whether other lookups were pending when a scanning one last ended without an answer. */
+    private boolean hadOverlappingLookups;
+
+    ScanSchedule(PolicyContext context, MirrorSelector selector) {
+        this.context = context;
+        this.selector = selector;
+        parameters = context.parameters;
+    }
+
+    private boolean isDue(Search search) {
+        return search.earlierFailedMillis + context.nowMillis - search.startMillis >= parameters.scanDelayMillis();
+    }
+
+    /** The newest lookup takes over the scan, because the deadline of the oldest would soon cancel its attempts. */
+    boolean tryAcquireScan(Search search) {
+        List<Search> candidates = context.listLookups().stream()
+                .filter(other -> !other.isPaused() && isDue(other))
+                .toList();
+        if (candidates.stream().noneMatch(other -> other.equals(scanningSearch))) {
+            scanningSearch = candidates.isEmpty() ? null : candidates.getLast();
+        }
+        return search.equals(scanningSearch);
+    }
+
+    /** A scan needs no tokens, because one honest mirror must suffice. */
+    void startRound(Search search) {
+        search.scanWidth = Math.min(2 * search.scanWidth, parameters.maxConnectionStarts());
+        roundWidth = Math.min(2 * roundWidth, computeMaxWidth(search));
+        for (int count = 0; count < roundWidth && context.budget.allowsScanConnection(); count++) {
+            NodeAddress mirror = selectMirror(search);
+            if (mirror == null) {
+                return;
+            }
+            context.startAttempt(search, mirror);
+        }
+    }
+
+    /** Called before the attempts of {@code search} are cancelled. */
+    void requeueRecentAttempts(Search search) {
+        for (Attempt attempt : search.attemptsByUrl.values()) {
+            if (!attempt.isVerified()
+                    && 2 * (context.nowMillis - attempt.startMillis()) < parameters.attemptTimeoutMillis()) {
+                requeueMirror(search, attempt.node());
+            }
+        }
+    }
+
+    /** Called before {@code search} ends without an answer. */
+    void recordAbandonedSearch(Search search) {
+        requeueRecentAttempts(search);
+        for (FailedNode failed : search.failuresByUrl.values()) {
+            if (failed.failure().isTemporary() && failed.failureCount() == 1) {
+                requeueMirror(search, failed.node());
+            }
+        }
+        if (search.equals(scanningSearch)) {
+            hadOverlappingLookups = context.listLookups().size() > 1;
+        }
+    }
+
+    void recordAnswer() {
+        if (context.listLookups().stream().noneMatch(this::isDue)) {
+            retryUrls.clear();
+            scanningSearch = null;
+            roundWidth = 1;
+            hadOverlappingLookups = false;
+        }
+    }
+
+    /**
+     * Unacceptable authentic answers may show an origin outage, in which each attempt costs an honest mirror a handshake.
+     * Overlapping lookups with deadlines would then keep the scan at its full width for the whole outage.
+     */
+    private int computeMaxWidth(Search search) {
+        if (!search.hasVerifiedAnswer) {
+            return Math.min(parameters.laterWidth() * search.scanWidth, parameters.maxConnectionStarts());
+        }
+        boolean hasTakenOver =
+                hadOverlappingLookups && context.nowMillis - search.startMillis < parameters.scanDelayMillis();
+        return hasTakenOver ? parameters.outageScanWidth() : search.scanWidth;
+    }
+
+    private void requeueMirror(Search search, NodeAddress mirror) {
+        if (search.scannedUrls.remove(mirror.url())) {
+            retryUrls.add(mirror.url());
+        }
+    }
+
+    private @Nullable NodeAddress selectMirror(Search search) {
+        while (!retryUrls.isEmpty()) {
+            NodeAddress mirror = context.directory.findMirror(retryUrls.removeFirst());
+            if (mirror != null && search.isCandidate(mirror, context.nowMillis)) {
+                return mirror;
+            }
+        }
+        NodeAddress mirror = selector.selectScanned(search);
+        if (mirror != null) {
+            search.scannedUrls.add(mirror.url());
+        }
+        return mirror;
+    }
+}
