@@ -2,6 +2,7 @@
 import { createHash } from 'node:crypto';
 import { createInterface } from 'node:readline';
 import {
+  type BootClock,
   type ClientConfig,
   type DeviceClock,
   type FetchFunction,
@@ -27,6 +28,8 @@ interface HistoryRange {
 interface ClockOffsets {
   clock_offset_ms: number;
   monotonic_offset_ms: number;
+  has_boot_clock: boolean;
+  boot_offset_ms: number;
 }
 
 type Call = { call_id: number; client_id: number } & ClockOffsets &
@@ -132,6 +135,14 @@ function createClock(clientId: number, initialOffsets: ClockOffsets): DeviceCloc
   };
 }
 
+function createBootClock(clientId: number, initialOffsets: ClockOffsets): BootClock {
+  return () => {
+    const offsets = clockOffsetsById.get(clientId) ?? initialOffsets;
+    if (!offsets.has_boot_clock) return undefined;
+    return { bootId: 'simulated', uptimeMs: performance.now() + offsets.boot_offset_ms };
+  };
+}
+
 function openClient(
   clientId: number,
   { config, state_file, session, relays_requests }: OpenParameters,
@@ -142,6 +153,7 @@ function openClient(
     sessionStore: getSessionStore(state_file, session),
     fetch: relays_requests ? createRelayedFetch(clientId) : createNodeFetch(config),
     clock: createClock(clientId, offsets),
+    bootClock: createBootClock(clientId, offsets),
     onAttemptFailure: ({ reason }) => {
       if (!TRANSPORT_REASONS.includes(reason))
         sendMessage({ client_id: clientId, rejection: reason });

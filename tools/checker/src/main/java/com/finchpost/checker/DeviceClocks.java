@@ -18,6 +18,10 @@ final class DeviceClocks {
 
     private static final long DATE_RESOLUTION_MILLIS = 1_000;
 
+    /** A time request waits up to 5 s, and the client then remembers for 300 s that no signer was reachable. */
+    private static final long MAX_FAILED_REQUEST_AGE_MICROS = 305_000_000;
+
+    private final History history;
     private final RootRegistry roots;
     private final ProbeIndex probes;
     private final Map<String, List<Event.Device>> devicesByClient;
@@ -25,6 +29,7 @@ final class DeviceClocks {
     private final Map<String, List<Event.TimeProof>> proofsByClient;
 
     DeviceClocks(History history, RootRegistry roots, ProbeIndex probes) {
+        this.history = history;
         this.roots = roots;
         this.probes = probes;
         devicesByClient = history.listEvents(Event.Device.class).stream().collect(groupingBy(Event.Device::client));
@@ -59,7 +64,9 @@ final class DeviceClocks {
         Optional<Long> proofTime =
                 findProofTime(lookup.client(), lookup.end(), answer.root().epoch());
         boolean askedInVain = requestsByClient.getOrDefault(lookup.client(), List.of()).stream()
-                .anyMatch(request -> request.time() > proofTime.orElse(0L) && request.time() <= lookup.end());
+                .filter(request -> request.time() > proofTime.orElse(0L) && request.time() <= lookup.end())
+                .anyMatch(request -> history.computeTrueTime(lookup.start()) - history.computeTrueTime(request.time())
+                        <= MAX_FAILED_REQUEST_AGE_MICROS);
         long hiddenMillis = proofTime.isPresent()
                 ? sumUnobservedSetBacks(lookup.client(), proofTime.get(), lookup.start())
                 : device.guessed() ? -device.clockErrorMillis() : 0;
@@ -82,10 +89,14 @@ final class DeviceClocks {
         if (proofTime == null) {
             return Math.abs(errorMillis) > DATE_TOLERANCE_MILLIS - DATE_RESOLUTION_MILLIS;
         }
-        // A client cannot tell a step forward from sleep.
-        long leadMillis = Math.max(errorMillis, sumSteps(lookup.client(), proofTime, lookup.start(), 1, _ -> true));
-        // After a set-back, an authentic root that is later than the estimate disproves it.
-        return leadMillis >= remainingMillis || sumUnobservedSetBacks(lookup.client(), proofTime, lookup.start()) > 0;
+        long provenErrorMillis = findDevice(lookup.client(), proofTime)
+                .map(Event.Device::clockErrorMillis)
+                .orElse(0L);
+        // Freshness forbids following an observed set-back: the step forward before it may have been sleep.
+        long ignoredMillis = sumSetBacks(lookup.client(), proofTime, lookup.start(), Event.Device::observed);
+        long leadMillis = Math.max(errorMillis, errorMillis - provenErrorMillis + ignoredMillis);
+        // An authentic root that is later than a slow estimate disproves it.
+        return leadMillis >= remainingMillis || leadMillis < 0;
     }
 
     private boolean isProvingTime(String node, long start, long end) {
@@ -103,21 +114,17 @@ final class DeviceClocks {
                 .findFirst();
     }
 
-    long sumSetBacks(String client, long start, long end) {
-        return sumSteps(client, start, end, -1, _ -> true);
-    }
-
     private long sumUnobservedSetBacks(String client, long start, long end) {
-        return sumSteps(client, start, end, -1, device -> !device.observed());
+        return sumSetBacks(client, start, end, device -> !device.observed());
     }
 
-    /** Returns the total size of the clock steps with this {@code sign} that meet {@code condition}. */
-    private long sumSteps(String client, long start, long end, int sign, Predicate<Event.Device> condition) {
+    /** Returns the total size of the set-backs that meet {@code condition}. */
+    private long sumSetBacks(String client, long start, long end, Predicate<Event.Device> condition) {
         long totalMillis = 0;
         long previousErrorMillis = 0;
         for (Event.Device device : listDevices(client, end)) {
             if (device.time() > start && condition.test(device)) {
-                totalMillis += Math.max(0, sign * (device.clockErrorMillis() - previousErrorMillis));
+                totalMillis += Math.max(0, previousErrorMillis - device.clockErrorMillis());
             }
             previousErrorMillis = device.clockErrorMillis();
         }

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.End.class, name = "end")
 })
 public sealed interface Event {
-    int FORMAT = 4;
+    int FORMAT = 5;
 
     /**
      * The first line of a file.
@@ -149,11 +149,10 @@ public sealed interface Event {
      * The conditions of {@code client} from {@code time}. A client without this event has a correct clock.
      *
      * @param clockErrorMillis the wall clock minus the true time
-     * @param observed whether the client was running and awake while its clock error changed to this one
+     * @param observed whether a running client's monotonic clock or a boot clock spans the change to this clock error
      * @param guessed whether faulty nodes send the device's time in their {@code Date} header
      * @param timeSources the nodes from which the client can get a time proof, if they have one
-     * @param faultyNodeCount how many mirrors misbehave towards this client alone
-     * @param stolenKeyNodeCount how many of those sign with a stolen key
+     * @param nonReplayingNodes the nodes that replay no recorded answer to this client; null if no node replays one
      * @param description for the report; no verdict depends on it
      */
     record Device(
@@ -163,10 +162,13 @@ public sealed interface Event {
             boolean observed,
             boolean guessed,
             List<String> timeSources,
-            int faultyNodeCount,
-            int stolenKeyNodeCount,
+            @Nullable List<String> nonReplayingNodes,
             String description)
-            implements Event {}
+            implements Event {
+        boolean receivesReplaysFrom(String node) {
+            return nonReplayingNodes != null && !nonReplayingNodes.contains(node);
+        }
+    }
 
     /** A request for a time proof. Recorded only for a client with {@link Device} events, like {@link TimeProof}. */
     record TimeRequest(String client, long time) implements Event {}

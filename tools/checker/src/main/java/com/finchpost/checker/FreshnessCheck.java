@@ -70,7 +70,8 @@ final class FreshnessCheck {
 
     /**
      * Requires an honest node's answer to include every write that was acknowledged 60 s before the lookup. During a
-     * quorum loss every node that signed the write may be down, so the 60 s start when any node first serves it.
+     * quorum loss every node that signed the write may be down, so the 60 s start when any node first serves it. After a
+     * fault on the answering node, they start when that fault ends.
      */
     private void checkPropagation(Findings findings) {
         NavigableMap<Long, Long> acknowledgementTimeByVersion = new TreeMap<>();
@@ -87,18 +88,20 @@ final class FreshnessCheck {
                     acknowledgementTimeByVersion.higherEntry(answer.root().version());
             if (missed == null
                     || clocks.findDevice(lookup.client(), lookup.start())
-                            .filter(device -> device.faultyNodeCount() > 0)
-                            .isPresent()
-                    || faults.stream()
-                            .anyMatch(fault -> fault.overlaps(missed.getValue(), lookup.end())
-                                    && fault.nodes().contains(lookup.node()))) {
+                            .filter(device -> device.receivesReplaysFrom(lookup.node()))
+                            .isPresent()) {
                 continue;
             }
-            long delayMicros = lookup.start()
-                    - (isQuorumLost(missed.getValue(), lookup.end())
-                            ? requireNonNull(releaseTimeByVersion.ceilingEntry(missed.getKey()))
-                                    .getValue()
-                            : missed.getValue());
+            long releaseTime = isQuorumLost(missed.getValue(), lookup.end())
+                    ? requireNonNull(releaseTimeByVersion.ceilingEntry(missed.getKey()))
+                            .getValue()
+                    : missed.getValue();
+            long propagationStart = faults.stream()
+                    .filter(fault ->
+                            fault.start() <= lookup.end() && fault.nodes().contains(lookup.node()))
+                    .mapToLong(Event.Fault::end)
+                    .reduce(releaseTime, Math::max);
+            long delayMicros = Math.max(0, lookup.start() - propagationStart);
             findings.recordMaximum(
                     "ms, the longest that an honest node lacked an acknowledged write", delayMicros / 1000);
             if (delayMicros > MAX_PROPAGATION_MICROS) {

@@ -9,11 +9,11 @@ import java.util.stream.Stream;
 
 /**
  * Judges answers that an attacker signed with a stolen key. A client may accept them until it has seen a later epoch, or
- * has had time to check for one where no attacker could answer.
+ * has had time to check for one at a reachable origin node.
  */
 record StolenKeyCheck(
         History history, RootRegistry roots, VersionFloors floors, ProbeIndex probes, DeviceClocks clocks) {
-    /** By the wall clock, so a set-back extends it. */
+    /** In true time, whatever the device's clock shows. */
     private static final long CHECK_INTERVAL_MICROS = 3_600_000_000L;
 
     /** The check runs in the background, after a lookup. */
@@ -62,18 +62,17 @@ record StolenKeyCheck(
             if (!canLearnEpoch(lookup.client(), start, checkEnd, epoch)) {
                 lastCheckTime = checkEnd;
             } else if (history.computeTrueTime(start) - history.computeTrueTime(lastCheckTime)
-                    > CHECK_INTERVAL_MICROS + clocks.sumSetBacks(lookup.client(), lastCheckTime, start) * 1000) {
+                    > CHECK_INTERVAL_MICROS) {
                 return true;
             }
         }
         return false;
     }
 
-    /** The check avoids the node that has answered, but any other configured node may answer it. */
+    /** Only an origin node completes a check, so the number of mirrors with the stolen key is irrelevant. */
     private boolean canLearnEpoch(String client, long start, long end, long epoch) {
         return Stream.of(start, end)
                 .allMatch(time -> clocks.findDevice(client, time)
-                        .filter(device -> device.stolenKeyNodeCount() <= 1)
                         .filter(device -> device.timeSources().stream()
                                 .filter(probes::isOrigin)
                                 .anyMatch(origin -> probes.holdsThroughout(

@@ -111,6 +111,24 @@ class AvailabilityCheckTest {
     }
 
     @Test
+    void stepThatIsUndoneUnobservedIsNoExcuse() {
+        addProbes("mirror", history.secondRoot, null);
+        history.addTimeProof(26);
+        history.addDevice(27, 600, true, false);
+        history.addDevice(28, 0, false, false);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE);
+    }
+
+    @Test
+    void correctionOfAFastClockIsNoExcuse() {
+        addProbes("mirror", history.secondRoot, null);
+        history.addDevice(25, 600, false, false);
+        history.addTimeProof(26);
+        history.addDevice(27, 0, false, false);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AVAILABLE);
+    }
+
+    @Test
     void setBackExcusesAFailureOnlyIfItIsUnobserved() {
         addProbes("mirror", history.secondRoot, null);
         history.addTimeProof(26);

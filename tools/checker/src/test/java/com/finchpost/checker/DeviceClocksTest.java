@@ -90,6 +90,16 @@ class DeviceClocksTest {
     }
 
     @Test
+    void failedRequestIsAnExcuseOnlyWhileTheClientRemembersTheOutage() {
+        history.addDevice(1, -60, false, true);
+        history.addTimeRequest(22);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+
+        history.addTimeRequest(23);
+        assertThat(history.listViolatedPromises()).isEmpty();
+    }
+
+    @Test
     void reachableSigningOriginNodeEndsEveryExcuse() {
         history.addTimeRequest(329);
         history.addDevice(300, -60, false, true, "origin");

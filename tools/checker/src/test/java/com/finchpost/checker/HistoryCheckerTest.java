@@ -187,6 +187,35 @@ class HistoryCheckerTest {
 
         history.addEvent(new Event.TimeJump(toMicros(35), toMicros(3600)));
         assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+
+        history.addDevice(36, -600, true, false, "origin");
+        history.addDevice(37, -1200, false, false, "origin");
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.AUTHENTIC);
+    }
+
+    @Test
+    void replayingMirrorsDoNotExemptOtherNodesFromThePropagationBound() {
+        addLookupWithoutSecondWrite(81);
+        history.addEvent(new Event.Device("new", toMicros(70), 0, true, false, List.of(), List.of("origin"), ""));
+        assertThat(history.listViolatedPromises()).isEmpty();
+
+        history.addEvent(new Event.Device("new", toMicros(71), 0, true, false, List.of(), List.of("mirror"), ""));
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
+
+    @Test
+    void propagationBoundRestartsAtTheEndOfANodesFault() {
+        history.addEvent(new Event.Fault("pause", toMicros(19), toMicros(30), List.of("mirror"), List.of(), false));
+        addLookupWithoutSecondWrite(90);
+        assertThat(history.listViolatedPromises()).isEmpty();
+
+        addLookupWithoutSecondWrite(91);
+        assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
+    }
+
+    private void addLookupWithoutSecondWrite(int seconds) {
+        long time = toMicros(seconds);
+        history.addEvent(new Event.Lookup("new", time, time, time, "mirror", history.firstRoot, List.of(), false));
     }
 
     @Test

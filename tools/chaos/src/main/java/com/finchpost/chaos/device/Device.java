@@ -68,7 +68,8 @@ public final class Device implements Closeable {
      * What does not change during the life of a device.
      *
      * @param hasRegion whether the configuration names the region of the first mirror
-     * @param hasSessions whether a TypeScript client has a session store, as the extension does
+     * @param hasSessions whether a TypeScript client has a session store, as the extension does; only a device
+     *     without one has a boot clock
      */
     public record Topology(int mirrorCount, boolean hasRegion, boolean hasSessions) {}
 
@@ -90,7 +91,7 @@ public final class Device implements Closeable {
         profile = NetworkProfile.of(
                 config.withNodes(config.origins(), VirtualNetwork.createMirrors(topology.mirrorCount()))
                         .withRegion(topology.hasRegion() ? VirtualNetwork.formatRegion(0) : null));
-        clock = new SimulatedClock(context.sleepMillis()::get);
+        clock = new SimulatedClock(context.sleepMillis()::get, !hasSessions);
         network = new VirtualNetwork(context, cluster, clock);
         ranges = context.companies().generateQuery(random);
         timeJumpMillis = context.sleepMillis().get();
@@ -125,14 +126,13 @@ public final class Device implements Closeable {
         if (stepCount++ == 0) {
             recordAnswer();
         }
-        boolean observed = client != null;
+        boolean observed = client != null || clock.hasBootClock();
         updateClocks(step);
         if (client == null) {
             client = readers.openClient(new ClientSpec(
                     name, true, profile, network, ResponseFault.RELAY, clock, hasSessions ? session : 0));
         }
-        declareConditions(
-                client, step, surroundings.backend(), profile.config().mirrors().size() - faultyUrls.size(), observed);
+        declareConditions(client, step, surroundings.backend(), faultyUrls, observed);
         Optional<ClientDriver.AcceptedAnswer> answer = Optional.empty();
         for (int index = 0; index < step.lookupCount && (index == 0 || answer.isPresent()); index++) {
             answer = client.lookupRanges(TreeId.DATA, ranges, false);
@@ -214,15 +214,25 @@ public final class Device implements Closeable {
         };
     }
 
+    private List<String> listHonestNodes(Set<String> faultyUrls) {
+        return Stream.concat(profile.config().origins().stream(), profile.config().mirrors().stream())
+                .filter(node -> !faultyUrls.contains(node.url()))
+                .map(NodeAddress::id)
+                .toList();
+    }
+
     private void declareConditions(
-            RecordingClient current, DeviceStep step, NodeAddress backend, int honestCount, boolean observed) {
+            RecordingClient current, DeviceStep step, NodeAddress backend, Set<String> faultyUrls, boolean observed) {
+        int faultyCount = faultyUrls.size();
+        int honestCount = profile.config().mirrors().size() - faultyCount;
         List<String> origins = step.originFault == NodeFault.NONE
                 ? profile.config().origins().stream().map(NodeAddress::id).toList()
                 : List.of();
         List<String> sources = Stream.concat(
                         origins.stream(), Stream.of(backend.id()).filter(_ -> honestCount > 0))
                 .toList();
-        int faultyCount = profile.config().mirrors().size() - honestCount;
+        boolean mayReplay =
+                faultyCount > 0 && (step.mirrorFault == NodeFault.REPLAY || step.mirrorFault == NodeFault.STOLEN_KEY);
         current.recordConditions(new Event.Device(
                 name,
                 HistoryWriter.readTime(),
@@ -230,8 +240,7 @@ public final class Device implements Closeable {
                 observed,
                 faultyCount > 0 && isClockGuessed(step),
                 step.honestTime == NodeFault.NONE ? sources : origins,
-                faultyCount,
-                step.mirrorFault == NodeFault.STOLEN_KEY ? faultyCount : 0,
+                mayReplay ? listHonestNodes(faultyUrls) : null,
                 "step %d, clock error %d s, %d of %d mirrors faulty, %s"
                         .formatted(
                                 stepCount,

@@ -100,6 +100,11 @@ public final class DeviceStep {
         return this;
     }
 
+    public DeviceStep failTimeRequests(NodeFault fault) {
+        honestTime = fault;
+        return this;
+    }
+
     public DeviceStep sparePreferredMirror() {
         sparesPreferred = true;
         return this;

@@ -197,6 +197,10 @@ public final class DriverProcess implements ClientDriver.Factory, Closeable {
                     setup.clock().getWallOffsetMillis(),
                     "monotonic_offset_ms",
                     setup.clock().getMonotonicOffsetMillis(),
+                    "has_boot_clock",
+                    setup.clock().hasBootClock(),
+                    "boot_offset_ms",
+                    setup.clock().getBootOffsetMillis(),
                     "parameters",
                     parameters));
             return result;

@@ -9,6 +9,7 @@ import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.selection.AttemptListener.Purpose;
+import com.finchpost.client.selection.BootTime;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -20,6 +21,7 @@ import com.finchpost.protocol.tree.TreeId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -55,6 +57,15 @@ public final class JavaDriver implements ClientDriver {
                     @Override
                     public long readMonotonicMillis() {
                         return SYSTEM.readMonotonicMillis() + setup.clock().getMonotonicOffsetMillis();
+                    }
+
+                    @Override
+                    public Optional<BootTime> readBootTime() {
+                        long uptimeMillis =
+                                SYSTEM.readMonotonicMillis() + setup.clock().getBootOffsetMillis();
+                        return setup.clock().hasBootClock()
+                                ? Optional.of(new BootTime("simulated", uptimeMillis))
+                                : Optional.empty();
                     }
                 });
         client = (setup.stateFile() == null ? builder.inMemoryState() : builder.stateFile(setup.stateFile())).build();

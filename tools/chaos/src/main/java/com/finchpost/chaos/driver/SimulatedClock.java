@@ -3,15 +3,26 @@ package com.finchpost.chaos.driver;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** The two clocks of a device, as offsets from this machine's. It outlives the device's client instances. Thread-safe. */
+/** The clocks of a device, as offsets from this machine's. It outlives the device's client instances. Thread-safe. */
 public final class SimulatedClock {
     private final LongSupplier timeJumpMillis;
+    private final boolean hasBootClock;
     private final AtomicLong monotonicOffsetMillis = new AtomicLong();
     private volatile long errorMillis;
 
     /** {@code timeJumpMillis} is the true time minus this machine's. */
     public SimulatedClock(LongSupplier timeJumpMillis) {
+        this(timeJumpMillis, false);
+    }
+
+    /** With {@code hasBootClock}, the device also has a clock that counts sleep, and it never reboots. */
+    public SimulatedClock(LongSupplier timeJumpMillis, boolean hasBootClock) {
         this.timeJumpMillis = timeJumpMillis;
+        this.hasBootClock = hasBootClock;
+    }
+
+    public boolean hasBootClock() {
+        return hasBootClock;
     }
 
     public long getErrorMillis() {
@@ -29,6 +40,10 @@ public final class SimulatedClock {
 
     long getWallOffsetMillis() {
         return timeJumpMillis.getAsLong() + errorMillis;
+    }
+
+    long getBootOffsetMillis() {
+        return timeJumpMillis.getAsLong();
     }
 
     long getMonotonicOffsetMillis() {

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 final class DeviceScenarios {
     private static final int MAX_TIME_REQUEST_COUNT = 6;
     private static final Device.Topology ONE_MIRROR = new Device.Topology(1, false, true);
+    private static final Device.Topology ONE_MIRROR_WITH_BOOT_CLOCK = new Device.Topology(1, false, false);
 
     private DeviceScenarios() {}
 
@@ -75,10 +76,58 @@ final class DeviceScenarios {
 
     /** The only mirror keeps signing with a stolen key after its recovery. The origin is reachable. */
     static void missRecovery(ScenarioRun run) throws IOException, InterruptedException {
-        DeviceStep step = new DeviceStep()
+        recoverDuringLives(run, List.of(new Life(ONE_MIRROR, createStolenKeyStep(), createStolenKeyStep())));
+    }
+
+    /** As {@link #missRecovery}, with up to 40 such mirrors, and a set-back that hides 10 of the 65 minutes. */
+    static void missRecoveryAfterSetBack(ScenarioRun run) throws IOException, InterruptedException {
+        List<Life> lives = new ArrayList<>();
+        for (Device.Topology topology : List.of(ONE_MIRROR_WITH_BOOT_CLOCK, new Device.Topology(40, true, true))) {
+            for (DeviceStep.Restart restart : List.of(DeviceStep.Restart.NONE, DeviceStep.Restart.PROCESS)) {
+                lives.add(new Life(
+                        topology,
+                        createStolenKeyStep(),
+                        createStolenKeyStep().restart(restart).setClockError(Duration.ofMinutes(-10))));
+            }
+        }
+        recoverDuringLives(run, lives);
+    }
+
+    /** The clock is set back between two processes of one boot, and no signer is reachable. */
+    static void rewindClockWithinBoot(ScenarioRun run) throws IOException, InterruptedException {
+        DeviceStep replay = createReplayStep()
+                .restart(DeviceStep.Restart.PROCESS)
+                .rewindClock()
+                .failOrigins(NodeFault.REFUSE);
+        runLives(run, ClockFaults.PAST_EXPIRY, List.of(new Life(ONE_MIRROR_WITH_BOOT_CLOCK, new DeviceStep(), replay)));
+    }
+
+    /** Between processes, the clock twice steps 200 s forward and back again. The honest mirror reaches no signer. */
+    static void undoClockSteps(ScenarioRun run) throws IOException, InterruptedException {
+        Device.Surroundings surroundings = createSurroundings(run);
+        run.runOnNewDevices(ONE_MIRROR, device -> {
+            device.runStep(new DeviceStep(), surroundings);
+            for (int errorSeconds : List.of(200, 0, 200, 0)) {
+                device.runStep(
+                        new DeviceStep()
+                                .restart(DeviceStep.Restart.PROCESS)
+                                .setClockError(Duration.ofSeconds(errorSeconds))
+                                .failTimeRequests(NodeFault.BUSY)
+                                .failOrigins(NodeFault.REFUSE),
+                        surroundings);
+            }
+        });
+    }
+
+    private static DeviceStep createStolenKeyStep() {
+        return new DeviceStep()
                 .restart(DeviceStep.Restart.WORKER)
                 .failMirrors(DeviceStep.ALL, NodeFault.STOLEN_KEY, DeviceStep.DateHeader.TRUE)
                 .repeatLookup(4);
+    }
+
+    /** Runs the second step of each of {@code lives} 65 minutes after the recovery from a stolen key. */
+    private static void recoverDuringLives(ScenarioRun run, List<Life> lives) throws IOException, InterruptedException {
         KeyScenarios.leakKey(run);
         runLives(
                 run,
@@ -88,7 +137,7 @@ final class DeviceScenarios {
                             "origin nodes serve a new write", run.cluster.getOrigins(), run.waiter.awaitWrite());
                     ClockFaults.jumpTime(ClockFaults.PAST_EPOCH_CHECK).injectAround(run, inner);
                 },
-                List.of(new Life(ONE_MIRROR, step, step)));
+                lives);
     }
 
     /** The only reachable node is busy, or behind the floor, for 8 s. */

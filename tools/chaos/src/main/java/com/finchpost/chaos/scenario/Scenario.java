@@ -80,7 +80,10 @@ public enum Scenario {
     INTERRUPTED_MIRROR(DeviceScenarios::interruptOnlyMirror, Trait.CONTROLS_MIRRORS),
     HIDDEN_HONEST_MIRROR(DeviceScenarios::hideHonestMirror, Trait.CONTROLS_MIRRORS),
     BUSY_REGION(DeviceScenarios::overloadRegion, Trait.CONTROLS_MIRRORS),
-    BLOCK_PAGE(DeviceScenarios::showBlockPage, Trait.CONTROLS_MIRRORS);
+    BLOCK_PAGE(DeviceScenarios::showBlockPage, Trait.CONTROLS_MIRRORS),
+    REWOUND_CLOCK_WITHIN_BOOT(DeviceScenarios::rewindClockWithinBoot, Trait.CONTROLS_MIRRORS),
+    UNDONE_CLOCK_STEPS(DeviceScenarios::undoClockSteps, Trait.CONTROLS_MIRRORS),
+    MISSED_RECOVERY_AFTER_SET_BACK(DeviceScenarios::missRecoveryAfterSetBack, Trait.CONTROLS_MIRRORS);
 
     private final ImmutableSet<Trait> traits;
     private final Injection injection;
