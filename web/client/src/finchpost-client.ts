@@ -192,6 +192,7 @@ export class FinchpostClient {
     this.#keyEpochMonitor = new KeyEpochMonitor(
       config,
       readings,
+      () => this.#time.estimateNow(),
       this.#hints,
       adoptKeyEpoch,
       this.#closeController.signal,

@@ -33,7 +33,7 @@ it('a client that keeps restarting leaves the holder of a stolen key after an ho
 });
 
 describe('with every mirror on a stolen key', { concurrency: true }, () => {
-  function createDevice(mirrorCount: number) {
+  function createDevice(mirrorCount: number, hasBootClock = true) {
     const [fleet, forged] = [new FakeFleet(mirrorCount), new FakeFleet()];
     const store = new MemoryStateStore();
     fleet.delegateMirrors(forged);
@@ -46,7 +46,8 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
       const answer = await fleet.lookupOnce({
         store,
         clock: new AdjustableClock(elapsedMs + clockErrorMinutes * 60_000).readClock,
-        bootClock: () => ({ bootId: 'first', uptimeMs: performance.now() + elapsedMs }),
+        bootClock: () =>
+          hasBootClock ? { bootId: 'first', uptimeMs: performance.now() + elapsedMs } : undefined,
       });
       return answer.keyEpoch;
     };
@@ -67,6 +68,16 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     await lookupKeyEpoch(61, -30);
     assert.equal(await lookupKeyEpoch(61, -30), 2n);
   });
+
+  for (const signedMinutes of [61, 0]) {
+    it(`a set-back without a boot clock does not extend it if minute ${signedMinutes} is signed`, async () => {
+      const { recoverKey, lookupKeyEpoch } = createDevice(1, false);
+      await lookupKeyEpoch(0);
+      recoverKey();
+      await lookupKeyEpoch(signedMinutes, 41 - signedMinutes);
+      assert.equal(await lookupKeyEpoch(signedMinutes, 41 - signedMinutes), 2n);
+    });
+  }
 
   it('a time proof of the recovery retires that key', async () => {
     const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);

@@ -12,6 +12,8 @@ const HEDGE_DELAY_MS = 1000;
 
 interface Check<Reading> {
   readonly checkedAt: Reading;
+  /** The proven time at the check. */
+  readonly timestamp: number;
   /** The time until the next check. */
   readonly intervalMs: number;
   readonly hasSucceeded: boolean;
@@ -30,6 +32,7 @@ export class KeyEpochMonitor {
   constructor(
     private readonly config: ClientConfig,
     private readonly readings: ReadingCodec,
+    private readonly readProvenTime: () => number,
     private readonly hints: HintStore,
     private readonly adoptKeyEpoch: (node: NodeAddress) => Promise<void>,
     private readonly closeSignal: AbortSignal,
@@ -45,7 +48,8 @@ export class KeyEpochMonitor {
 
   /** Starts a check if one is due. `source` has just answered a lookup, and is not asked. */
   checkIfDue(source: NodeAddress): void {
-    if (this.#lastCheck && isRecent(this.#lastCheck, this.readings.clock())) return;
+    const last = this.#lastCheck;
+    if (last && isRecent(last, this.readings.clock(), this.readProvenTime())) return;
     this.#runningCheck ??= this.#runCheck(source).finally(() => (this.#runningCheck = undefined));
   }
 
@@ -90,7 +94,12 @@ export class KeyEpochMonitor {
     );
     const intervalMs = hasSucceeded ? CHECK_INTERVAL_MS : Math.min(retryMs, CHECK_INTERVAL_MS);
     const now = this.readings.clock();
-    this.#lastCheck = { checkedAt: now, intervalMs, hasSucceeded };
+    this.#lastCheck = {
+      checkedAt: now,
+      timestamp: this.readProvenTime(),
+      intervalMs,
+      hasSucceeded,
+    };
     this.hints.saveHint(STATE_KEY, {
       ...this.#lastCheck,
       checkedAt: this.readings.encodeReading(now),
@@ -98,11 +107,21 @@ export class KeyEpochMonitor {
   }
 }
 
-/** A wall clock that was set back to before the check ends the interval. */
-function isRecent({ checkedAt, intervalMs }: Check<ClockReading>, now: ClockReading): boolean {
+/**
+ * A wall clock that was set back to before the check ends the interval. A smaller set-back shows as a
+ * difference from the proven time. Either sign counts as elapsed, because a thief can also sign a
+ * time that stands still.
+ */
+function isRecent(
+  { checkedAt, timestamp, intervalMs }: Check<ClockReading>,
+  now: ClockReading,
+  nowTimestamp: number,
+): boolean {
+  const elapsedMs = getElapsedMs(checkedAt, now);
+  const differenceMs = Math.abs(nowTimestamp - timestamp - elapsedMs);
   return (
     now.wallMs >= checkedAt.wallMs &&
-    getElapsedMs(checkedAt, now) < Math.min(intervalMs, CHECK_INTERVAL_MS)
+    elapsedMs + differenceMs < Math.min(intervalMs, CHECK_INTERVAL_MS)
   );
 }
 

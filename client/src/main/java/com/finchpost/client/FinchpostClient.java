@@ -173,7 +173,9 @@ public final class FinchpostClient implements Closeable {
             searchPermits.release();
         }
         maintenance.refreshIfDue(result.servedBy());
-        keyEpochMonitor.checkIfDue(result.servedBy());
+        keyEpochMonitor.checkIfDue(
+                result.servedBy(),
+                () -> result.root().header().timestampMillis() + time.estimateAgeMillis(result.root()));
         return result;
     }
 }

@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyEpochTest {
     private final FakeNetwork network = new FakeNetwork();
@@ -45,6 +47,21 @@ class KeyEpochTest {
         lookupVersion(builder);
         recoverAfter(Duration.ofMinutes(61));
         clock.stepWall(Duration.ofMinutes(-30));
+
+        lookupVersion(builder);
+
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {61, 0})
+    void setBackWithoutABootClockDoesNotExtendTheInterval(int forgedMinutes) throws IOException {
+        ClientBuilder builder = configureClientOfForgers(1);
+        lookupVersion(builder);
+        recoverAfter(Duration.ofMinutes(61));
+        clock.stepWall(Duration.ofMinutes(-20));
+        forgedNetwork.timeOffsetMillis = Duration.ofMinutes(forgedMinutes).toMillis();
+        forgedNetwork.publishScore(1001);
 
         lookupVersion(builder);
 

@@ -21,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -46,18 +47,24 @@ public final class KeyEpochMonitor {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
-    /** {@code intervalMillis} is the time until the next check. */
-    record StoredCheck(int format, StoredReading checkedAt, long intervalMillis, boolean hasSucceeded) {
+    /** {@code timestampMillis} is the proven time at the check, and {@code intervalMillis} the time until the next. */
+    record StoredCheck(
+            int format, StoredReading checkedAt, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
         StoredCheck {
             ConfigFormat.checkFormat(format, FORMAT);
         }
     }
 
-    private record Check(ClockReading checkedAt, long intervalMillis, boolean hasSucceeded) {
-        /** A wall clock that was set back to before the check ends the interval. */
-        boolean isRecent(ClockReading now) {
+    private record Check(ClockReading checkedAt, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
+        /**
+         * A wall clock that was set back to before the check ends the interval. A smaller set-back shows as a difference
+         * from the proven time. Either sign counts as elapsed, because a thief can also sign a time that stands still.
+         */
+        boolean isRecent(ClockReading now, long nowTimestampMillis) {
+            long elapsedMillis = now.measureMillisSince(checkedAt);
+            long differenceMillis = Math.abs(nowTimestampMillis - timestampMillis - elapsedMillis);
             return now.wallMillis() >= checkedAt.wallMillis()
-                    && now.measureMillisSince(checkedAt) < Math.min(intervalMillis, CHECK_INTERVAL_MILLIS);
+                    && differenceMillis < Math.min(intervalMillis, CHECK_INTERVAL_MILLIS) - elapsedMillis;
         }
     }
 
@@ -88,20 +95,24 @@ public final class KeyEpochMonitor {
         this.random = random;
         lastCheck = hints.loadHint(KEY, StoredCheck.class)
                 .map(stored -> new Check(
-                        stored.checkedAt().restoreReading(clock), stored.intervalMillis(), stored.hasSucceeded()))
+                        stored.checkedAt().restoreReading(clock),
+                        stored.timestampMillis(),
+                        stored.intervalMillis(),
+                        stored.hasSucceeded()))
                 .orElse(null);
     }
 
     /** Starts a check if one is due. {@code source} has just answered a lookup, and is not asked. Does not block. */
-    public synchronized void checkIfDue(NodeAddress source) {
+    public synchronized void checkIfDue(NodeAddress source, LongSupplier provenTimeMillis) {
         Check last = lastCheck;
-        if (checkEnded.getCount() > 0 || (last != null && last.isRecent(ClockReading.of(clock)))) {
+        if (checkEnded.getCount() > 0
+                || (last != null && last.isRecent(ClockReading.of(clock), provenTimeMillis.getAsLong()))) {
             return;
         }
         CountDownLatch ended = new CountDownLatch(1);
         executor.execute(() -> {
             try {
-                runCheck(source);
+                runCheck(source, provenTimeMillis);
             } catch (InterruptedException | RejectedExecutionException e) {
                 LOGGER.debug("The key-epoch check ended without an outcome", e);
             } finally {
@@ -116,9 +127,9 @@ public final class KeyEpochMonitor {
         var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, timeout);
     }
 
-    private void runCheck(NodeAddress source) throws InterruptedException {
+    private void runCheck(NodeAddress source, LongSupplier provenTimeMillis) throws InterruptedException {
         if (config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
-            recordCheck(true);
+            recordCheck(true, provenTimeMillis.getAsLong());
             return;
         }
         List<NodeAddress> origins = new ArrayList<>(config.origins());
@@ -129,29 +140,31 @@ public final class KeyEpochMonitor {
         List<CompletableFuture<Boolean>> originRequests =
                 startRequests(origins.stream().limit(1));
         if (awaitSuccess(originRequests, HEDGE_DELAY)) {
-            recordCheck(true);
+            recordCheck(true, provenTimeMillis.getAsLong());
         } else {
             // Recorded now, so that a process that exits before the timeouts also backs off.
-            recordCheck(false);
+            recordCheck(false, provenTimeMillis.getAsLong());
             mirrorRequests.addAll(startRequests(mirrors.stream().skip(1).limit(1)));
             originRequests.addAll(startRequests(origins.stream().skip(1)));
             if (awaitSuccess(originRequests, REQUEST_TIMEOUT)) {
-                recordCheck(true);
+                recordCheck(true, provenTimeMillis.getAsLong());
             }
         }
         var _ = awaitSuccess(mirrorRequests, HEDGE_DELAY);
     }
 
     /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-    private void recordCheck(boolean hasSucceeded) {
+    private void recordCheck(boolean hasSucceeded, long timestampMillis) {
         Check last = lastCheck;
         long retryMillis = last == null || last.hasSucceeded() ? 0 : 2 * last.intervalMillis();
         long intervalMillis = hasSucceeded
                 ? CHECK_INTERVAL_MILLIS
                 : Math.clamp(retryMillis, RETRY_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS);
         ClockReading now = ClockReading.of(clock);
-        lastCheck = new Check(now, intervalMillis, hasSucceeded);
-        hints.saveHint(KEY, new StoredCheck(FORMAT, StoredReading.of(now, clock), intervalMillis, hasSucceeded));
+        lastCheck = new Check(now, timestampMillis, intervalMillis, hasSucceeded);
+        hints.saveHint(
+                KEY,
+                new StoredCheck(FORMAT, StoredReading.of(now, clock), timestampMillis, intervalMillis, hasSucceeded));
     }
 
     /** A mirror reveals the recovery if no origin node is reachable, or if the thief controls the one that is asked. */
