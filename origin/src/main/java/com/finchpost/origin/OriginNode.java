@@ -65,6 +65,10 @@ public final class OriginNode implements AutoCloseable {
     private static final Duration BACKUP_CLEANUP_INTERVAL = Duration.ofMinutes(1);
 
     private static final Duration MEMBERS_SAVE_INTERVAL = Duration.ofSeconds(2);
+
+    /** Only a full log segment can be purged. At this interval, the smallest entries fill one within three days. */
+    private static final Duration MAX_ENTRY_INTERVAL = Duration.ofSeconds(1);
+
     private static final Duration REGION_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
     /** A version of a burst waits for its commit for at most twice this interval. */
@@ -185,6 +189,13 @@ public final class OriginNode implements AutoCloseable {
         tasks.startTask("log-format", LogFormatUpgrader.INTERVAL, new LogFormatUpgrader(state)::upgradeIfSupported);
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
         tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);
+        if (config.settings().versionIntervalMillis() > MAX_ENTRY_INTERVAL.toMillis()) {
+            tasks.startTask("barrier", MAX_ENTRY_INTERVAL, () -> {
+                if (state.log().isLeader()) {
+                    state.awaitCurrentState();
+                }
+            });
+        }
         Duration auditInterval = Duration.ofMillis(config.settings().auditIntervalMillis());
         tasks.startTask(
                 "splitter",
