@@ -317,6 +317,18 @@ seed 8 each feature is switched for all nodes first.
 - With three of five disks empty, overriding the gate on the two intact nodes left no majority. The schedule now overrides every waiting node.
 - A clock step forward looks like sleep, so a client must keep it after the step is undone. The excuse sums such steps.
 
+## Restored checks
+
+| Excuse of release 0.5.0 | Now |
+|---|---|
+| No 60 s bound for a device with any faulty mirror | Only a mirror that may replay is exempt. A node's fault only restarts the 60 s |
+| A set-back extended the stolen-key deadline, and two thieves voided it | Removed. That exposed [a bug](bug-set-back-delays-key-epoch-check.md) |
+| The sum of all steps forward, or any unobserved set-back, excused a failure | Steps count with their sign. Only an observed set-back is left out, because the freshness check forbids following it |
+| Any set-back between processes, and a failed time request of any age, excused a stale answer | Not with a boot clock, and only a request of the last 305 s |
+
+`start-during-outage` failed with seed 2301: 7 time requests, against a limit of 6. That limit meant 5 mirrors and one origin node, and asking
+only one origin node had let expired roots pass. The scenario now allows 5 requests to mirrors and 1 to each origin node.
+
 ## Earlier totals
 
 | Runs | History | Answers | Acknowledged writes | Violations |

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Fixed steps of devices, each of which the {@code random} scenario can also draw. Some add a bound on the requests. */
 final class DeviceScenarios {
-    private static final int MAX_TIME_REQUEST_COUNT = 6;
+    private static final int MAX_MIRROR_TIME_REQUEST_COUNT = 5;
     private static final Device.Topology ONE_MIRROR = new Device.Topology(1, false, true);
     private static final Device.Topology ONE_MIRROR_WITH_BOOT_CLOCK = new Device.Topology(1, false, false);
 
@@ -220,6 +220,7 @@ final class DeviceScenarios {
     /** Every origin node is down. A new client and a restarted one, with correct clocks, read from a mirror. */
     static void startDuringOutage(ScenarioRun run) throws IOException, InterruptedException {
         Device.Surroundings surroundings = createSurroundings(run);
+        List<String> originUrls = run.cluster.getAdminConfig().origins();
         OriginFaults.killNodes(run.injector.listOrigins())
                 .injectAround(
                         run,
@@ -230,12 +231,16 @@ final class DeviceScenarios {
                                                 .restart(DeviceStep.Restart.PROCESS)
                                                 .repeatLookup(3),
                                         surroundings);
-                                int count = device.listRequestedNodes(ReadPaths.TIME)
-                                        .size();
+                                List<String> nodes = device.listRequestedNodes(ReadPaths.TIME);
+                                List<String> origins = nodes.stream()
+                                        .filter(originUrls::contains)
+                                        .toList();
                                 run.requireCondition(
-                                        "a starting client makes at most 6 time requests",
-                                        count <= MAX_TIME_REQUEST_COUNT,
-                                        device.getName() + " made " + count);
+                                        "a starting client sends at most 5 time requests to mirrors, and 1 to each origin node",
+                                        nodes.size() - origins.size() <= MAX_MIRROR_TIME_REQUEST_COUNT
+                                                && origins.size()
+                                                        == Set.copyOf(origins).size(),
+                                        device.getName() + " asked " + nodes);
                             }
                         }));
     }
