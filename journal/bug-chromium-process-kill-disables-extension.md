@@ -4,17 +4,17 @@
 recovered.
 
 **Cause.** Chromium restarts a worker, but unloads an extension whose process dies with a document open. The offscreen document
-was never closed.
+is never closed.
 
-**Fix.** The worker closes it 1 s after the last request (`offscreen-document.ts`). Open tabs now carry the time proof across
-worker restarts, as in Firefox. A kill during a request (an expected failure in `faults.test.ts`) still unloads the extension until it is reloaded.
+**Not fixed.** The user must reload the extension or restart the browser.
 
-**Rejected.** Sending requests from the service worker needs no document at all, but what a mirror stores there outlasts a browser
-restart.
+**Failed attempt.** `19ddc0c1` closed the document 1 s after the last request, and read the clocks of tabs instead. The extension then
+survived a kill while idle, but not during a request. It was undone, because it [accepted an expired
+root](bug-chromium-clock-step-accepts-expired-root.md) after a clock step. Connections also ended with the document: in one pair of
+`bench browser` runs of 12 samples on a busy machine, a warm lookup's p50 rose from 56 to 188 ms, and its round trips from 1 to 3.
 
-**Cost.** Connections end with the document. In one pair of `bench browser` runs of 12 samples on a busy machine, a warm lookup's
-p50 rose from 56 to 188 ms, and its round trips from 1 to 3, which is now the limit in `counts.test.ts`. Parsed to badge, p50: 0
-to 31 ms with the worker running, 0 ms in both with it stopped, and 95 to 101 ms on the instant page. A restarted worker needs a
-new time proof if no tab has stayed on its page.
+**Rejected.** Sending requests from the service worker needs no document at all, but loses the same clock, and what a mirror stores
+there outlasts a browser restart.
 
-**Test.** `faults.test.ts`, "starts again after its idle process is killed".
+**Tests.** Expected failures in `faults.test.ts`: "starts again after its idle process is killed" and "starts again after its
+process is killed during a request".

@@ -81,7 +81,7 @@ A permanent exclusion would be simpler, but a proxy's block page with such a hea
 | **An offscreen document** | Always there in Chromium. It keeps the extension's process, but not its worker, running |
 
 The offscreen API demands a reason from a fixed list, and none describes a clock. A store review may object.
-Since 0.6.0 Chromium uses the tabs too, because [the document must close](bug-chromium-process-kill-disables-extension.md).
+Closing the idle document and using the tabs in Chromium too [gave a wrong answer](bug-chromium-clock-step-accepts-expired-root.md).
 
 ## Start-up
 

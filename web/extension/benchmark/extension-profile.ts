@@ -139,24 +139,13 @@ export class ExtensionProfile {
     return { sinceNavigationMs, sinceParsedMs: Math.max(0, sinceNavigationMs - parsedMs) };
   }
 
-  /**
-   * Returns the time from a page's message to the worker until its verified answer.
-   *
-   * @param startsAtRequest omits the time before the worker's first request
-   */
-  async measureLookup(
-    company: Company = this.testbed.takeCompany(),
-    startsAtRequest = false,
-  ): Promise<number> {
+  /** Returns the time from a page's message to the worker until its verified answer. */
+  async measureLookup(company: Company = this.testbed.takeCompany()): Promise<number> {
     const message = JSON.stringify({ type: 'lookup', host: company.host });
     const [answer, durationMs] = await this.#evaluateInExtension<
       [SiteAnswer | SiteFailure, number]
     >(
-      `requestUrls.length = 0;
-      (async (startMs) => [
-        await chrome.runtime.sendMessage(${message}),
-        performance.now() - ${startsAtRequest ? 'firstRequestMs' : 'startMs'},
-      ])((firstRequestMs = performance.now()))`,
+      `(async (startMs) => [await chrome.runtime.sendMessage(${message}), performance.now() - startMs])(performance.now())`,
     );
     if (answer.kind !== 'verified') return this.testbed.recordOutcome('failed', durationMs);
     const isCorrect =
@@ -181,9 +170,7 @@ export class ExtensionProfile {
     if (!this.#controlTab) {
       this.#controlTab = await this.browser.openTab(`${CHROMIUM_ORIGIN}/manifest.json`, true);
       await this.#controlTab.evaluate(`requestUrls = [];
-        new BroadcastChannel('requests').onmessage = ({ data }) => {
-          if (requestUrls.push(data) === 1) firstRequestMs = performance.now();
-        }`);
+        new BroadcastChannel('requests').onmessage = ({ data }) => requestUrls.push(data)`);
     }
     return this.#controlTab.evaluate(expression);
   }

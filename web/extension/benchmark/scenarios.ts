@@ -188,20 +188,19 @@ const countRoundTrips: Scenario = async (testbed, sampleCount) => {
   };
   return runProfile((profile) =>
     runWithLinks({ round_trips }, async () => {
-      const countMinimum = async (prepare: () => Promise<void>) => {
-        const durations = await collectSamples(Math.min(sampleCount, 5), async () => {
+      const countMedian = async (prepare: () => Promise<void>) => {
+        const durations = await collectSamples(Math.ceil(sampleCount / 6), async () => {
           await prepare();
-          return profile.measureLookup(companies.shift(), true);
+          return profile.measureLookup(companies.shift());
         });
-        // A busy machine only adds time.
-        return Math.floor(Math.min(...durations) / COUNTED_ROUND_TRIP_MS);
+        return Math.floor(getQuantile(durations, 0.5) / COUNTED_ROUND_TRIP_MS);
       };
       // A new connection, whose retransmission timeout fits these links.
       await profile.closeConnections();
       await profile.measureLookup(companies.pop());
       return {
-        idle_round_trips: await countMinimum(() => setTimeout(10 * COUNTED_ROUND_TRIP_MS)),
-        new_connection_round_trips: await countMinimum(() =>
+        idle_round_trips: await countMedian(() => setTimeout(10 * COUNTED_ROUND_TRIP_MS)),
+        new_connection_round_trips: await countMedian(() =>
           setTimeout(IDLE_MS).then(() => profile.closeConnections()),
         ),
       };

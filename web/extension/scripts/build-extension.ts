@@ -11,7 +11,7 @@ const EXTENSION_DIRECTORY = join(import.meta.dirname, '..');
 /** A fixed modification time makes the zip files reproducible. */
 const ZIP_ENTRY_TIME = new Date(2000, 0, 1);
 const PAGE_NAMES = {
-  chromium: ['popup', 'consent', 'offscreen', 'network'],
+  chromium: ['popup', 'consent', 'clock', 'network'],
   firefox: ['popup', 'consent'],
 };
 const WORKER_NAMES = { chromium: ['background', 'network-worker'], firefox: ['background'] };

@@ -1,7 +1,7 @@
 /**
  * Chromium's `fetch`, run in a credentialless frame of the offscreen document. No API keeps the
  * network stack from obeying `NEL` or `Alt-Svc`, but it keys what they store by that frame's nonce,
- * so no identifier outlasts the document. See journal/extension-design.md.
+ * so no identifier outlasts the browser session. See journal/extension-design.md.
  */
 import type { FetchFunction } from '@finchpost/client';
 
@@ -16,54 +16,43 @@ interface DocumentClient {
 /** Sent with a port, on which the frame replies once. Any message on that port aborts the request. */
 interface FrameRequest {
   readonly url: string;
-  readonly init: RequestInit;
+  readonly init: Parameters<FetchFunction>[1];
 }
 
 type FrameReply = { error: string } | { init: ResponseInit; body: ReadableStream | null };
 
-/** For the worker. `runWithDocument` keeps the offscreen document open during its argument. */
-export function createFrameFetch(
-  runWithDocument: (action: () => Promise<void>) => Promise<void>,
-): FetchFunction {
-  return (url, init) =>
-    new Promise((resolve, reject) => {
-      runWithDocument(() => sendFrameRequest(url, init, resolve)).catch(reject);
+/** For the worker. `openDocument` resolves once the offscreen document exists. */
+export function createFrameFetch(openDocument: () => Promise<void>): FetchFunction {
+  return async (url, { signal, ...init }) => {
+    const client = (await findDocument()) ?? (await openDocument().then(findDocument));
+    if (!client) throw new Error('the offscreen document is not open');
+    signal?.throwIfAborted();
+    const { port1, port2 } = new MessageChannel();
+    const reply = await new Promise<FrameReply>((resolve) => {
+      port1.onmessage = ({ data }: MessageEvent<FrameReply>) => resolve(data);
+      signal?.addEventListener('abort', () => {
+        port1.postMessage(null);
+        resolve({ error: 'the request was aborted' });
+      });
+      // A function cannot be cloned, and a browser's `fetch` never calls `onConnected`.
+      client.postMessage({ url, init: { ...init, onConnected: undefined } }, [port2]);
     });
-}
-
-/** Resolves at the end of the body of the response that it has passed to `onResponse`. */
-async function sendFrameRequest(
-  url: string,
-  { signal, ...init }: RequestInit,
-  onResponse: (response: Response) => void,
-): Promise<void> {
-  const client = await findDocument();
-  if (!client) throw new Error('the offscreen document is not open');
-  signal?.throwIfAborted();
-  const { port1, port2 } = new MessageChannel();
-  const reply = await new Promise<FrameReply>((resolve) => {
-    port1.onmessage = ({ data }: MessageEvent<FrameReply>) => resolve(data);
-    signal?.addEventListener('abort', () => {
-      port1.postMessage(null);
-      resolve({ error: 'the request was aborted' });
-    });
-    client.postMessage({ url, init }, [port2]);
-  });
-  if ('error' in reply) {
-    port1.close();
-    throw new TypeError(reply.error);
-  }
-  // The signal must end the body even if the frame no longer exists.
-  const { readable, writable } = new TransformStream();
-  onResponse(new Response(reply.body && readable, reply.init));
-  // The reader receives any error.
-  await reply.body?.pipeTo(writable, { signal: signal ?? undefined }).catch(() => undefined);
-  port1.close();
+    if ('error' in reply) {
+      port1.close();
+      throw new TypeError(reply.error);
+    }
+    // The signal must end the body even if the frame no longer exists.
+    const { readable, writable } = new TransformStream();
+    void Promise.resolve(reply.body?.pipeTo(writable, { signal: signal ?? undefined }))
+      .catch(() => undefined) // The reader receives the error.
+      .then(() => port1.close());
+    return new Response(reply.body && readable, reply.init);
+  };
 }
 
 async function findDocument(): Promise<DocumentClient | undefined> {
   const documents = await clients.matchAll({ includeUncontrolled: true });
-  return documents.find(({ url }) => url.endsWith('/offscreen.html'));
+  return documents.find(({ url }) => url.endsWith('/clock.html'));
 }
 
 /** For the offscreen document. The frame is in another partition, where the worker cannot reach it. */

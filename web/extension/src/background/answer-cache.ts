@@ -27,10 +27,7 @@ export class AnswerCache {
   readonly #entriesByHost = new Map<string, Entry>();
   readonly #pendingLookupsByHost = new Map<string, PendingLookup>();
 
-  constructor(
-    private readonly clock: DeviceClock = readSystemClock,
-    private readonly runLookup = lookupSite,
-  ) {}
+  constructor(private readonly clock: DeviceClock = readSystemClock) {}
 
   /** A shared lookup ends once the `signal` of each caller has aborted. */
   async getAnswer(
@@ -69,7 +66,7 @@ export class AnswerCache {
     signal: AbortSignal,
   ): Promise<SiteResult> {
     this.#entriesByHost.delete(host);
-    const result = await this.runLookup(client, host, undefined, signal);
+    const result = await lookupSite(client, host, undefined, signal);
     const entry = { ...result, acceptedAt: this.clock() };
     this.#entriesByHost.set(host, entry);
     AbortSignal.timeout(REUSE_DURATION_MS).onabort = () => {

@@ -4,9 +4,14 @@ import { CLOCK_REQUEST } from '../external-clock.js';
 const READ_TIMEOUT_MS = 50;
 const MAX_TAB_COUNT = 8;
 
-/** Reads the clocks of the oldest tabs, which let a restarted worker keep its time proof. */
+let pendingCreation: Promise<void> | undefined;
+
+/**
+ * Reads the clocks that let a restarted worker keep its time proof: an offscreen document's in
+ * Chromium, and those of the oldest tabs in Firefox, which has no offscreen documents.
+ */
 export async function readExternalClocks(): Promise<ExternalClockReading[]> {
-  const requests = await readTabClocks();
+  const requests = TARGET_BROWSER === 'chromium' ? [readDocumentClock()] : await readTabClocks();
   const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, READ_TIMEOUT_MS));
   const readings = await Promise.all(
     requests.map((request) => Promise.race([request.catch(() => undefined), timeout])),
@@ -14,12 +19,31 @@ export async function readExternalClocks(): Promise<ExternalClockReading[]> {
   return readings.filter((reading) => reading !== undefined);
 }
 
+/** Resolves once a clock can be read. The document lasts until the browser exits. */
+export function openClockDocument(): Promise<void> {
+  pendingCreation ??= createMissingDocument().finally(() => (pendingCreation = undefined));
+  return pendingCreation;
+}
+
+async function createMissingDocument(): Promise<void> {
+  if (TARGET_BROWSER !== 'chromium' || (await chrome.offscreen.hasDocument())) return;
+  await chrome.offscreen.createDocument({
+    url: 'clock.html',
+    // The API requires a reason, and its list has none for a clock.
+    reasons: [chrome.offscreen.Reason.WORKERS],
+    justification: 'Provides a monotonic clock, and a frame whose requests store no identifier.',
+  });
+}
+
+async function readDocumentClock(): Promise<ExternalClockReading | undefined> {
+  const sendRequest = () =>
+    chrome.runtime.sendMessage<string, ExternalClockReading | undefined>(CLOCK_REQUEST);
+  return (await sendRequest().catch(() => undefined)) ?? openClockDocument().then(sendRequest);
+}
+
 async function readTabClocks(): Promise<Promise<ExternalClockReading | undefined>[]> {
-  // Chromium matches a tab's URL only with a further permission.
-  const url = TARGET_BROWSER === 'firefox' ? ['http://*/*', 'https://*/*'] : undefined;
-  const tabs = await chrome.tabs.query({ discarded: false, url });
+  const tabs = await chrome.tabs.query({ discarded: false, url: ['http://*/*', 'https://*/*'] });
   return tabs
-    .filter(({ frozen }) => !frozen)
     .flatMap(({ id }) => id ?? [])
     .sort((left, right) => left - right)
     .slice(0, MAX_TAB_COUNT)

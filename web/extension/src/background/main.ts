@@ -6,7 +6,6 @@ import {
   getErrorMessage,
   IndexedDbStateStore,
   LookupError,
-  readSystemClock,
   StorageError,
 } from '@finchpost/client';
 import { createFrameFetch } from '../frame-fetch.js';
@@ -22,9 +21,8 @@ import {
 import { getSiteHiddenSetting, lookupMode } from '../settings.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
-import { readExternalClocks } from './external-clocks.js';
+import { openClockDocument, readExternalClocks } from './external-clocks.js';
 import { LookupRegistry } from './lookup-registry.js';
-import { runWithDocument } from './offscreen-document.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
 import { sessionStore } from './session-store.js';
 import { lookupSite } from './site-lookup.js';
@@ -37,7 +35,7 @@ import { lookupSite } from './site-lookup.js';
 const fetchWithoutOrigin: FetchFunction = (url, init) =>
   fetch(url, { ...init, mode: 'same-origin' });
 const browserFetch =
-  TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(runWithDocument);
+  TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(openClockDocument);
 
 /** Firefox stores an `Alt-Svc` on disk, also from a redirect, whose headers `fetch` does not expose. */
 function addHeaderListener(listener: HeaderListener): void {
@@ -57,11 +55,7 @@ function addHeaderListener(listener: HeaderListener): void {
   );
 }
 
-/** Opens the document first, so that the client does not count that time as a node's latency. */
-const lookupWithDocument: typeof lookupSite = (...parameters) =>
-  runWithDocument(() => lookupSite(...parameters));
-
-const answerCache = new AnswerCache(readSystemClock, lookupWithDocument);
+const answerCache = new AnswerCache();
 const lookups = new LookupRegistry(isLookupAllowed);
 const log = new DiagnosticsLog();
 let currentMode = lookupMode.readValue();
@@ -116,7 +110,7 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
   try {
     const result = await lookups.runLookup(request, async (signal) =>
       page
-        ? lookupWithDocument(await getClient(), host, page, signal)
+        ? lookupSite(await getClient(), host, page, signal)
         : answerCache.getAnswer(await getClient(), host, signal),
     );
     if (!result) return { kind: 'unavailable', cause: 'consent' };
@@ -152,7 +146,8 @@ async function getFailureCause(error: unknown, startMs: number): Promise<SiteFai
 /** No answer is shown before the device has had a time proof. A lookup retries if this fails. */
 async function obtainFirstProof(): Promise<void> {
   try {
-    await runWithDocument(async () => (await getClient()).synchronizeTime());
+    await openClockDocument();
+    await (await getClient()).synchronizeTime();
   } catch (error) {
     log.recordError(getErrorMessage(error));
   }

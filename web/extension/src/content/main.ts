@@ -48,7 +48,7 @@ async function showBadgeOnShop(host: string): Promise<void> {
 }
 
 removeOrphanedHosts();
-serveClockReadings();
+if (TARGET_BROWSER === 'firefox') serveClockReadings();
 const pageHost = normalizeCompanyHost(location.hostname);
 // A single label is an intranet name.
 if (pageHost?.includes('.') && document.contentType === 'text/html') void showBadgeOnShop(pageHost);

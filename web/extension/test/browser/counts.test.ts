@@ -4,8 +4,7 @@ import { it } from 'node:test';
 import { FINCHPOST_COMMAND, runCommand } from '../../../client/test/support/test-cluster.js';
 
 const MAX_COUNTS = {
-  // The connection closes with the idle offscreen document.
-  idle_round_trips: 3,
+  idle_round_trips: 1,
   new_connection_round_trips: 3,
   other_page_requests: 0,
   wrong_answers: 0,

@@ -5,12 +5,7 @@ import { setTimeout } from 'node:timers/promises';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
 import type { TargetBrowser } from '../../scripts/manifest.js';
-import {
-  createClockShift,
-  evaluateInContentScript,
-  ExtensionSession,
-  stopWorker,
-} from '../support/extension-session.js';
+import { createClockShift, ExtensionSession, stopWorker } from '../support/extension-session.js';
 import { MirrorProxy } from '../support/mirror-proxy.js';
 import { SAMPLE_RECORDS } from '../support/sample-shops.js';
 
@@ -31,6 +26,15 @@ async function startSession(context: TestContext, target: TargetBrowser, refuses
   return { proxy, session };
 }
 
+async function evaluateInClockDocument(
+  session: ExtensionSession,
+  expression: string,
+): Promise<void> {
+  const target = await session.browser.waitForTarget((t) => t.url().endsWith('/clock.html'));
+  const devTools = await target.createCDPSession();
+  await devTools.send('Runtime.evaluate', { expression });
+}
+
 describe('the extension', () => {
   after(() => cluster.stop());
 
@@ -49,34 +53,54 @@ describe('the extension', () => {
   it('in chromium keeps its proof across a worker restart, but not across a clock step', async (context) => {
     const { proxy, session } = await startSession(context, 'chromium');
     const { page } = await session.openVerifiedShop(SHOP);
-    // On a loaded machine a tab may report its clock too late, which costs that worker the proof.
-    await waitUntil(async () => {
-      await setTimeout(1000); // The proof is tied to the tab's clock in the background.
-      await stopWorker(page);
-      const requestCount = proxy.timeRequests.length;
-      await (await session.openVerifiedShop(OTHER_SHOP)).page.close();
-      return proxy.timeRequests.length === requestCount;
-    });
+    await setTimeout(1000); // The proof is tied to the document's clock in the background.
+    await stopWorker(page);
+    const requestCount = proxy.timeRequests.length;
+    await session.openVerifiedShop(OTHER_SHOP);
     assert.equal((await session.readDiagnostics()).lastAnswer?.timeSource, 'proof');
+    assert.equal(proxy.timeRequests.length, requestCount);
 
     // As if 310 s had passed and the wall clock had been set back by as much. The mirror's root
     // then matches the wall clock, as a replayed one would.
     await stopWorker(page);
-    await evaluateInContentScript(page, createClockShift(0, 310_000));
+    await evaluateInClockDocument(session, createClockShift(0, 310_000));
     proxy.refusesTime = true;
     const badge = await session.openShop(SHOP);
     await badge.waitForText('.badge', /verified|Cannot verify/);
     assert.match((await session.readDiagnostics()).lastError ?? '', /clock/);
   });
 
+  for (const replyDelayMs of [0])
+    it(`in chromium detects a clock step with no tab open, if reading the document's clock takes ${replyDelayMs} ms`, async (context) => {
+      const { proxy, session } = await startSession(context, 'chromium');
+      await (await session.openVerifiedShop(SHOP)).page.close();
+      await setTimeout(2000); // The document must outlast an idle period.
+      await stopWorker(await session.waitForConsentPage());
+      await evaluateInClockDocument(session, createClockShift(0, 310_000));
+      await evaluateInClockDocument(
+        session,
+        `{
+          const readMonotonic = performance.now;
+          performance.now = () => {
+            const deadlineMs = readMonotonic() + ${replyDelayMs};
+            while (readMonotonic() < deadlineMs);
+            return readMonotonic();
+          };
+        }`,
+      );
+      proxy.refusesTime = true;
+      await (await session.openShop(SHOP)).waitForText('.badge', /verified|Cannot verify/);
+      assert.match((await session.readDiagnostics()).lastError ?? '', /clock/);
+    });
+
   it('in chromium answers without a signer after a restart that no tab has outlasted', async (context) => {
     const { proxy, session } = await startSession(context, 'chromium');
     await (await session.openVerifiedShop(SHOP)).page.close();
-    await session.waitForDocumentClosure();
+    await setTimeout(1000); // The proof is tied to the document's clock in the background.
     proxy.refusesTime = true;
     await stopWorker(await session.waitForConsentPage());
     await session.openVerifiedShop(OTHER_SHOP);
-    assert.equal((await session.readDiagnostics()).lastAnswer?.timeSource, 'stored_proof');
+    assert.equal((await session.readDiagnostics()).lastAnswer?.timeSource, 'proof');
   });
 
   it('in firefox keeps its proof across a restart only if a tab has stayed open', async (context) => {
@@ -88,7 +112,6 @@ describe('the extension', () => {
       return proxy.timeRequests.length - requestCount;
     };
     assert.ok((await countRequestsAfterRestart(SHOP)) > 0);
-    // As in Chromium, a tab may report its clock too late for one restart.
-    await waitUntil(async () => (await countRequestsAfterRestart(OTHER_SHOP)) === 0);
+    assert.equal(await countRequestsAfterRestart(OTHER_SHOP), 0);
   });
 });

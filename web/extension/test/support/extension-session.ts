@@ -159,14 +159,6 @@ export class ExtensionSession {
     );
   }
 
-  async waitForDocumentClosure(): Promise<void> {
-    const session = await this.browser.target().createCDPSession();
-    await waitUntil(async () => {
-      const { targetInfos } = await session.send('Target.getTargets');
-      return !targetInfos.some(({ url }) => url.endsWith('/offscreen.html'));
-    });
-  }
-
   /** Sends SIGKILL to the extension's processes, which are in the browser's process group. */
   async killExtensionProcesses(): Promise<void> {
     const groupId = String(this.browser.process()?.pid);
