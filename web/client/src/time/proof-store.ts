@@ -5,7 +5,8 @@ import type { TimeSample } from './time-bound.js';
 
 const PROOF_KEY = 'time';
 const CLOCKS_KEY = 'external-clocks';
-const EXTERNAL_CLOCK_TIMEOUT_MS = 100;
+/** A late reading only overstates the elapsed time, whereas a missing one hides a clock step. */
+const EXTERNAL_CLOCK_TIMEOUT_MS = 5000;
 
 /** A monotonic clock that outlives the client, such as `performance.now()` of an open document. */
 export interface ExternalClockReading {

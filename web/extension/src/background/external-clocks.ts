@@ -1,7 +1,8 @@
 import type { ExternalClockReading } from '@finchpost/client';
 import { CLOCK_REQUEST } from '../external-clock.js';
 
-const READ_TIMEOUT_MS = 50;
+/** A page can block its tab indefinitely. */
+const READ_TIMEOUT_MS = 500;
 const MAX_TAB_COUNT = 8;
 
 let pendingCreation: Promise<void> | undefined;
@@ -11,7 +12,11 @@ let pendingCreation: Promise<void> | undefined;
  * Chromium, and those of the oldest tabs in Firefox, which has no offscreen documents.
  */
 export async function readExternalClocks(): Promise<ExternalClockReading[]> {
-  const requests = TARGET_BROWSER === 'chromium' ? [readDocumentClock()] : await readTabClocks();
+  if (TARGET_BROWSER === 'chromium') {
+    const reading = await readDocumentClock();
+    return reading ? [reading] : [];
+  }
+  const requests = await readTabClocks();
   const timeout = new Promise<undefined>((resolve) => setTimeout(resolve, READ_TIMEOUT_MS));
   const readings = await Promise.all(
     requests.map((request) => Promise.race([request.catch(() => undefined), timeout])),

@@ -70,7 +70,7 @@ describe('the extension', () => {
     assert.match((await session.readDiagnostics()).lastError ?? '', /clock/);
   });
 
-  for (const replyDelayMs of [0])
+  for (const replyDelayMs of [0, 300])
     it(`in chromium detects a clock step with no tab open, if reading the document's clock takes ${replyDelayMs} ms`, async (context) => {
       const { proxy, session } = await startSession(context, 'chromium');
       await (await session.openVerifiedShop(SHOP)).page.close();
