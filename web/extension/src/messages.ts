@@ -75,7 +75,8 @@ export type WorkerRequest =
 export interface AnswerNotification extends AnswerVersion {
   readonly type: 'answer';
   readonly viewId: string;
-  readonly company: string;
+  /** Every company that the lookup covered. Which of them an answer names can change with the version. */
+  readonly candidateHosts: readonly string[];
 }
 
 const MAX_SEND_COUNT = 3;

@@ -50,7 +50,13 @@ class TestView {
   }
 
   notifyAnswer(changes: Partial<AnswerNotification>): void {
-    this.#answerListener?.({ ...ANSWER, type: 'answer', viewId: 'other', ...changes });
+    this.#answerListener?.({
+      ...ANSWER,
+      type: 'answer',
+      viewId: 'other',
+      candidateHosts: ['shop.example'],
+      ...changes,
+    });
   }
 
   async sendResponse(index: number, response: SiteAnswer | SiteFailure): Promise<void> {
@@ -162,9 +168,11 @@ for (const [floorVersion, expected] of [
 it("another view's answer withdraws an older one of its company, or of an older key epoch", async () => {
   const cases: [Partial<AnswerNotification>, string][] = [
     [{}, '1'],
-    [{ company: 'other.example', version: '2' }, '1'],
+    [{ candidateHosts: ['other.example'], version: '2' }, '1'],
+    [{ candidateHosts: ['hop.example'], version: '2' }, '1'],
+    [{ candidateHosts: ['de.shop.example', 'shop.example'], version: '2' }, 'loading'],
     [{ version: '2' }, 'loading'],
-    [{ company: 'other.example', keyEpoch: '2' }, 'loading'],
+    [{ candidateHosts: ['other.example'], keyEpoch: '2' }, 'loading'],
   ];
   for (const [changes, expected] of cases) {
     const view = await showAnswer();

@@ -25,7 +25,7 @@ import { openClockDocument, readExternalClocks } from './external-clocks.js';
 import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
 import { sessionStore } from './session-store.js';
-import { lookupSite } from './site-lookup.js';
+import { listCandidateHosts, lookupSite } from './site-lookup.js';
 
 /**
  * Firefox's CORS requests carry `Origin: moz-extension://UUID`, which identifies the installation.
@@ -117,8 +117,9 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
     const { answer, metadata } = result;
     log.recordAnswer(metadata);
     if (!request.isFollowUp) {
-      const { company, keyEpoch, version } = answer;
-      void broadcastAnswer({ type: 'answer', viewId, company, keyEpoch, version });
+      const { keyEpoch, version } = answer;
+      const candidateHosts = listCandidateHosts(host);
+      void broadcastAnswer({ type: 'answer', viewId, candidateHosts, keyEpoch, version });
     }
     return answer;
   } catch (error) {

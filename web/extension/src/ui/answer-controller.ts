@@ -208,10 +208,11 @@ export class AnswerController {
     this.updateView();
   }
 
-  #handleAnswer({ viewId, company, keyEpoch, version }: AnswerNotification): void {
+  #handleAnswer({ viewId, candidateHosts, keyEpoch, version }: AnswerNotification): void {
     const answer = this.#current?.answer;
     if (!answer || viewId === this.#viewId) return;
-    const isNewerVersion = company === answer.company && BigInt(version) > BigInt(answer.version);
+    const coversHost = candidateHosts.some((host) => `.${this.host}`.endsWith(`.${host}`));
+    const isNewerVersion = coversHost && BigInt(version) > BigInt(answer.version);
     if (!isNewerVersion && BigInt(keyEpoch) <= BigInt(answer.keyEpoch)) return;
     this.#isSuperseded = true;
     this.#discardAnswer();

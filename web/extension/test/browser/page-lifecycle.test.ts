@@ -92,6 +92,24 @@ describe('the badge', () => {
           await badge.waitForText('.rating', /1\.2/);
         });
 
+      if (target === 'chromium')
+        it("withdraws a parent's score on a subdomain once the popup has shown its removal", async () => {
+          await setRating('parent', 4.5);
+          const badge = await session.openVerifiedShop('de.parent', SHOP_PATH);
+          assert.deepEqual(await badge.readTexts('.rating'), ['4.5']);
+          await cluster.waitForVersion(
+            await cluster.writeTransaction({
+              op: 'delete',
+              company: 'parent.localhost',
+              key: 'score',
+            }),
+          );
+          await stopWorker(badge.page); // It would reuse its answer.
+          const [extension] = (await session.browser.extensions()).values();
+          await extension?.triggerAction(badge.page);
+          await badge.waitForText('.badge', /No reviews/);
+        });
+
       it('gets an answer after Back, if the page was left during its lookup', async () => {
         proxy.lookupMode = 'hold';
         const { page } = await session.openShop('pending', SHOP_PATH);
