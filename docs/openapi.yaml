@@ -222,7 +222,7 @@ paths:
     post:
       operationId: selectRemovedKeys
       tags: [origin]
-      summary: Find keys whose put would undo a takedown
+      summary: Find keys whose put would undo a takedown, or that were deleted and are stored again
       security: [token: [moderator]]
       requestBody:
         required: true

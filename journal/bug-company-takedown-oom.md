@@ -11,7 +11,7 @@ it also helps a log of format 3. Format 4 bounds the rest (`DeletionLimits`): a 
 wildcard, a transaction with too many companies is refused, and the transactions after a full version are proposed again.
 
 **Cost.** After the takedown of over 2,000,000 records, every new review of that company needs `--allow-reused-id`. Release 0.5.0 does not
-read the arrays: after a downgrade, it protects a company that was deleted meanwhile only until that has a record again.
+read the arrays, so log format 3 [also writes its rows](bug-rollback-forgets-company-takedown.md).
 
 **Test.** `TakedownTest.largeCompanyIsTakenDownInASmallHeap` (192 MiB) and
 `WriteApiTest.companyDeletionsAreDividedAmongVersionsButNeverWithinATransaction`.

@@ -5,7 +5,7 @@
 
 **Cause.** The preconditions that `write` added depended on the takedowns at the time of the run, and were part of the content hash.
 
-**Fix.** The [takedown guard](bug-write-undoes-concurrent-takedown.md) is outside the content hash. Before log format 4, a line whose
+**Fix.** The [takedown guard](bug-write-undoes-concurrent-takedown.md) is outside the content hash. A line whose
 earlier form cannot be reconstructed is reported as `unknown`.
 
 **Cost.** None beyond the guard.

@@ -5,9 +5,9 @@ the whole reconciliation.
 
 **Cause.** `write` judged the order of a company's ids by the few changed reviews. Its advice then converted the keys a second time.
 
-**Fix.** Dates are not compared for converted keys, or for conditional puts, which is what `diff` writes after it has checked the whole
+**Fix.** Dates are not compared for the lines that `diff` marks after it has checked the whole
 company. A converted id is refused by `--ascending-ids`.
 
-**Cost.** `write` no longer notices from dates alone that the ids of conditional puts ascend.
+**Cost.** A precondition per marked line. A first attempt [exempted too much](bug-write-skips-id-order-checks.md).
 
 **Test.** `TakedownTest.writeAcceptsTheDifferenceAfterDatesChange`. `ModeratorIntentTest.convertedIdIsNotConvertedAgain`.

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.cli.terminal.IdOrderMarker;
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.cli.terminal.TemporaryDirectory;
 import com.finchpost.client.write.WriteClient;
@@ -17,7 +18,6 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
-import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
@@ -186,17 +186,7 @@ final class EditFile implements Closeable {
     /** Finds the puts that would undo a takedown, to make them conditional, and reports those that would sort wrongly. */
     private void compareWithOrigin(AdminConfig config, LineErrors errors) throws IOException, InterruptedException {
         Iterator<List<ReviewPut>> batches = Iterators.partition(
-                Iterators.concat(Iterators.transform(
-                        iterateEdits(),
-                        edit -> reducePuts(edit.transaction())
-                                .filter(EditFile::isReviewPut)
-                                .map(put -> new ReviewPut(
-                                        edit.lineNumber(),
-                                        new RecordApi.CompanyKey(
-                                                CompanyId.parse(put.company()).formatHash(), requireNonNull(put.key())),
-                                        ReviewOrder.of(put.key(), Bytes.ofUtf8(requireNonNull(put.value())))))
-                                .iterator())),
-                KEYS_PER_REQUEST);
+                Iterators.concat(Iterators.transform(iterateEdits(), this::iterateReviewPuts)), KEYS_PER_REQUEST);
         try (RecordClient client = new RecordClient(config)) {
             originAppliesGuards = !allowReusedId && client.fetchGuardSupport();
             while (batches.hasNext()) {
@@ -214,10 +204,22 @@ final class EditFile implements Closeable {
         }
     }
 
+    private Iterator<ReviewPut> iterateReviewPuts(Edit edit) {
+        // With --ascending-ids, the keys are no longer those that diff has checked.
+        boolean isOrderChecked = IdOrderMarker.hasMarker(edit.transaction()) && !rules.ascendingIds();
+        return edit.transaction().operations().stream()
+                .filter(EditFile::isReviewPut)
+                .map(put -> new ReviewPut(
+                        edit.lineNumber(),
+                        new RecordApi.CompanyKey(
+                                CompanyId.parse(put.company()).formatHash(), requireNonNull(put.key())),
+                        isOrderChecked ? null : ReviewOrder.of(put.key(), Bytes.ofUtf8(requireNonNull(put.value())))))
+                .iterator();
+    }
+
     private void checkOrder(ReviewPut put, ReviewOrder stored, LineErrors errors) {
         ReviewOrder added = put.order();
-        // A key that arrives converted is from diff, whose output also replaces the unconverted ones.
-        if (added == null || (AscendingIds.isConverted(added.key()) && !rules.ascendingIds())) {
+        if (added == null) {
             return;
         }
         boolean followsOlderReview = added.key().compareTo(stored.key()) > 0 && added.compareDates(stored) > 0;
@@ -252,9 +254,8 @@ final class EditFile implements Closeable {
                             .filter(form -> !form.equals(sent))
                             .distinct()
                             .toList(),
-                    !originAppliesGuards
-                            && guarded.listPreconditions().size()
-                                    > unguarded.listPreconditions().size() + 1);
+                    guarded.listPreconditions().size()
+                            > unguarded.listPreconditions().size() + 1);
         });
     }
 
@@ -276,22 +277,16 @@ final class EditFile implements Closeable {
                 <= Limits.MAX_TRANSACTION_OPERATIONS;
     }
 
-    /**
-     * Returns the puts with only the hash and date of each value. Conditional puts lose the date: {@code diff}, which writes them,
-     * has checked the whole company, whose order the dates of a few changed reviews do not show.
-     */
+    /** Returns the puts with only the hash and date of each value. A line with the {@link IdOrderMarker} loses the dates. */
     private static Stream<Operation> reducePuts(Transaction transaction) {
-        Set<String> conditionalKeys =
-                transaction.listPreconditions().stream().map(Precondition::key).collect(Collectors.toSet());
+        boolean isOrderChecked = IdOrderMarker.hasMarker(transaction);
         return transaction.operations().stream()
                 .filter(operation -> operation.op() == Operation.Kind.PUT)
                 .map(put -> Operation.ofPut(
                         put.company(),
                         requireNonNull(put.key()),
                         Hash.digest(requireNonNull(put.value()).getBytes(UTF_8))
-                                + (conditionalKeys.contains(put.key())
-                                        ? ""
-                                        : ReviewOrder.extractDateMember(requireNonNull(put.value())))));
+                                + (isOrderChecked ? "" : ReviewOrder.extractDateMember(requireNonNull(put.value())))));
     }
 
     private static boolean isReviewPut(Operation operation) {

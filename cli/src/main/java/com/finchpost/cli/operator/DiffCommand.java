@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.cli.terminal.IdOrderMarker;
 import com.finchpost.cli.terminal.InputOptions;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TemporaryDirectory;
@@ -9,8 +10,10 @@ import com.finchpost.files.InputFiles;
 import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
+import com.finchpost.store.bulk.ReviewOrder;
 import com.finchpost.store.bulk.SortedInput;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -22,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -148,6 +152,11 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 skippedCount += removedKeys.size();
             }
             batch.removeIf(difference -> removedKeys.contains(difference.toCompanyKey()));
+            // Without its put, the delete of a conversion would remove a review that the dump has.
+            batch.removeIf(difference -> difference.dumpValue() == null
+                    && AscendingIds.isConvertible(difference.key())
+                    && removedKeys.contains(new RecordApi.CompanyKey(
+                            difference.company().toString(), AscendingIds.complementKey(difference.key()))));
         }
         batch.forEach(this::countDifference);
         for (List<RecordComparison.Difference> differences : Multimaps.asMap(
@@ -155,7 +164,15 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 .values()) {
             List<Precondition> preconditions = differences.stream()
                     .flatMap(difference -> difference.toPrecondition().stream())
-                    .toList();
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (!input.toRules().allowUnorderedIds()
+                    && !recordTakedowns
+                    && differences.stream()
+                            .anyMatch(difference ->
+                                    difference.dumpValue() != null && ReviewOrder.hasIntegerId(difference.key()))) {
+                preconditions.add(IdOrderMarker.createPrecondition(
+                        differences.getFirst().company().toString()));
+            }
             Transaction transaction = new Transaction(
                     null,
                     preconditions.isEmpty() ? null : preconditions,

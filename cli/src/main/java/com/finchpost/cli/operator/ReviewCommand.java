@@ -109,10 +109,12 @@ public final class ReviewCommand extends PrintingCommand {
     /** A repeated takedown or correction of the removed review would otherwise hit the new one. */
     private static void checkNeverRemoved(ReviewEditOptions edit, String key) throws IOException, InterruptedException {
         try (RecordClient client = edit.admin.openRecordClient()) {
+            // Unlike this check, the guard distinguishes a reinstated review from a removed one.
             checkArgument(
-                    client.selectRemovedKeys(List.of(
-                                    new RecordApi.CompanyKey(edit.getCompany().toString(), key)))
-                            .isEmpty(),
+                    client.fetchGuardSupport()
+                            || client.selectRemovedKeys(List.of(new RecordApi.CompanyKey(
+                                            edit.getCompany().toString(), key)))
+                                    .isEmpty(),
                     TAKEDOWN_MESSAGE + "; nothing was changed",
                     key,
                     edit.getCompany());

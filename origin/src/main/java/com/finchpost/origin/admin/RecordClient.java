@@ -50,7 +50,7 @@ public final class RecordClient implements AutoCloseable {
         }
     }
 
-    /** Returns those of {@code keys} whose put would undo a takedown. */
+    /** Returns those of {@code keys} whose put would undo a takedown, or that were deleted and are stored again. */
     public List<RecordApi.CompanyKey> selectRemovedKeys(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
         return client.queryJson(RecordApi.REMOVED_KEYS_PATH, new RecordApi.KeyList(keys), RecordApi.KeyList.class)

@@ -18,21 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The digests of the keys that deleted companies had, as sorted arrays in the metadata. A row per key would take over 500
- * bytes of heap until the commit. Each company has a main row; a large deletion adds a row per first byte of the digests.
+ * bytes of heap until the commit. Each company has a main row; a deletion that would overflow it adds a row per range of digests.
  */
 final class DeletedCompanyKeys {
     private static final byte[] PREFIX = "removed-company-keys/".getBytes(UTF_8);
-    private static final int MAX_MAIN_ROW_ADDITIONS = 4096;
+    private static final int MAX_MAIN_ROW_DIGEST_COUNT = 4096;
+
+    /** A lookup copies a whole row. This yields 16 kB for {@link DeletionLimits#MAX_JOURNALED_KEY_COUNT} keys. */
+    private static final int RANGE_BITS = 10;
 
     private DeletedCompanyKeys() {}
 
     /** Sorts {@code digests} in place, and adds them to those of earlier deletions of {@code company}. */
     static void recordDigests(WriteTransaction store, Hash company, long[] digests) {
-        boolean isLarge = digests.length > MAX_MAIN_ROW_ADDITIONS;
+        boolean isLarge =
+                wrapRow(store.getMetadata(encodeMainKey(company))).limit() + digests.length > MAX_MAIN_ROW_DIGEST_COUNT;
         mergeRow(store, encodeMainKey(company), isLarge ? LongStream.empty() : Arrays.stream(digests));
         Arrays.sort(digests);
         for (int start = 0, end = 1; isLarge && end <= digests.length; end++) {
-            if (end == digests.length || getFirstByte(digests[end]) != getFirstByte(digests[start])) {
+            if (end == digests.length || getRangeIndex(digests[end]) != getRangeIndex(digests[start])) {
                 mergeRow(store, encodeRangeKey(company, digests[start]), Arrays.stream(digests, start, end));
                 start = end;
             }
@@ -44,10 +48,23 @@ final class DeletedCompanyKeys {
         return mainRow != null
                 && digests.stream()
                         .mapToLong(digest -> Longs.fromByteArray(digest.array()))
-                        .anyMatch(digest -> LongStream.concat(
-                                        decodeRow(mainRow),
-                                        decodeRow(store.getMetadata(encodeRangeKey(company, digest))))
-                                .anyMatch(stored -> stored == digest));
+                        .anyMatch(digest -> containsDigest(mainRow, digest)
+                                || containsDigest(store.getMetadata(encodeRangeKey(company, digest)), digest));
+    }
+
+    /** A binary search in place; {@link Arrays#binarySearch} would need a copy of {@code row}. */
+    private static boolean containsDigest(@Nullable Bytes row, long digest) {
+        LongBuffer digests = wrapRow(row);
+        int low = 0;
+        for (int high = digests.limit(); low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (digests.get(middle) < digest) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low < digests.limit() && digests.get(low) == digest;
     }
 
     private static void mergeRow(WriteTransaction store, Bytes key, LongStream additions) {
@@ -61,13 +78,16 @@ final class DeletedCompanyKeys {
     }
 
     private static LongStream decodeRow(@Nullable Bytes row) {
-        LongBuffer digests =
-                ByteBuffer.wrap((row == null ? Bytes.EMPTY : row).array()).asLongBuffer();
+        LongBuffer digests = wrapRow(row);
         return IntStream.range(0, digests.limit()).mapToLong(digests::get);
     }
 
-    private static int getFirstByte(long digest) {
-        return (int) (digest >>> (Long.SIZE - Byte.SIZE));
+    private static LongBuffer wrapRow(@Nullable Bytes row) {
+        return ByteBuffer.wrap((row == null ? Bytes.EMPTY : row).array()).asLongBuffer();
+    }
+
+    private static int getRangeIndex(long digest) {
+        return (int) (digest >>> (Long.SIZE - RANGE_BITS));
     }
 
     private static Bytes encodeMainKey(Hash company) {
@@ -77,7 +97,7 @@ final class DeletedCompanyKeys {
     private static Bytes encodeRangeKey(Hash company, long digest) {
         return Bytes.wrap(new ByteWriter()
                 .writeBytes(encodeMainKey(company).array())
-                .writeU8(getFirstByte(digest))
+                .writeU16(getRangeIndex(digest))
                 .toByteArray());
     }
 }

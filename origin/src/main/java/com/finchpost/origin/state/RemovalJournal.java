@@ -15,12 +15,17 @@ import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +34,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RemovalJournal {
     private static final int FORMAT = 1;
+
+    /** Marks a record of {@linkplain RemovedKeys#recordReinstatement reinstatements}, which follow their version's removals. */
+    private static final int REINSTATEMENT_FORMAT = 2;
+
     private static final int DIGESTS_PER_RECORD = (Limits.MAX_VALUE_BYTES - 1) / RemovedKeys.DIGEST_BYTES;
 
     private static final int ROWS_PER_COMMIT = 50_000;
 
     private RemovalJournal() {}
 
-    static List<Mutation> createMutations(long version, long timestampMillis, ImmutableLongArray digests) {
+    static List<Mutation> createMutations(
+            long version, long timestampMillis, ImmutableLongArray digests, List<Long> reinstatementDigests) {
         return JournalPartitions.REMOVALS.createPuts(
                 version,
                 timestampMillis,
-                Lists.transform(Lists.partition(digests.asList(), DIGESTS_PER_RECORD), RemovalJournal::encodeRecord));
+                Iterables.concat(
+                        encodeRecords(FORMAT, digests.asList()),
+                        encodeRecords(REINSTATEMENT_FORMAT, reinstatementDigests)));
     }
 
     /** Adds the removals between {@code backup} and the records to which {@code store} was rolled forward. */
@@ -52,16 +64,19 @@ public final class RemovalJournal {
                 commitDigests(store, digests);
             }
         };
+        Map<Bytes, Long> reinstatementVersions = new HashMap<>();
         try (StoreSnapshot recovered = store.records().openSnapshot()) {
-            for (Hash partition : JournalPartitions.REMOVALS.getPartitions()) {
-                JournalPartitions.readRecords(recovered, partition, backupVersion, (_, value) -> {
-                    ByteReader reader = new ByteReader(value.array());
-                    reader.expectFormat("removal journal", FORMAT);
-                    while (reader.getRemaining() > 0) {
-                        recorder.accept(Bytes.wrap(reader.readBytes(RemovedKeys.DIGEST_BYTES)));
-                    }
-                });
-            }
+            readDigests(
+                    recovered,
+                    backupVersion,
+                    REINSTATEMENT_FORMAT,
+                    (digest, version) -> reinstatementVersions.merge(digest, version, Math::max));
+            readDigests(recovered, backupVersion, FORMAT, (digest, version) -> {
+                recorder.accept(digest);
+                if (reinstatementVersions.getOrDefault(digest, version) < version) {
+                    reinstatementVersions.remove(digest);
+                }
+            });
             // The versions of earlier log formats have no journal.
             TopTree backupTree = backup.getTopTree(TreeId.DATA);
             for (int bucketIndex : backupTree.findDifferingBuckets(
@@ -73,14 +88,38 @@ public final class RemovalJournal {
             }
         }
         commitDigests(store, digests);
+        for (List<Bytes> batch : Iterables.partition(reinstatementVersions.keySet(), ROWS_PER_COMMIT)) {
+            commitRows(store, batch, RemovedKeys::recordReinstatement);
+        }
+    }
+
+    /** Passes each digest in the records of {@code format} with its version. Versions arrive in no particular order. */
+    private static void readDigests(StoreSnapshot store, long afterVersion, int format, ObjLongConsumer<Bytes> consumer)
+            throws VerificationException {
+        for (Hash partition : JournalPartitions.REMOVALS.getPartitions()) {
+            JournalPartitions.readRecords(store, partition, afterVersion, (version, value) -> {
+                ByteReader reader = new ByteReader(value.array());
+                int recordFormat =
+                        value.length() > 0 && value.array()[0] == REINSTATEMENT_FORMAT ? REINSTATEMENT_FORMAT : FORMAT;
+                reader.expectFormat("removal journal", recordFormat);
+                while (recordFormat == format && reader.getRemaining() > 0) {
+                    consumer.accept(Bytes.wrap(reader.readBytes(RemovedKeys.DIGEST_BYTES)), version);
+                }
+            });
+        }
     }
 
     private static void commitDigests(StateStore store, List<Bytes> digests) {
+        commitRows(store, digests, RemovedKeys::recordDigest);
+        digests.clear();
+    }
+
+    private static void commitRows(
+            StateStore store, List<Bytes> digests, BiConsumer<WriteTransaction, Bytes> rowWriter) {
         try (WriteTransaction transaction = store.records().beginTransaction()) {
-            digests.forEach(digest -> RemovedKeys.recordDigest(transaction, digest));
+            digests.forEach(digest -> rowWriter.accept(transaction, digest));
             transaction.commit(Durability.BUFFERED);
         }
-        digests.clear();
     }
 
     private static void recordMissingKeys(
@@ -98,8 +137,12 @@ public final class RemovalJournal {
         });
     }
 
-    private static Bytes encodeRecord(List<Long> digests) {
-        ByteWriter writer = new ByteWriter().writeU8(FORMAT);
+    private static List<Bytes> encodeRecords(int format, List<Long> digests) {
+        return Lists.transform(Lists.partition(digests, DIGESTS_PER_RECORD), chunk -> encodeRecord(format, chunk));
+    }
+
+    private static Bytes encodeRecord(int format, List<Long> digests) {
+        ByteWriter writer = new ByteWriter().writeU8(format);
         digests.forEach(digest -> writer.writeBytes(Longs.toByteArray(digest)));
         return Bytes.wrap(writer.toByteArray());
     }

@@ -7,6 +7,7 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import java.util.Arrays;
@@ -27,9 +28,13 @@ public final class RemovedKeys {
 
     private RemovedKeys() {}
 
-    /** Returns whether a put of {@code key} would undo a takedown; see {@link TakedownGuard}. */
+    /**
+     * Returns whether the {@link TakedownGuard} refuses {@code key}, or it was deleted and is stored again. Without guards,
+     * {@code write} adds a precondition for both, and a repeat needs the same ones to get the first outcome.
+     */
     public static boolean wasRemoved(StoreReader store, RecordKey key) {
-        return new TakedownGuard(() -> store, () -> store, Set.of()).isTakenDown(key);
+        return new TakedownGuard(() -> store, () -> store, Set.of()).isTakenDown(key)
+                || (containsAny(store, key.partitionHash(), List.of(key)) && store.findLeaf(TreeId.DATA, key) != null);
     }
 
     /** Returns whether any of {@code keys}, which all belong to {@code company}, was ever deleted. */
@@ -48,8 +53,8 @@ public final class RemovedKeys {
     }
 
     /** Uses the row that {@link #recordDigest} overwrites, so a deletion that a restore recovers cancels it. */
-    static void recordReinstatement(WriteTransaction store, Hash company) {
-        store.putMetadata(encodeDigestKey(digestKey(new RecordKey(company, Bytes.EMPTY))), REINSTATED);
+    static void recordReinstatement(WriteTransaction store, Bytes companyDigest) {
+        store.putMetadata(encodeDigestKey(companyDigest), REINSTATED);
     }
 
     /** Returns the key that denotes every review of {@code company}. It is not UTF-8, so no record has it. */

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * <ul>
  *   <li>Any key is taken down while its company was deleted and has had no record since.
- *   <li>A review is taken down if some {@linkplain AscendingIds form of its id} was deleted, and none is stored.
+ *   <li>A review key that is not stored is taken down if some {@linkplain AscendingIds form of its id} was deleted and is not stored.
  * </ul>
  *
  * @param metadata a store with the current {@link RemovedKeys}, apart from {@code unsealedDeletions}
@@ -34,13 +34,28 @@ record TakedownGuard(Supplier<StoreReader> metadata, Supplier<StoreReader> recor
         if (!sortKey.startsWith(CompanyKeys.REVIEW_PREFIX)) {
             return false;
         }
-        List<RecordKey> forms = Stream.concat(
-                        AscendingIds.listForms(sortKey).stream()
-                                .map(form -> new RecordKey(company, Bytes.ofUtf8(form))),
-                        Stream.of(RemovedKeys.createWildcardKey(company)))
+        List<RecordKey> forms = AscendingIds.listForms(sortKey).stream()
+                .map(form -> new RecordKey(company, Bytes.ofUtf8(form)))
                 .toList();
-        return (forms.stream().anyMatch(unsealedDeletions::contains)
-                        || RemovedKeys.containsAny(metadata.get(), company, forms))
-                && forms.stream().allMatch(form -> records.get().findLeaf(TreeId.DATA, form) == null);
+        if (!containsDeletedKey(
+                        company,
+                        Stream.concat(forms.stream(), Stream.of(RemovedKeys.createWildcardKey(company)))
+                                .toList())
+                || isStored(key)) {
+            return false;
+        }
+        // The deletion of a stored form was reverted, so that review can be converted.
+        List<RecordKey> absentForms =
+                forms.stream().filter(form -> !isStored(form)).toList();
+        return absentForms.size() == forms.size() || containsDeletedKey(company, absentForms);
+    }
+
+    private boolean containsDeletedKey(Hash company, List<RecordKey> keys) {
+        return keys.stream().anyMatch(unsealedDeletions::contains)
+                || RemovedKeys.containsAny(metadata.get(), company, keys);
+    }
+
+    private boolean isStored(RecordKey key) {
+        return records.get().findLeaf(TreeId.DATA, key) != null;
     }
 }

@@ -29,6 +29,7 @@ import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,9 @@ final class VersionBuilder {
 
     /** The {@link RemovalJournal} entries of the next version. */
     private ImmutableLongArray.Builder removalDigests = ImmutableLongArray.builder();
+
+    /** The digests of the companies that the next version reinstates, and does not delete afterwards. */
+    private final Set<Long> reinstatementDigests = new LinkedHashSet<>();
 
     /** The keys that enter {@link RemovedKeys} at the next seal. */
     private final Set<RecordKey> unsealedDeletions = new HashSet<>();
@@ -205,8 +209,13 @@ final class VersionBuilder {
             OutcomeJournal.createMutations(transaction, head.version() + 1, timestampMillis, pendingOutcomes)
                     .forEach(this::addMutation);
         }
-        RemovalJournal.createMutations(head.version() + 1, timestampMillis, removalDigests.build())
+        ImmutableLongArray removals = removalDigests.build();
+        RemovalJournal.createMutations(head.version() + 1, timestampMillis, removals, List.copyOf(reinstatementDigests))
                 .forEach(this::addMutation);
+        if (logFormat == LogFormat.REMOVAL_JOURNAL) {
+            DigestRowBacklog.writeVersion(transaction, removals);
+        }
+        reinstatementDigests.clear();
         removalDigests = ImmutableLongArray.builder();
         List<EncodedDelta> deltas = deltaBuilders.parallelStream()
                 .map(EncodedDelta.Builder::buildDelta)
@@ -334,10 +343,11 @@ final class VersionBuilder {
     }
 
     private void journalRemoval(RecordKey removed) {
-        journalKey(removed);
+        long digest = journalKey(removed);
         Hash company = removed.partitionHash();
         if (removed.sortKey().equals(Bytes.EMPTY)) {
             journalCompanyKeys(company);
+            reinstatementDigests.remove(digest);
             if (logFormat >= LogFormat.GUARDS) {
                 RemovedKeys.recordDigest(committer.getTransaction(), RemovedKeys.digestKey(removed));
             }
@@ -346,7 +356,9 @@ final class VersionBuilder {
             // Otherwise a reinstated company would count as deleted again once it loses its last record.
             if (RemovedKeys.containsCompany(committer.getTransaction(), company)
                     && readCurrentRecords().findPartition(TreeId.DATA, company) != null) {
-                RemovedKeys.recordReinstatement(committer.getTransaction(), company);
+                Bytes companyDigest = RemovedKeys.digestKey(new RecordKey(company, Bytes.EMPTY));
+                RemovedKeys.recordReinstatement(committer.getTransaction(), companyDigest);
+                reinstatementDigests.add(Longs.fromByteArray(companyDigest.array()));
             }
         }
     }

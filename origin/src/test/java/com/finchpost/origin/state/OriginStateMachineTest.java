@@ -16,11 +16,14 @@ import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustPolicy;
@@ -41,6 +44,7 @@ import com.finchpost.store.bulk.BulkImport;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,6 +57,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginStateMachineTest {
@@ -238,6 +243,35 @@ class OriginStateMachineTest {
     }
 
     @Test
+    void takedownGuardDoesNotScanTheKeysOfADeletedCompany() throws IOException {
+        assertThat(measureGuardCpuNanos(40_000)).isLessThan(10 * measureGuardCpuNanos(1));
+    }
+
+    /** The larger company has more keys than one version writes as rows. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "40000, 2"})
+    void companyDeletionInFormat3WritesTheRowsOfThePreviousRelease(int reviewCount, int versionCount)
+            throws IOException {
+        List<LogEntry> log = createReinstatementLog(3, reviewCount);
+        for (int version = 0; version < versionCount; version++) {
+            log.add(createSeal(version));
+            applyLog("node", log);
+        }
+
+        try (StateStore store = StateStore.open(directory.resolve("node"));
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            assertThat(IntStream.range(0, reviewCount)
+                            .mapToObj(id -> RemovedKeys.digestKey(RecordKey.of("shop.example", "review/" + id)))
+                            .map(digest -> new ByteWriter()
+                                    .writeBytes("removed-digest/".getBytes(UTF_8))
+                                    .writeBytes(digest.array()))
+                            .filter(rowKey -> snapshot.getMetadata(Bytes.wrap(rowKey.toByteArray())) != null)
+                            .count())
+                    .isEqualTo(reviewCount);
+        }
+    }
+
+    @Test
     void outcomeJournalRestoresTheIdsOfTheLast25Hours() throws IOException, VerificationException {
         Transaction put = Transaction.of(Operation.ofPut("shop.example", "score", "1"));
         LogEntry expired =
@@ -391,6 +425,44 @@ class OriginStateMachineTest {
             log.add(createSeal(4_000));
         }
         log.add(createSeal(60_000));
+        return log;
+    }
+
+    /** Returns the minimum thread CPU time of a round of new ids, which excludes warm-up and other processes. */
+    private long measureGuardCpuNanos(int deletedCount) throws IOException {
+        List<LogEntry> log = createReinstatementLog(4, deletedCount);
+        log.add(createSeal(0));
+        String nodeName = "node-" + deletedCount;
+        applyLog(nodeName, log);
+        List<RecordKey> keys = IntStream.range(200_000, 200_020)
+                .mapToObj(id -> RecordKey.of("shop.example", AscendingIds.complementKey("review/" + id)))
+                .toList();
+        long minNanos = Long.MAX_VALUE;
+        try (StateStore store = StateStore.open(directory.resolve(nodeName));
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            for (int round = 0; round < 50; round++) {
+                long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+                assertThat(keys).noneMatch(key -> RemovedKeys.wasRemoved(snapshot, key));
+                minNanos =
+                        Math.min(minNanos, ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
+            }
+            assertThat(IntStream.range(0, deletedCount))
+                    .allMatch(id -> RemovedKeys.wasRemoved(snapshot, RecordKey.of("shop.example", "review/" + id)));
+        }
+        return minNanos;
+    }
+
+    /** Returns an unsealed log in which repeated deletions of a company remove {@code reviewCount} reviews, and it then gets a score. */
+    private static List<LogEntry> createReinstatementLog(int logFormat, int reviewCount) {
+        List<LogEntry> log = new ArrayList<>(List.of(new LogEntry.FormatUpgrade(logFormat)));
+        List<Operation> puts = IntStream.range(0, reviewCount)
+                .mapToObj(id -> Operation.ofPut("shop.example", "review/" + id, "a"))
+                .toList();
+        for (List<Operation> batch : Lists.partition(puts, 4_000)) {
+            log.add(createEntry("put-" + log.size(), batch.toArray(Operation[]::new)));
+            log.add(createEntry("takedown-" + log.size(), Operation.ofDeleteCompany("shop.example")));
+        }
+        log.add(createEntry("reinstatement", Operation.ofPut("shop.example", "score", "1")));
         return log;
     }
 

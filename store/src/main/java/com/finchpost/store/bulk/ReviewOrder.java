@@ -3,7 +3,6 @@ package com.finchpost.store.bulk;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyKeys;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -40,10 +39,7 @@ public record ReviewOrder(String key, @Nullable String date) {
 
     /** Returns 1 if this review is newer than {@code other}, -1 if it is older, and 0 if the dates do not tell. */
     public int compareDates(ReviewOrder other) {
-        // A converted id has the order of the database, whatever its date.
-        return date == null || other.date == null || AscendingIds.isConverted(key)
-                ? 0
-                : Integer.signum(date.compareTo(other.date));
+        return date == null || other.date == null ? 0 : Integer.signum(date.compareTo(other.date));
     }
 
     public boolean differsInLength(ReviewOrder other) {

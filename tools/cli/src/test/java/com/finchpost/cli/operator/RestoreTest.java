@@ -338,6 +338,27 @@ class RestoreTest {
     }
 
     @Test
+    void reinstatementOfACompanyIsRecoveredUnlessATakedownFollowed() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        for (String company : List.of("reinstated.example", "removed.example")) {
+            runCommand("review add " + company + " --id a --value old" + ADMIN);
+            runCommand("review takedown-company " + company + ADMIN);
+            runCommand("review add " + company + " --id b --value fair --allow-reused-id" + ADMIN);
+            runCommand("review takedown " + company + " b" + ADMIN);
+        }
+        runCommand("review add removed.example --id c --value fair" + ADMIN);
+        awaitMirror("first", parseVersion(runCommand("review takedown-company removed.example" + ADMIN)));
+        origin.stopNodes();
+        runCommand(CONFIRMED_RESTORE);
+        origin = startOrigin("restored");
+
+        runCommand("review add reinstated.example --id d --value new" + RESTORED_ADMIN);
+        assertThat(executeCommand("review add removed.example --id d --value new" + RESTORED_ADMIN)
+                        .errors())
+                .contains("was taken down");
+    }
+
+    @Test
     void idFromBetweenTheBackupAndTheLossKeepsItsOutcome() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         long putVersion = writeEdit("put", PUT, ADMIN);

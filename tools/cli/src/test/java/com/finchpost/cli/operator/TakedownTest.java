@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.CommandResult;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Precondition;
+import com.finchpost.protocol.write.Transaction;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
@@ -143,6 +146,106 @@ class TakedownTest {
         origin.runSuccessfully("review", "takedown", COMPANY, 2);
 
         assertThat(origin.runSuccessfully("write", "--id-prefix=repeat", edits)).isEqualTo(outcome);
+    }
+
+    /** Release 0.5.0 adds the precondition {@code exists} for each review that was ever deleted. */
+    @Test
+    void repeatOfALineThatThePreviousReleaseAppliedIsNeverRefused() throws Exception {
+        origin.startNetwork(formatReviews(1, 4));
+        origin.runSuccessfully("review", "takedown", COMPANY, 1);
+        origin.runSuccessfully("review", "add", COMPANY, "--id=1", "--value=Fine.", "--allow-reused-id");
+        assertThat(origin.runCommand("review", "add", COMPANY, "--id=1", "--value=Fine.")
+                        .errors())
+                .contains("already");
+        Operation[] puts = {Operation.ofPut(COMPANY, "review/1", "a"), Operation.ofPut(COMPANY, "review/2", "b")};
+        String outcome = origin.runSuccessfully(
+                "write", "--id-prefix=repeat", origin.writeFile(formatConditionalEdit("review/1", true, puts)));
+        Path edits = origin.writeFile(formatEdit(puts));
+
+        assertThat(origin.runSuccessfully("write", "--id-prefix=repeat", edits)).isEqualTo(outcome);
+
+        origin.runSuccessfully("review", "takedown", COMPANY, 2);
+        assertFails(origin.runCommand("write", "--id-prefix=repeat", edits), "1 of 1 outcomes are unknown");
+    }
+
+    @Test
+    void storedFormOfAnIdDoesNotCancelTheTakedownOfAnother() throws Exception {
+        origin.startNetwork(formatReviews(1, 9), "--ascending-ids");
+        origin.runSuccessfully("review", "add", COMPANY, "--id=1", "--value=Fine.");
+        origin.runSuccessfully("review", "takedown", "--ascending-ids", COMPANY, 1);
+        Path edits = origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/1", "edited")));
+
+        assertFails(origin.runCommand("write", "--ascending-ids", edits), "since a takedown");
+        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(formatReviews(1, 9)));
+        assertFails(difference, "was taken down");
+        assertThat(difference.output()).isEmpty();
+        origin.runSuccessfully("write", edits);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"review/10", "review/9000000000000000000"})
+    void createOnlyPutsThatSortOldestFirstAreRefused(String keyPrefix) throws Exception {
+        origin.startNetwork("");
+        List<String> lines = IntStream.rangeClosed(1, 3)
+                .mapToObj(month -> formatConditionalEdit(
+                        keyPrefix + month, false, Operation.ofPut(COMPANY, keyPrefix + month, formatDatedValue(month))))
+                .toList();
+
+        assertFails(origin.runCommand("write", origin.writeFile(String.join("", lines))), "oldest first");
+        origin.runSuccessfully("write", origin.writeFile(lines.getFirst()));
+        assertFails(origin.runCommand("write", origin.writeFile(lines.getLast())), "oldest first");
+    }
+
+    @Test
+    void convertedIdBesideUnconvertedOnesIsRefused() throws Exception {
+        origin.startNetwork(formatReviews(11, 14));
+        Path edits = origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/99999999999999999985", "text")));
+
+        assertFails(origin.runCommand("write", edits), "as text");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void writeAcceptsTheDifferenceAfterALateApproval(boolean ascendingIds) throws Exception {
+        String flag = "--ascending-ids=" + ascendingIds;
+        String dump = IntStream.rangeClosed(2, 8)
+                .mapToObj(month ->
+                        formatRecord(COMPANY, "review/" + (ascendingIds ? month : 10 - month), formatDatedValue(month)))
+                .collect(Collectors.joining());
+        origin.startNetwork(dump, flag);
+
+        writeDifference(
+                dump + formatRecord(COMPANY, ascendingIds ? "review/1" : "review/9", formatDatedValue(11)), flag);
+
+        assertThat(origin.runSuccessfully("export")).contains("11-01");
+    }
+
+    @Test
+    void documentedDumpForRecordingTakedownsBlocksNoApproval() throws Exception {
+        origin.startNetwork(formatReviews(16, 17));
+        boolean omitsPendingRow = readManualPage("moderator.md").contains("none that awaits approval");
+
+        writeDifference(formatReviews(16, omitsPendingRow ? 18 : 19), "--record-takedowns");
+
+        assertFails(origin.runCommand("review", "add", COMPANY, "--id=17", "--value=Removed."), "was taken down");
+        origin.runSuccessfully("write", origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/18", "text"))));
+    }
+
+    @Test
+    void documentedWorkerHidesAReviewThatReturnsToModeration() throws Exception {
+        origin.startNetwork(formatReviews(17, 18));
+
+        if (readManualPage("database.md")
+                .contains("a `delete` if it was removed, rejected or returned to moderation")) {
+            origin.runSuccessfully("write", "--allow-missing", origin.writeFile(formatDeletes(17, 18)));
+        }
+
+        assertThat(origin.runSuccessfully("export")).isEmpty();
+        origin.runSuccessfully(
+                "write",
+                "--allow-reused-id",
+                origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/17", "text"))));
+        assertThat(origin.runSuccessfully("export")).isEqualTo(formatReviews(17, 18));
     }
 
     @Test
@@ -322,6 +425,20 @@ class TakedownTest {
         String output = process.inputReader().readAllAsString();
         assertThat(process.waitFor()).as(output).isOne();
         return output;
+    }
+
+    private static String readManualPage(String fileName) throws IOException {
+        return Files.readString(Path.of("../../docs", fileName)).replaceAll("\\s+", " ");
+    }
+
+    private static String formatConditionalEdit(String key, boolean exists, Operation... operations) {
+        return Json.encodeLine(new Transaction(
+                        null, List.of(new Precondition(COMPANY, key, exists, null)), List.of(operations)))
+                + "\n";
+    }
+
+    private static String formatDatedValue(int month) {
+        return "{\"date\": \"2026-%02d-01\"}".formatted(month);
     }
 
     private static String formatReviews(int startId, int endId) {
