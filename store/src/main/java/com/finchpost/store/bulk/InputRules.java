@@ -51,7 +51,7 @@ public record InputRules(
         if (!hasPath && !input.contains("@")) {
             return company;
         }
-        // A mistyped scheme, as in "https:/shop.example", parses as a host with a path.
+        // A mistyped scheme, as in "htps:/shop.example", parses as a host with a path.
         checkDot(company);
         throw new IllegalArgumentException(
                 "company '%s' has %s, but records belong to the whole host; write '%s' if you mean that (--allow-merged-companies accepts it)"

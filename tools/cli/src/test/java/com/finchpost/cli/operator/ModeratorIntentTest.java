@@ -96,7 +96,7 @@ class ModeratorIntentTest {
                 Operation.ofPut("listed.test", "3", "a"),
                 Operation.ofPut("listed.test", "review/4\u00A0", "a"),
                 Operation.ofPut("listed.test", "review/", "a"),
-                Operation.ofPut("https:/listed.test/page", "review/1", "a"),
+                Operation.ofPut("htps:/listed.test/page", "review/1", "a"),
                 Operation.ofPut("www.listed.test", "score", "2"),
                 Operation.ofPut("market.test", "score", "3"),
                 Operation.ofPut("https://market.test/sellers/a", "score", "4"));
@@ -110,7 +110,7 @@ class ModeratorIntentTest {
             "line 3: key '3'",
             "line 4: key",
             "line 5: key",
-            "line 6: company 'https'",
+            "line 6: company 'htps'",
             "line 7: 'www.listed.test' and 'listed.test' on line 1",
             "line 9: company 'https://market.test/sellers/a' has a path",
             "7 invalid line(s); nothing was written"
@@ -124,7 +124,7 @@ class ModeratorIntentTest {
         writeEdits(
                 Operation.ofDelete("listed.test", "reviews/1"),
                 Operation.ofDelete("listed.test", "review/4\u00A0"),
-                Operation.ofDelete("https", "review/1"));
+                Operation.ofDelete("htps", "review/1"));
 
         try (OriginFixture imported = new OriginFixture(importDirectory)) {
             assertFails(imported.createNetwork(records), expectedFragments);
@@ -450,7 +450,7 @@ class ModeratorIntentTest {
 
     @Test
     void reviewOfAMistypedUrlIsRefused() {
-        assertFails(origin.runCommand("review", "add", "https:/shop.test/page", "--value=Fine."), "'https' has no dot");
+        assertFails(origin.runCommand("review", "add", "htps:/shop.test/page", "--value=Fine."), "'htps' has no dot");
     }
 
     @ParameterizedTest
