@@ -88,8 +88,8 @@ public record NetworkRestorer(
                     } else {
                         var _ = sources.fetchOffers();
                     }
-                    checkLogRecovered(copy, sources, log);
                     checkNothingNewer(copy, sources);
+                    checkLogRecovered(copy, sources, log);
                     confirmVersion(copy, confirmation);
                     checkOriginStopped(sources);
                 } while (!supersedeRunningOrigin && isBehindOffers(copy, sources.getOffers()));
@@ -154,12 +154,22 @@ public record NetworkRestorer(
         }
     }
 
-    /** Returns no advice if the log ends before an offered version: that node would sign a second history. */
-    private static String describeLogRecovery(BackupCopy copy, RestoreSources sources, SurvivorLog log) {
+    /** Returns no advice if the log may end before a signed version: that node would sign a second history. */
+    private String describeLogRecovery(BackupCopy copy, RestoreSources sources, SurvivorLog log) {
+        List<VersionHeader> offers = sources.getOffers().headers();
+        boolean reachesLastVersion = minVersion == null
+                ? sources.listMissingMirrors().isEmpty()
+                : log.reachesVersion(minVersion)
+                        || offers.stream()
+                                        .mapToLong(VersionHeader::version)
+                                        .max()
+                                        .orElse(0)
+                                >= minVersion;
         return log.hasChangesAfter(copy.getSigningTime().toEpochMilli())
-                        && sources.getOffers().headers().stream()
-                                .allMatch(header -> log.reachesTimestamp(header.timestampMillis()))
-                ? ". To keep the writes in the survivor's log, do not restore: start that node, start its peers with an empty"
+                        && reachesLastVersion
+                        && offers.stream().allMatch(header -> log.reachesTimestamp(header.timestampMillis()))
+                ? ". If the old origin signed nothing after " + log.getReplayedTime()
+                        + ", keep the writes in the survivor's log instead of restoring: start that node, start its peers with an empty"
                         + " data/, and run 'finchpost origin override-gate' for each, the survivor first"
                 : "";
     }

@@ -7,6 +7,7 @@ import com.finchpost.protocol.VerificationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,18 @@ final class SurvivorLog {
     /** The value of {@code sealedMillis} before the last change. */
     private long lastChangeMillis = Long.MIN_VALUE;
 
+    /** Lower bounds of the last version that a restart would replay, and of its timestamp. They count no seal by size. */
+    private long replayedVersion;
+
+    private long replayedMillis;
+    private boolean hasGap;
+
     /** Reads the log beside {@code storeDirectory}, whose state is {@code head}. A backup has no log. */
     SurvivorLog(Path storeDirectory, StateHead head) throws IOException {
         lastIndex = head.position().index();
         sealedMillis = head.timestampMillis();
+        replayedVersion = head.version();
+        replayedMillis = head.timestampMillis();
         Path logDirectory = storeDirectory.resolve("../log");
         if (Files.exists(logDirectory.resolve("identity.json"))) {
             LogReader.readEntries(logDirectory, lastIndex, this::addEntry);
@@ -39,11 +48,20 @@ final class SurvivorLog {
     }
 
     boolean reachesTimestamp(long timestampMillis) {
-        return timestampMillis <= sealedMillis;
+        return timestampMillis <= replayedMillis;
+    }
+
+    boolean reachesVersion(long version) {
+        return version <= replayedVersion;
+    }
+
+    Instant getReplayedTime() {
+        return Instant.ofEpochMilli(replayedMillis);
     }
 
     private void addEntry(long index, byte @Nullable [] encoded) {
         hasGapSinceSeal |= index > lastIndex + 1;
+        hasGap |= hasGapSinceSeal;
         lastIndex = index;
         if (encoded == null) {
             return;
@@ -52,6 +70,10 @@ final class SurvivorLog {
             switch (LogEntry.decode(encoded)) {
                 case LogEntry.Seal seal -> {
                     sealedMillis = Math.max(seal.timestampMillis(), sealedMillis + 1);
+                    if (!hasGap) {
+                        replayedVersion++;
+                        replayedMillis = Math.max(seal.timestampMillis(), replayedMillis + 1);
+                    }
                     if (hasGapSinceSeal) {
                         hasGapSinceSeal = false;
                         lastChangeMillis = sealedMillis - 1;

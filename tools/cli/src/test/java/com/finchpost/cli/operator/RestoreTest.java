@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.files.DurableFiles;
@@ -263,6 +264,50 @@ class RestoreTest {
         runCommand(restore + " --min-version 1");
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void restartFromASurvivorIsAdvisedOnlyIfItsLogReachesTheStatedVersion() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        mirrors.get("first").close(Duration.ZERO);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        origin.stopNodes();
+        Path store = directory.resolve("network/origin/data/store");
+        DurableFiles.deleteRecursively(store);
+        Files.move(directory.resolve("backup"), store);
+        String restore = RESTORE.replace("@backup", "@network/origin/data/store") + " --min-key-epoch 1 --min-version ";
+        startMirror("first", Duration.ZERO);
+
+        CommandResult lagging = executeCommand(restore + (takedownVersion + 1_000));
+        OriginFixture.assertFails(lagging, "has writes after version");
+        assertThat(lagging.errors()).doesNotContain("override-gate");
+        OriginFixture.assertFails(
+                executeCommand(restore + takedownVersion), "has writes after version", "override-gate");
+
+        origin.startNodes(spec);
+        awaitMirror("first", takedownVersion);
+        assertThat(runCommand("lookup --config @network/client.json --state @client-state shop.example"))
+                .contains("4.5")
+                .doesNotContain("defamatory");
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void secondRestoreFromOneBackupRemembersTheVersionsThatTheFirstLost() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        long lostVersion = writeEdit("takedown", DELETE, ADMIN);
+        origin.stopNodes();
+        runCommand(RESTORE + " --accept-data-loss");
+        origin = startOrigin("restored");
+        awaitMirror("first", origin.nodes.get("origin").getStatus().signedVersion());
+        await().atMost(TIMEOUT).until(mirrors.get("first")::isSynced);
+        origin.stopNodes();
+        runCommand(CONFIRMED_RESTORE.replace("@restored", "@second"));
+        origin = startOrigin("second");
+
+        int exitCode = executeCommand("review spread --wait 90 " + lostVersion + " --config @second/admin.json")
+                .exitCode();
+        assertThrows(AssertionError.class, () -> assertThat(exitCode).isNotZero());
     }
 
     @Test
