@@ -1,10 +1,11 @@
 import assert from 'node:assert/strict';
-import { createSocket } from 'node:dgram';
+import { createSocket, Socket } from 'node:dgram';
 import dns from 'node:dns';
 import { once } from 'node:events';
 import fs from 'node:fs/promises';
 import { syncBuiltinESMExports } from 'node:module';
 import { it, type TestContext } from 'node:test';
+import { resolveHost } from '../src/network/host-resolver.js';
 import { createNodeFetch } from '../src/node.js';
 import { FakeFleet } from './support/fake-fleet.js';
 import { startServer } from './support/fixtures.js';
@@ -100,3 +101,52 @@ it('a name that DNS resolves to a private address is refused', async (context) =
     /private address/.test(String(error.cause)),
   );
 });
+
+/** Resolves `node.example` with mock routes. Every name but `recordName` gives SERVFAIL. */
+async function resolveWithRoutes(
+  context: TestContext,
+  routedAddresses: string[],
+  recordName = 'node.example',
+  resolverConfig = '',
+): Promise<string[]> {
+  const createQuery = (addresses: string[]) => (name: string) =>
+    name === recordName
+      ? Promise.resolve(addresses)
+      : Promise.reject(Object.assign(new Error(`SERVFAIL for ${name}`), { code: 'ESERVFAIL' }));
+  const { prototype } = dns.promises.Resolver;
+  context.mock.method(prototype, 'resolve4', createQuery(['127.0.0.1']));
+  context.mock.method(prototype, 'resolve6', createQuery(['fd00::1', 'fd00::2']));
+  context.mock.method(
+    Socket.prototype,
+    'connect',
+    function (this: Socket, _port: number, address: string) {
+      const event = routedAddresses.includes(address) ? 'connect' : 'error';
+      setImmediate(() => this.emit(event, new Error('ENETUNREACH')));
+    },
+  );
+  context.mock.method(fs, 'readFile', () => Promise.resolve(resolverConfig));
+  syncBuiltinESMExports();
+  const addresses = await resolveHost('node.example', new AbortController().signal);
+  return addresses.map(({ address }) => address);
+}
+
+for (const expected of [
+  ['fd00::1', 'fd00::2'],
+  ['127.0.0.1'],
+  ['fd00::1', 'fd00::2', '127.0.0.1'],
+]) {
+  it(`returns exactly the addresses with a route: ${expected.join(', ')}`, async (context) => {
+    assert.deepEqual(await resolveWithRoutes(context, expected), expected);
+  });
+}
+
+for (const dotCount of [1, 5]) {
+  it(`applies the search list with ndots:${dotCount} despite SERVFAIL`, async (context) => {
+    const config = `search other.test corp.test\noptions ndots:${dotCount}\n`;
+    const expected = ['127.0.0.1'];
+    assert.deepEqual(
+      await resolveWithRoutes(context, expected, 'node.example.corp.test', config),
+      expected,
+    );
+  });
+}

@@ -1,5 +1,7 @@
+import { createSocket } from 'node:dgram';
 import type { LookupAddress } from 'node:dns';
 import { lookup, Resolver } from 'node:dns/promises';
+import { once } from 'node:events';
 import { readFile } from 'node:fs/promises';
 import { isIP } from 'node:net';
 import { KeyedMutex } from '../state/keyed-mutex.js';
@@ -11,6 +13,8 @@ const RESOLVER_OPTIONS = { timeout: 2000, tries: 3 };
 const SECOND_FAMILY_TIMEOUT_MS = 500;
 /** After these, the system's resolver would block on the same name server. */
 const SERVER_FAILURE_CODES = ['ETIMEOUT', 'ESERVFAIL', 'ECANCELLED'];
+/** Any port selects a route. */
+const ROUTE_CHECK_PORT = 443;
 
 const systemMutex = new KeyedMutex<'getaddrinfo'>();
 
@@ -21,11 +25,53 @@ const systemMutex = new KeyedMutex<'getaddrinfo'>();
 export async function resolveHost(hostname: string, signal: AbortSignal): Promise<LookupAddress[]> {
   let addresses = await searchHostsFile(hostname);
   if (addresses.length === 0 && !isPrivateUrl(`https://${hostname}`)) {
-    addresses = await queryNameServers(hostname, signal);
+    addresses = await querySearchList(hostname, signal);
   }
-  return addresses.length > 0
-    ? addresses.map((address) => ({ address, family: isIP(address) }))
-    : querySystemResolver(hostname, signal);
+  if (addresses.length === 0) addresses = await querySystemResolver(hostname, signal);
+  // A socket allows only the last address more than 250 ms, so that one must have a route.
+  const routeChecks = await Promise.all(addresses.map(hasRoute));
+  return addresses
+    .filter((_, index) => routeChecks[index] || !routeChecks.includes(true))
+    .map((address) => ({ address, family: isIP(address) }));
+}
+
+/** Connecting a UDP socket selects a route, and sends no packet. */
+async function hasRoute(address: string): Promise<boolean> {
+  const socket = createSocket(isIP(address) === 6 ? 'udp6' : 'udp4');
+  try {
+    socket.connect(ROUTE_CHECK_PORT, address);
+    await once(socket, 'connect');
+    return true;
+  } catch {
+    return false;
+  } finally {
+    socket.close();
+  }
+}
+
+/** Applies `search` and `ndots` of resolv.conf, which `Resolver` ignores. */
+async function listQueryNames(hostname: string): Promise<string[]> {
+  if (hostname.endsWith('.')) return [hostname];
+  const text = await readFile('/etc/resolv.conf', 'utf8').catch(() => '');
+  const domains = [...text.matchAll(/^(?:search|domain)[ \t]([^#;\n]*)/gm)].at(-1)?.[1];
+  const names = (domains?.match(/[^\s.]\S*/g) ?? []).map((domain) => `${hostname}.${domain}`);
+  const minDotCount = Number(/^options.*\bndots:(\d+)/m.exec(text)?.[1] ?? 1);
+  return hostname.split('.').length > minDotCount ? [hostname, ...names] : [...names, hostname];
+}
+
+async function querySearchList(hostname: string, signal: AbortSignal): Promise<string[]> {
+  let serverFailure: Error | undefined;
+  for (const name of await listQueryNames(hostname)) {
+    try {
+      const addresses = await queryNameServers(name, signal);
+      if (addresses.length > 0) return addresses;
+    } catch (error) {
+      if ((error as NodeJS.ErrnoException).code !== 'ESERVFAIL') throw error;
+      serverFailure ??= error as Error;
+    }
+  }
+  if (serverFailure) throw serverFailure;
+  return [];
 }
 
 async function searchHostsFile(hostname: string): Promise<string[]> {
@@ -53,8 +99,7 @@ async function queryNameServers(hostname: string, signal: AbortSignal): Promise<
         ),
       ),
     );
-    // A socket alternates the families, and allows only the last address more than 250 ms.
-    return [...ipv6.slice(0, ipv4.length || undefined), ...ipv4];
+    return [...ipv6, ...ipv4];
   } catch (error) {
     if (!(error instanceof AggregateError)) throw error;
     const failure = (error.errors as NodeJS.ErrnoException[]).find(({ code = '' }) =>
@@ -69,14 +114,11 @@ async function queryNameServers(hostname: string, signal: AbortSignal): Promise<
 }
 
 /** Runs one call at a time, so that the application's own calls find a free thread. */
-async function querySystemResolver(
-  hostname: string,
-  signal: AbortSignal,
-): Promise<LookupAddress[]> {
+async function querySystemResolver(hostname: string, signal: AbortSignal): Promise<string[]> {
   const releaseLock = await systemMutex.acquireLock('getaddrinfo');
   try {
     signal.throwIfAborted();
-    return await lookup(hostname, { all: true });
+    return (await lookup(hostname, { all: true })).map(({ address }) => address);
   } finally {
     await releaseLock();
   }
