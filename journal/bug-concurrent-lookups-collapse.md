@@ -10,6 +10,6 @@ the waits.
 **Fix.** Both clients run at most 32 searches. Further lookups wait in arrival order before their timers start, and can be cancelled. In
 Java, an exception of the `AttemptListener` hung its search, which would now also hold a permit; it is logged instead.
 
-**Cost.** One client completes at most 32 lookups per round trip, and 32 searches that cannot succeed delay the others until they end.
+**Cost.** One client completes at most 32 lookups per round trip. It also caused [a regression](bug-stuck-searches-block-other-lookups.md).
 
 **Tests.** `ConcurrentLookupTest`; `client.test.ts`, "a burst of lookups".

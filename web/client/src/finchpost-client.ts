@@ -48,7 +48,8 @@ import { awaitWithTimeout } from './wait.js';
 const IS_BROWSER = !('process' in globalThis);
 /** A silent mirror must not delay a short-lived process for long. */
 const PROBE_DRAIN_TIMEOUT_MS = 1000;
-const CHECK_DRAIN_TIMEOUT_MS = 2500;
+/** Covers the hedge delay of 1 s, and 5 s each for the root and the trust chain. */
+const CHECK_DRAIN_TIMEOUT_MS = 11_000;
 const CLOSE_TIMEOUT_MS = 3000;
 /** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
 const MAX_CONCURRENT_SEARCHES = 32;
@@ -306,17 +307,16 @@ export class FinchpostClient {
     });
   }
 
-  /** Cancels lookups, and waits briefly for probes, a key-epoch check and pending writes. */
+  /** Cancels lookups, and waits for probes, a key-epoch check and pending writes. */
   async close(): Promise<void> {
-    const deadlineMs = performance.now() + CLOSE_TIMEOUT_MS;
     this.#searcher.closeSearches(new Error('client is closed'));
     await Promise.all([
       this.#background.closeRequests(PROBE_DRAIN_TIMEOUT_MS),
-      this.#time.isSignerMissing() || this.#keyEpochMonitor.awaitCheck(CHECK_DRAIN_TIMEOUT_MS),
+      this.#keyEpochMonitor.awaitCheck(CHECK_DRAIN_TIMEOUT_MS),
     ]);
     this.#closeController.abort(new Error('client is closed'));
     this.options.fetch?.closeConnections?.();
-    await awaitWithTimeout(this.#hints.waitForWrites(), deadlineMs - performance.now());
+    await awaitWithTimeout(this.#hints.waitForWrites(), CLOSE_TIMEOUT_MS);
   }
 
   #searchAnswer(
@@ -326,7 +326,7 @@ export class FinchpostClient {
     minTimeSource?: TimeSource,
   ): Promise<AcceptedAnswer> {
     return this.#searchPermits.runTask(
-      () => this.#runSearch(query, tree, signal, minTimeSource),
+      (releasePermit) => this.#runSearch(query, tree, releasePermit, signal, minTimeSource),
       signal,
     );
   }
@@ -334,14 +334,19 @@ export class FinchpostClient {
   #runSearch(
     query: Query,
     tree: TreeName,
+    onStalled: () => void,
     signal?: AbortSignal,
     minTimeSource?: TimeSource,
   ): Promise<AcceptedAnswer> {
     const runAttempt = this.#createTask(query, tree, minTimeSource);
-    const answer = this.#searcher.runLookup(async (attempt) => {
-      const result = await runAttempt(attempt);
-      return result && { result, rootAgeMs: result.ageMs };
-    }, signal);
+    const answer = this.#searcher.runLookup(
+      async (attempt) => {
+        const result = await runAttempt(attempt);
+        return result && { result, rootAgeMs: result.ageMs };
+      },
+      signal,
+      onStalled,
+    );
     this.#time.renewIfDue();
     return answer.catch((error: unknown) => {
       throw this.trustStore.explainFailure(error);

@@ -239,6 +239,23 @@ it('a burst of lookups runs 32 searches at a time, and a waiting one can be abor
   assert.equal(searchCount, 32);
 });
 
+it('searches that nodes refuse do not block another lookup', async (context) => {
+  const fleet = new FakeFleet(1);
+  const client = await fleet.openClient();
+  context.after(() => client.close());
+  const { version } = await client.lookupCompanies(['shop.example']);
+  const servedQuery = fleet.listRequests('/v1/lookup')[0]?.parameters.get('q');
+  fleet.intercept = ({ path, parameters }) =>
+    path === '/v1/lookup' && parameters.get('q') !== servedQuery
+      ? new Response(null, { status: 429 })
+      : undefined;
+  for (let index = 0; index < 40; index++) {
+    client.lookupCompanies([`shop-${index}.example`]).catch(() => undefined);
+  }
+  const signal = AbortSignal.timeout(20_000);
+  assert.equal((await client.lookupCompanies(['shop.example'], { signal })).version, version);
+});
+
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {
     name: 'RangeError',

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { MemoryStateStore } from '../src/index.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
@@ -89,6 +90,23 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     recoverKey();
     assert.equal(await lookupKeyEpoch(0), 2n);
   });
+
+  for (const hasSigner of [true, false]) {
+    it(`close awaits the recovery from a slow origin, hasSigner=${hasSigner}`, async () => {
+      const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);
+      const { intercept: serveForged } = fleet;
+      fleet.intercept = (request) => {
+        if (['/v1/root', '/v1/trust'].includes(request.path)) return sleep(2000, undefined);
+        const isBusy = request.nodeId === 'origin' || (request.path === '/v1/time' && !hasSigner);
+        return isBusy ? new Response(null, { status: 429 }) : serveForged(request);
+      };
+      recoverKey();
+      await lookupKeyEpoch(0);
+      fleet.intercept = serveForged;
+      assert.equal(fleet.listRequests('/v1/trust').length, 1);
+      assert.equal(await lookupKeyEpoch(0), 2n);
+    });
+  }
 
   it('checks that reach no origin node back off', async () => {
     const { fleet, lookupKeyEpoch } = createDevice(1);

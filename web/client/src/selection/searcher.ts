@@ -1,5 +1,6 @@
 import { type AttemptFailure, LookupError } from '../errors.js';
 import { type FetchFunction, NodeConnection } from '../network/node-connection.js';
+import { isTemporary } from '../policy/failure.js';
 import type { NodeDirectory, NodeEntry } from '../policy/node-directory.js';
 import type { SearchAction } from '../policy/policy-action.js';
 import type { PolicyEvent, ProbeEvent } from '../policy/policy-event.js';
@@ -11,6 +12,8 @@ import { classifyFailure, isAttemptError } from './attempt-error.js';
 
 /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
 const SAVE_INTERVAL_MS = 10_000;
+/** Limits the rate at which refusals admit further searches, because a refusal can also mean overload. */
+const MIN_STALL_MS = 500;
 
 /** One request to one node. */
 export interface Attempt {
@@ -61,6 +64,11 @@ interface RunningSearch {
   /** Receives undefined if a time search has found no signer. */
   readonly resolve: (accepted: { result: unknown } | undefined) => void;
   readonly reject: (error: unknown) => void;
+  /** The pending attempts whose authentic answer awaits acceptance. */
+  readonly verifiedAttempts: Set<Attempt>;
+  readonly onStalled: (() => void) | undefined;
+  readonly stallDueMs: number;
+  wasRefused: boolean;
   timer?: ReturnType<typeof setTimeout>;
 }
 
@@ -95,10 +103,17 @@ export class Searcher {
     return this.#policy.getHomeRegion();
   }
 
-  /** @throws LookupError when the policy gives up */
-  async runLookup<R>(task: SearchTask<R>, signal?: AbortSignal): Promise<R> {
+  /**
+   * @param onStalled called repeatedly while a node has refused the query and no answer awaits acceptance
+   * @throws LookupError when the policy gives up
+   */
+  async runLookup<R>(
+    task: SearchTask<R>,
+    signal?: AbortSignal,
+    onStalled?: () => void,
+  ): Promise<R> {
     signal?.throwIfAborted();
-    const { id, outcome } = this.#startSearch('LookupStarted', task);
+    const { id, outcome } = this.#startSearch('LookupStarted', task, onStalled);
     const cancelSearch = () => this.#cancelSearch(id, signal?.reason);
     signal?.addEventListener('abort', cancelSearch);
     let isAccepted = false;
@@ -140,7 +155,11 @@ export class Searcher {
     if (this.#searchCount > 0) this.#saveState(true);
   }
 
-  #startSearch(type: 'LookupStarted' | 'TimeSearchStarted', task: SearchTask<unknown>) {
+  #startSearch(
+    type: 'LookupStarted' | 'TimeSearchStarted',
+    task: SearchTask<unknown>,
+    onStalled?: () => void,
+  ) {
     const id = ++this.#searchCount;
     const outcome = new Promise<{ result: unknown } | undefined>((resolve, reject) => {
       if (this.#closeReason) throw this.#closeReason;
@@ -151,6 +170,10 @@ export class Searcher {
         controller: new AbortController(),
         attemptsByUrl: new Map(),
         failuresByUrl: new Map(),
+        verifiedAttempts: new Set(),
+        onStalled,
+        stallDueMs: this.#readMs() + MIN_STALL_MS,
+        wasRefused: false,
         resolve,
         reject,
       });
@@ -165,6 +188,10 @@ export class Searcher {
     search.reject(reason);
     this.#dispatchEvent({ type: 'Cancelled', searchId });
     this.#endSearch(search);
+  }
+
+  #reportIfStalled({ wasRefused, stallDueMs, verifiedAttempts, onStalled }: RunningSearch): void {
+    if (wasRefused && this.#readMs() >= stallDueMs && verifiedAttempts.size === 0) onStalled?.();
   }
 
   #endSearch(search: RunningSearch): void {
@@ -197,10 +224,10 @@ export class Searcher {
         break;
       case 'SetTimer':
         clearTimeout(search.timer);
-        search.timer = setTimeout(
-          () => this.#dispatchEvent({ type: 'TimerFired', searchId }),
-          action.dueMillis - this.#readMs(),
-        );
+        search.timer = setTimeout(() => {
+          this.#reportIfStalled(search);
+          this.#dispatchEvent({ type: 'TimerFired', searchId });
+        }, action.dueMillis - this.#readMs());
         break;
       case 'ReportNoSigner':
         search.resolve(undefined);
@@ -225,6 +252,7 @@ export class Searcher {
       searchSignal: search.controller.signal,
       reportVerified: () => {
         signal.throwIfAborted();
+        search.verifiedAttempts.add(attempt);
         this.#dispatchEvent({ type: 'Verified', searchId, node });
       },
     };
@@ -242,8 +270,13 @@ export class Searcher {
       search.failuresByUrl.set(node.url, failure);
       this.options.onAttemptFailure?.(failure);
       attemptsByUrl.delete(node.url);
-      this.#dispatchEvent({ type: 'Failed', searchId, node, failure: classifyFailure(error) });
+      const policyFailure = classifyFailure(error);
+      search.wasRefused ||= isTemporary(policyFailure);
+      this.#reportIfStalled(search);
+      this.#dispatchEvent({ type: 'Failed', searchId, node, failure: policyFailure });
       return;
+    } finally {
+      search.verifiedAttempts.delete(attempt);
     }
     if (signal.aborted) return;
     attemptsByUrl.delete(node.url);

@@ -4,17 +4,26 @@ export class Semaphore {
 
   constructor(private permitCount: number) {}
 
-  /** Runs `task` with a permit. Rejects with the reason of `signal` if that ends the wait. */
-  async runTask<T>(task: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+  /** Runs `task` with a permit, which it may release early. Rejects with the reason of `signal` if that ends the wait. */
+  async runTask<T>(
+    task: (releasePermit: () => void) => Promise<T>,
+    signal?: AbortSignal,
+  ): Promise<T> {
     signal?.throwIfAborted();
     if (this.permitCount > 0) this.permitCount--;
     else await this.#awaitPermit(signal);
-    try {
-      return await task();
-    } finally {
+    let holdsPermit = true;
+    const releasePermit = () => {
+      if (!holdsPermit) return;
+      holdsPermit = false;
       const [grantPermit] = this.#waiters;
       if (grantPermit) grantPermit();
       else this.permitCount++;
+    };
+    try {
+      return await task(releasePermit);
+    } finally {
+      releasePermit();
     }
   }
 

@@ -28,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -132,9 +133,7 @@ public final class FinchpostClient implements Closeable {
     @Override
     public void close() throws IOException {
         maintenance.awaitTasks(MAINTENANCE_DRAIN_TIMEOUT);
-        if (!time.isSignerMissing()) {
-            keyEpochMonitor.awaitCheck(MAINTENANCE_DRAIN_TIMEOUT);
-        }
+        keyEpochMonitor.awaitCheck();
         searcher.closeSearches();
         executor.shutdownNow();
         hints.waitForWrites(MAINTENANCE_DRAIN_TIMEOUT);
@@ -164,13 +163,19 @@ public final class FinchpostClient implements Closeable {
     private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {
         QueryResult result;
         searchPermits.acquire();
+        var holdsPermit = new AtomicBoolean(true);
+        Runnable releasePermit = () -> {
+            if (holdsPermit.getAndSet(false)) {
+                searchPermits.release();
+            }
+        };
         try (var task = new QueryTask(time, new AcceptanceLock(trust), tree, query)) {
             time.renewIfDue();
-            result = searcher.runLookup(task);
+            result = searcher.runLookup(task, releasePermit);
         } catch (SearchFailedException e) {
             throw trust.explainFailure(e);
         } finally {
-            searchPermits.release();
+            releasePermit.run();
         }
         maintenance.refreshIfDue(result.servedBy());
         keyEpochMonitor.checkIfDue(

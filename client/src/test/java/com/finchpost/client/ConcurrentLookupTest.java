@@ -32,6 +32,19 @@ class ConcurrentLookupTest {
     }
 
     @Test
+    void refusedSearchesDoNotBlockOtherLookups() throws IOException {
+        FakeNetwork.Node mirror = network.addMirrors("near", 1).getFirst();
+        try (FinchpostClient client = network.configureClient().build()) {
+            assertThat(client.lookupCompany(COMPANY, 0)).succeedsWithin(TIMEOUT);
+            network.origin.behavior = FakeNetwork.REFUSING;
+            mirror.behavior = FakeNetwork.BUSY;
+            List<CompletableFuture<CompanyPage>> lookups = startLookups(client);
+            await().atMost(TIMEOUT).until(() -> countQueries() > 64);
+            assertThat(lookups).noneMatch(CompletableFuture::isDone);
+        }
+    }
+
+    @Test
     void closeFailsWaitingLookups() throws IOException {
         network.origin.behavior = FakeNetwork.SILENT;
         List<CompletableFuture<CompanyPage>> lookups;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +77,24 @@ class KeyEpochTest {
                 (path.equals("/v1/time") ? FakeNetwork.BUSY : FakeNetwork.HONEST).respond(path, response);
         recoverAfter(Duration.ZERO);
 
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void closeAwaitsTheRecoveryFromASlowOrigin(boolean hasSigner) throws IOException {
+        ClientBuilder builder = configureClientOfForgers(1);
+        recoverAfter(Duration.ZERO);
+        network.mirrors.getFirst().behavior = (path, response) ->
+                (path.equals("/v1/time") && !hasSigner ? FakeNetwork.BUSY : FakeNetwork.HONEST).respond(path, response);
+        network.origin.behavior = (path, response) -> path.equals("/v1/root") || path.equals("/v1/trust")
+                ? CompletableFuture.supplyAsync(() -> response, CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS))
+                : FakeNetwork.BUSY.respond(path, response);
+
+        lookupVersion(builder);
+
+        network.origin.behavior = FakeNetwork.HONEST;
+        assertThat(network.listAskedNodes("/v1/trust")).contains(network.origin);
         assertThat(lookupVersion(builder)).isEqualTo(2);
     }
 

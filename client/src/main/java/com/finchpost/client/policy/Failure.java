@@ -27,7 +27,7 @@ public record Failure(Kind kind, long retryAfterMillis) {
     }
 
     /** Returns whether the node says that it will serve soon. */
-    boolean isTemporary() {
+    public boolean isTemporary() {
         return kind == Kind.BUSY || kind == Kind.BEHIND;
     }
 }

@@ -29,6 +29,9 @@ public final class Searcher {
     /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
     private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
+    /** Limits the rate at which refusals admit further searches, because a refusal can also mean overload. */
+    private static final long MIN_STALL_MILLIS = 500;
+
     private final SelectionPolicy policy;
     private final DeviceClock clock;
     private final AttemptListener listener;
@@ -81,9 +84,13 @@ public final class Searcher {
         return policy.getHomeRegion();
     }
 
-    /** Blocks until a response is accepted, or throws {@link SearchFailedException} when the policy gives up. */
-    public <R> R runLookup(SearchTask<R> task) throws IOException, InterruptedException {
-        RunningSearch<R> search = startSearch(Purpose.LOOKUP, task);
+    /**
+     * Blocks until a response is accepted, or throws {@link SearchFailedException} when the policy gives up.
+     *
+     * @param onStalled runs repeatedly while a node has refused the query and no answer awaits acceptance; must not block
+     */
+    public <R> R runLookup(SearchTask<R> task, Runnable onStalled) throws IOException, InterruptedException {
+        RunningSearch<R> search = startSearch(Purpose.LOOKUP, task, onStalled);
         try {
             return search.awaitResult().orElseThrow(search.failures::toException);
         } finally {
@@ -93,7 +100,7 @@ public final class Searcher {
 
     /** Starts a search that follows the lookups. A thread must then call {@link RunningSearch#awaitResult}. */
     public <R> RunningSearch<R> startTimeSearch(SearchTask<R> task) {
-        return startSearch(Purpose.TIME, task);
+        return startSearch(Purpose.TIME, task, () -> {});
     }
 
     /** Takes {@link PolicyEvent.ProbeAnswered} or {@link PolicyEvent.ProbeFailed}. */
@@ -109,8 +116,8 @@ public final class Searcher {
         saveState(true);
     }
 
-    private synchronized <R> RunningSearch<R> startSearch(Purpose purpose, SearchTask<R> task) {
-        var search = new RunningSearch<>(++searchCount, purpose, task);
+    private synchronized <R> RunningSearch<R> startSearch(Purpose purpose, SearchTask<R> task, Runnable onStalled) {
+        var search = new RunningSearch<>(++searchCount, purpose, task, onStalled);
         if (closed) {
             search.endSearch();
         } else {
@@ -165,19 +172,23 @@ public final class Searcher {
         private final int id;
         private final Purpose purpose;
         private final SearchTask<R> task;
+        private final Runnable onStalled;
+        private final long stallDueMillis = readMillis() + MIN_STALL_MILLIS;
         private final Map<String, RunningAttempt> attemptsByUrl = new HashMap<>();
         private final FailureSummary failures = new FailureSummary();
         private final Semaphore wakeUps = new Semaphore(0);
         private long timerMillis = Long.MAX_VALUE;
         private boolean hasEnded;
         private boolean hasNoSigner;
+        private boolean wasRefused;
         private @Nullable R result;
         private @Nullable IOException fatalError;
 
-        private RunningSearch(int id, Purpose purpose, SearchTask<R> task) {
+        private RunningSearch(int id, Purpose purpose, SearchTask<R> task, Runnable onStalled) {
             this.id = id;
             this.purpose = purpose;
             this.task = task;
+            this.onStalled = onStalled;
         }
 
         /** Returns empty if the search has failed, was cancelled or has found no signer. */
@@ -194,6 +205,7 @@ public final class Searcher {
                     waitMillis = timerMillis - readMillis();
                     if (waitMillis <= 0) {
                         timerMillis = Long.MAX_VALUE;
+                        reportIfStalled();
                         dispatchEvent(new PolicyEvent.TimerFired(id));
                         continue;
                     }
@@ -221,6 +233,14 @@ public final class Searcher {
                     dispatchEvent(new PolicyEvent.Cancelled(id));
                     endSearch();
                 }
+            }
+        }
+
+        private void reportIfStalled() {
+            if (wasRefused
+                    && readMillis() >= stallDueMillis
+                    && attemptsByUrl.values().stream().allMatch(attempt -> attempt.responseMillis == Long.MAX_VALUE)) {
+                onStalled.run();
             }
         }
 
@@ -347,6 +367,8 @@ public final class Searcher {
 
             private void recordFailure(AttemptException failure) {
                 failures.addFailure(node, failure);
+                wasRefused |= failure.getFailure().isTemporary();
+                reportIfStalled();
                 notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));
             }

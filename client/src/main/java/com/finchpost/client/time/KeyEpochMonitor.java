@@ -47,6 +47,9 @@ public final class KeyEpochMonitor {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
+    /** Covers a hedged request for the root, and the request for the trust chain that follows it. */
+    private static final Duration CHECK_TIMEOUT = HEDGE_DELAY.plus(REQUEST_TIMEOUT.multipliedBy(2));
+
     /** {@code timestampMillis} is the proven time at the check, and {@code intervalMillis} the time until the next. */
     record StoredCheck(
             int format, StoredReading checkedAt, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
@@ -123,8 +126,8 @@ public final class KeyEpochMonitor {
     }
 
     /** Lets a short-lived process complete its check. */
-    public void awaitCheck(Duration timeout) {
-        var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, timeout);
+    public void awaitCheck() {
+        var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, CHECK_TIMEOUT);
     }
 
     private void runCheck(NodeAddress source, LongSupplier provenTimeMillis) throws InterruptedException {
@@ -146,7 +149,7 @@ public final class KeyEpochMonitor {
             recordCheck(false, provenTimeMillis.getAsLong());
             mirrorRequests.addAll(startRequests(mirrors.stream().skip(1).limit(1)));
             originRequests.addAll(startRequests(origins.stream().skip(1)));
-            if (awaitSuccess(originRequests, REQUEST_TIMEOUT)) {
+            if (awaitSuccess(originRequests, CHECK_TIMEOUT)) {
                 recordCheck(true, provenTimeMillis.getAsLong());
             }
         }
