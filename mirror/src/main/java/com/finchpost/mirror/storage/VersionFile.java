@@ -1,18 +1,25 @@
 package com.finchpost.mirror.storage;
 
 import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.TopTree;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -22,7 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The last served root and its top tree: all bucket hashes, followed by each later version's changes. It is never
+ * The last served root and its top tree: all bucket hashes, followed by each later version's changes. While no version
+ * has a root, as after a key recovery, the newest manifest replaces the root. The file is never
  * fsynced, because the tree is checked against the root when it is read. One thread writes; any may read.
  */
 final class VersionFile {
@@ -35,8 +43,29 @@ final class VersionFile {
     /** The file is rewritten when the appended bytes exceed both this and the size of the bucket hashes. */
     private static final long MIN_APPENDED_BYTES = 8L << 20;
 
-    /** {@code root}'s signature is unverified. */
-    record SavedVersion(SignedRoot root, TopTree topTree) {}
+    private static final int PADDING_BYTES = 64 << 10;
+
+    /** Has either a {@code root} or a {@code manifest}, whose signature is unverified. */
+    record SavedVersion(@Nullable SignedRoot root, @Nullable VersionManifest manifest, TopTree topTree) {
+        VersionHeader getHeader() {
+            return root != null ? root.header() : requireNonNull(manifest).header();
+        }
+
+        private Bytes getEncodedNote() {
+            return root != null ? root.getEncoded() : requireNonNull(manifest).getEncoded();
+        }
+    }
+
+    private record VersionNote(
+            @Nullable SignedRoot root, @Nullable VersionManifest manifest) {
+        static VersionNote decodeNote(byte[] encoded) throws VerificationException {
+            try {
+                return new VersionNote(SignedRoot.decode(encoded), null);
+            } catch (VerificationException _) {
+                return new VersionNote(null, VersionManifest.decode(encoded));
+            }
+        }
+    }
 
     private final Path file;
 
@@ -61,36 +90,56 @@ final class VersionFile {
     }
 
     void writeVersion(SignedRoot root, TopTree topTree) throws IOException {
+        writeVersion(new SavedVersion(root, null, topTree));
+    }
+
+    void writeVersion(SavedVersion version) throws IOException {
+        TopTree topTree = version.topTree();
         TopTree base = writtenTree.get();
         // After a failure, the file may end in a partial record.
         writtenTree.clear();
         long hashBytes = computeOffset(topTree.getBucketCount());
         if (base == null || file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
-            rewriteFile(root, topTree);
+            rewriteFile(version);
         } else {
             try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file, APPEND))) {
-                writeRecord(output, root, base, topTree);
+                writeRecord(output, version, base);
             }
         }
         writtenTree = new WeakReference<>(topTree);
     }
 
-    /** Overwrites the file, because a second copy could exceed the disk quota. A crash meanwhile costs one download. */
-    private void rewriteFile(SignedRoot root, TopTree topTree) throws IOException {
-        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
+    /**
+     * Overwrites the file, because a second copy could exceed the disk quota. A crash meanwhile costs one download. The
+     * file gets its final size first and releases no block that it needs, so a full disk leaves the saved version intact.
+     */
+    private void rewriteFile(SavedVersion version) throws IOException {
+        TopTree topTree = version.topTree();
+        var firstRecord = new ByteArrayOutputStream();
+        writeRecord(firstRecord, version, topTree);
+        long fileBytes = (long) computeOffset(topTree.getBucketCount()) + firstRecord.size();
+        // An interrupt would close a FileChannel in the middle of the write.
+        try (var target = new RandomAccessFile(file.toFile(), "rw");
+                OutputStream output = new BufferedOutputStream(new FileOutputStream(target.getFD()))) {
+            target.seek(target.length());
+            byte[] padding = new byte[PADDING_BYTES];
+            while (target.getFilePointer() < fileBytes) {
+                target.write(padding, 0, (int) Math.min(padding.length, fileBytes - target.getFilePointer()));
+            }
+            target.setLength(fileBytes);
+            target.seek(0);
             output.write(FORMAT);
             output.write(topTree.getBucketBits());
             for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
                 output.write(topTree.getBucketHash(bucketIndex).toByteArray());
             }
-            writeRecord(output, root, topTree, topTree);
+            firstRecord.writeTo(output);
         }
     }
 
-    private static void writeRecord(OutputStream output, SignedRoot root, TopTree base, TopTree topTree)
-            throws IOException {
-        TreeDifference.writeChanges(output, base, topTree);
-        output.write(new ByteWriter().writeU16Prefixed(root.getEncoded()).toByteArray());
+    private static void writeRecord(OutputStream output, SavedVersion version, TopTree base) throws IOException {
+        TreeDifference.writeChanges(output, base, version.topTree());
+        output.write(new ByteWriter().writeU16Prefixed(version.getEncodedNote()).toByteArray());
     }
 
     private static SavedVersion decodeVersion(byte[] content) throws VerificationException {
@@ -98,30 +147,32 @@ final class VersionFile {
         reader.expectFormat("version file", FORMAT);
         int bucketBits = reader.readVarint(Limits.MAX_BUCKET_BITS);
         reader.skipBytes(Hash.BYTES << bucketBits);
-        SignedRoot root = applyRecord(reader, bucketBits, content);
+        VersionNote note = applyRecord(reader, bucketBits, content);
         try {
             while (reader.getRemaining() > 0) {
-                root = applyRecord(reader, bucketBits, content);
+                note = applyRecord(reader, bucketBits, content);
             }
         } catch (VerificationException e) {
-            LOG.debug("The record after version {} is incomplete: {}", root.getVersion(), e.getMessage());
+            LOG.debug("The last record of {} is incomplete: {}", FILE_NAME, e.getMessage());
         }
         TopTree topTree = TopTree.build(bucketBits, bucketIndex -> Hash.read(content, computeOffset(bucketIndex)));
-        if (!topTree.getRootHash().equals(root.header().dataRoot())) {
-            throw VerificationException.badProof("bucket hashes do not match the root of version " + root.getVersion());
+        var saved = new SavedVersion(note.root(), note.manifest(), topTree);
+        if (!topTree.getRootHash().equals(saved.getHeader().dataRoot())) {
+            throw VerificationException.badProof("bucket hashes do not match the root of version "
+                    + saved.getHeader().version());
         }
-        return new SavedVersion(root, topTree);
+        return saved;
     }
 
     /** Overwrites the bucket hashes at the start of {@code content}, if the whole record can be read. */
-    private static SignedRoot applyRecord(ByteReader reader, int bucketBits, byte[] content)
+    private static VersionNote applyRecord(ByteReader reader, int bucketBits, byte[] content)
             throws VerificationException {
         byte[] summary = reader.readVarintPrefixed(content.length).array();
         TreeDifference.checkChanges(summary, bucketBits);
-        SignedRoot root = SignedRoot.decode(reader.readU16Prefixed().array());
+        VersionNote note = VersionNote.decodeNote(reader.readU16Prefixed().array());
         VersionSummary.decodeInParts(
                 summary, part -> part.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex))));
-        return root;
+        return note;
     }
 
     private static int computeOffset(int bucketIndex) {

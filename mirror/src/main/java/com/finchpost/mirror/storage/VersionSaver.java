@@ -4,6 +4,7 @@ import static com.finchpost.replica.feed.FeedServer.VERSION_ORDER;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.PublishedVersion;
@@ -84,7 +85,7 @@ final class VersionSaver implements Runnable {
         if (saved == null) {
             return null;
         }
-        VersionHeader served = saved.root().header();
+        VersionHeader served = saved.getHeader();
         ManifestFile.SavedManifest applied = readNewerManifest(saved);
         return new SavedVersions(
                 served, applied == null ? served : applied.manifest().header());
@@ -94,7 +95,12 @@ final class VersionSaver implements Runnable {
         VersionFile.SavedVersion saved = versionFile.readVersion();
         try {
             if (saved != null) {
-                replica.selectTrustRoot(saved.root().header().keyEpoch()).verifyRoot(saved.root());
+                TrustRoot trustRoot = replica.selectTrustRoot(saved.getHeader().keyEpoch());
+                if (saved.root() != null) {
+                    trustRoot.verifyRoot(saved.root());
+                } else {
+                    trustRoot.verifyManifest(requireNonNull(saved.manifest()));
+                }
             }
             return saved;
         } catch (VerificationException e) {
@@ -108,7 +114,7 @@ final class VersionSaver implements Runnable {
         if (saved == null) {
             return;
         }
-        VersionHeader header = saved.root().header();
+        VersionHeader header = saved.getHeader();
         try {
             Map<VersionHeader, TopTree> versions = new LinkedHashMap<>(Map.of(header, saved.topTree()));
             ManifestFile.SavedManifest applied = readNewerManifest(saved);
@@ -116,10 +122,13 @@ final class VersionSaver implements Runnable {
                 versions.put(applied.manifest().header(), applied.topTree());
             }
             if (publisher.tryPublishVersions(versions)) {
-                if (applied != null) {
-                    replica.offerManifest(applied.manifest());
+                VersionManifest manifest = applied != null ? applied.manifest() : saved.manifest();
+                if (manifest != null) {
+                    replica.offerManifest(manifest);
                 }
-                replica.activate(saved.root());
+                if (saved.root() != null) {
+                    replica.activate(saved.root());
+                }
             }
         } catch (IOException | VerificationException | StoreException e) {
             LOG.warn("Cannot serve the saved version {}: {}", header.version(), e.getMessage());
@@ -128,10 +137,7 @@ final class VersionSaver implements Runnable {
 
     private ManifestFile.@Nullable SavedManifest readNewerManifest(VersionFile.SavedVersion saved) {
         ManifestFile.SavedManifest applied = manifestFile.readManifest(saved.topTree());
-        if (applied == null
-                || VERSION_ORDER.compare(
-                                applied.manifest().header(), saved.root().header())
-                        <= 0) {
+        if (applied == null || VERSION_ORDER.compare(applied.manifest().header(), saved.getHeader()) <= 0) {
             return null;
         }
         try {
@@ -145,24 +151,27 @@ final class VersionSaver implements Runnable {
 
     private boolean trySaveVersions() {
         PublishedVersion served = replica.selectVersion(0);
-        if (served == null) {
-            return true;
-        }
         try {
-            if (!served.header().equals(savedHeader)) {
+            if (served != null && !served.header().equals(savedHeader)) {
                 versionFile.writeVersion(requireNonNull(served.root()), served.topTree());
                 savedHeader = served.header();
                 savedManifest = null;
             }
             VersionManifest manifest = replica.getNewestManifest();
             PublishedVersion applied = manifest == null ? null : replica.findVersion(manifest.getVersion());
-            if (manifest != null
-                    && applied != null
-                    && applied.getVersion() > served.getVersion()
-                    && !manifest.equals(savedManifest)) {
-                manifestFile.writeManifest(manifest, applied.topTree(), served.topTree());
-                savedManifest = manifest;
+            if (manifest == null
+                    || applied == null
+                    || !applied.header().equals(manifest.header())
+                    || manifest.equals(savedManifest)) {
+                return true;
             }
+            if (served == null) {
+                savedHeader = null;
+                versionFile.writeVersion(new VersionFile.SavedVersion(null, manifest, applied.topTree()));
+            } else if (applied.getVersion() > served.getVersion()) {
+                manifestFile.writeManifest(manifest, applied.topTree(), served.topTree());
+            }
+            savedManifest = manifest;
             return true;
         } catch (IOException e) {
             diskMonitor.reportFailure(e);

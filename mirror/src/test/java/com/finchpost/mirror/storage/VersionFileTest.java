@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,26 @@ class VersionFileTest extends OriginTestBase {
         Files.write(path, Arrays.copyOf(content, content.length - 1));
 
         assertThat(file.readVersion().root().getVersion()).isEqualTo(2);
+    }
+
+    /** On a full disk, another writer would take the released blocks. */
+    @Test
+    void rewriteNeverReleasesTheSpaceOfTheBucketHashes() throws Exception {
+        VersionFile.SavedVersion saved = file.readVersion();
+        var rewrites = new FutureTask<>(() -> {
+            for (int index = 0; index < 500; index++) {
+                new VersionFile(path).writeVersion(saved.root(), saved.topTree());
+            }
+            return Files.size(path);
+        });
+        long minFileBytes = Files.size(path);
+        Thread.ofPlatform().start(rewrites);
+        while (!rewrites.isDone()) {
+            minFileBytes = Math.min(minFileBytes, Files.size(path));
+        }
+
+        assertThat(minFileBytes).isGreaterThanOrEqualTo(rewrites.get());
+        assertThat(file.readVersion().root().getVersion()).isEqualTo(3);
     }
 
     @Test

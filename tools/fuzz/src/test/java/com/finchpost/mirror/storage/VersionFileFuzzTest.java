@@ -38,7 +38,7 @@ class VersionFileFuzzTest {
     void fuzzVersionFile(byte[] input) throws IOException {
         var saved = new VersionFile(Files.write(directory.resolve(VersionFile.FILE_NAME), input)).readVersion();
         if (saved != null) {
-            assertEquals(saved.root().header().dataRoot(), saved.topTree().getRootHash());
+            assertEquals(saved.getHeader().dataRoot(), saved.topTree().getRootHash());
         }
     }
 }
