@@ -219,6 +219,7 @@ public final class Synchronizer implements AutoCloseable {
     }
 
     private void runTick(long now) {
+        trustStore.retryFailedSave();
         if (peersRevision != peers.getRevision()) {
             peersRevision = peers.getRevision();
             subscribers.setMirrors(peers.getMirrors());

@@ -37,6 +37,7 @@ public final class TrustChainStore {
     private final Path file;
     private final Listener listener;
     private final List<TrustRoot> roots = new ArrayList<>();
+    private boolean hasUnsavedRoots;
 
     /** Loads the successors of {@code configuredRoot} from {@code file}, if it exists. */
     public TrustChainStore(Path file, TrustRoot configuredRoot, Listener listener) throws IOException {
@@ -87,6 +88,13 @@ public final class TrustChainStore {
         }
     }
 
+    /** Writes the file again if the last write failed. Without it, a restart cannot verify the saved version. */
+    void retryFailedSave() {
+        if (hasUnsavedRoots) {
+            saveRoots();
+        }
+    }
+
     private void addSuccessors(TrustChain successors) throws VerificationException {
         for (TrustRoot root : successors.roots()) {
             listener.addTrustRoot(root);
@@ -99,8 +107,12 @@ public final class TrustChainStore {
             List<String> texts =
                     roots.stream().map(root -> root.getEncoded().toUtf8()).toList();
             JsonFiles.writeFile(file, new TrustFile(TrustFile.FORMAT, texts));
+            hasUnsavedRoots = false;
         } catch (IOException e) {
-            LOG.warn("Cannot write {}: {}", file, e.toString());
+            if (!hasUnsavedRoots) {
+                LOG.warn("Cannot write {}; the write will be retried: {}", file, e.toString());
+            }
+            hasUnsavedRoots = true;
         }
     }
 }

@@ -20,6 +20,7 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -270,6 +271,22 @@ class SynchronizerTest {
                 id, "region-0", List.of(), SyncConfig.DEFAULT, directory.resolve(id), network.runtime)) {
             assertThat(restarted.trustRoots).hasSize(2);
         }
+    }
+
+    @Test
+    void trustChainIsSavedOnceTheDiskAcceptsWritesAgain() throws IOException {
+        RecordingMirror subject = addFollower(network.addRelay());
+        // A directory at the file's path makes every write fail.
+        Path trustFile =
+                Files.createDirectory(directory.resolve(subject.entry.id()).resolve("trust.json"));
+        network.startNextEpoch(false);
+        awaitNewVersions(2, List.of(subject));
+
+        Files.delete(trustFile);
+
+        await().atMost(TIMEOUT).until(() -> Files.exists(trustFile));
+        assertThat(new TrustChainStore(trustFile, subject.trustRoots.getFirst(), _ -> {}).getKeyEpoch())
+                .isEqualTo(2);
     }
 
     @Test
