@@ -42,6 +42,8 @@ import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -49,12 +51,16 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A running mirror. It catches up from a peer before it answers, so whatever a crash or an old backup left on disk
  * is only material for repair. Without any peer, it serves its saved root while that is fresh. Thread-safe.
  */
 public final class MirrorNode implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(MirrorNode.class);
+
     /** Leaves time to close the store within the usual 10 s between SIGTERM and SIGKILL. */
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
 
@@ -68,7 +74,7 @@ public final class MirrorNode implements AutoCloseable {
         List<TrustRoot> trustRoots = config.decodeTrustRoots();
         TrustRoot trustRoot = trustRoots.getLast();
         SigningKey key = config.readKey();
-        lockDataDirectory(config, resources);
+        lockDataDirectory(Path.of(config.dataDirectory()), resources);
         server = HttpServer.create(config.server(), Path.of(config.dataDirectory()), runtime);
         resources.register(server::close);
 
@@ -206,10 +212,13 @@ public final class MirrorNode implements AutoCloseable {
         }
     }
 
-    private static NodeCache startCache(MirrorConfig config, Replica replica, MirrorStore store, NodeRuntime runtime)
-            throws IOException {
+    private static NodeCache startCache(MirrorConfig config, Replica replica, MirrorStore store, NodeRuntime runtime) {
         // A crash of a release before the page file can have left its cache, with values that were removed since.
-        Files.deleteIfExists(config.resolvePath("section-cache"));
+        try {
+            Files.deleteIfExists(config.resolvePath("section-cache"));
+        } catch (IOException e) {
+            LOG.warn("Cannot delete the section cache of an earlier release; the next start retries: {}", e.toString());
+        }
         var limits = new NodeCache.Limits(
                 requireNonNullElse(config.diskCacheBytes(), NodeCache.DEFAULT_FILE_BYTES),
                 config.cacheBytes(),
@@ -217,11 +226,23 @@ public final class MirrorNode implements AutoCloseable {
         return NodeCache.start(Path.of(config.dataDirectory()), limits, replica, runtime.getClock());
     }
 
-    private static void lockDataDirectory(MirrorConfig config, Closer resources) throws IOException {
-        FileChannel channel = resources.register(
-                FileChannel.open(config.resolvePath("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
-        if (channel.tryLock() == null) {
-            throw new IOException("another mirror is running in " + config.dataDirectory());
+    /** On a read-only disk, takes a shared lock, which conflicts with that of a mirror that starts on the writable disk. */
+    static void lockDataDirectory(Path dataDirectory, Closer resources) throws IOException {
+        Path lockPath = dataDirectory.resolve("lock");
+        FileChannel channel;
+        boolean isReadOnly = false;
+        try {
+            channel = FileChannel.open(lockPath, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        } catch (FileSystemException e) {
+            // A missing permission is a configuration error, which no retry resolves.
+            if (e instanceof AccessDeniedException || !Files.exists(lockPath)) {
+                throw e;
+            }
+            channel = FileChannel.open(lockPath, StandardOpenOption.READ);
+            isReadOnly = true;
+        }
+        if (resources.register(channel).tryLock(0, Long.MAX_VALUE, isReadOnly) == null) {
+            throw new IOException("another mirror is running in " + dataDirectory);
         }
     }
 }
