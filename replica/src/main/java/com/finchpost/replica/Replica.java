@@ -161,10 +161,17 @@ public final class Replica implements AutoCloseable {
      */
     public synchronized void trimWindow(TopTree newestTree, TopTree storedTree) {
         long released = releasedVersion;
-        List<PublishedVersion> required = Stream.of(
+        // An outdated version yields to those that await roots. Otherwise it could evict each of its successors.
+        Predicate<PublishedVersion> isRecent = version -> version.getVersion() >= released
+                || ticker.read() - version.publishedNanos() < MAX_FALLBACK_DURATION.toNanos();
+        List<PublishedVersion> served = Stream.concat(
                         Stream.ofNullable(active),
-                        Stream.ofNullable(newestComplete).filter(this::isServable),
+                        Stream.ofNullable(newestComplete).filter(this::isServable))
+                .toList();
+        List<PublishedVersion> required = Stream.of(
+                        served.stream().filter(isRecent),
                         versions.reversed().stream().filter(version -> version.getVersion() > released),
+                        served.stream(),
                         versions.stream().limit(1))
                 .flatMap(Function.identity())
                 .toList();

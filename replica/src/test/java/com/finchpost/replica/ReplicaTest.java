@@ -161,6 +161,32 @@ class ReplicaTest extends OriginTestBase {
     }
 
     @Test
+    void activeVersionAdvancesIfTheBudgetHoldsOnlyOneOlderTree() throws Exception {
+        AtomicLong nowNanos = new AtomicLong();
+        Replica replica = createReplica(
+                createTicker(nowNanos),
+                4 * TopTree.createEmpty(TestOrigin.BUCKET_BITS).getMaxHeapBytes());
+        List<SignedRoot> roots = new ArrayList<>();
+        int servedSeconds = 0;
+
+        for (int index = 0; index < 60; index++) {
+            nowNanos.addAndGet(SECONDS.toNanos(1));
+            roots.add(origin.publishVersion(TreeId.DATA, TestOrigin.createRecords(200, 1, 8, random)));
+            publishLatest(replica);
+            if (index >= 2) {
+                replica.activate(roots.get(index - 2));
+            }
+            if (replica.getActive() != null) {
+                servedSeconds++;
+                assertThat(replica.getLatestVersion() - replica.getActive().getVersion())
+                        .isLessThan(30);
+            }
+        }
+
+        assertThat(servedSeconds).isGreaterThan(50);
+    }
+
+    @Test
     void windowFitsItsHeapShareAndKeepsTheVersionsThatAwaitRoots() throws Exception {
         long heapBytes = 12 * TopTree.createEmpty(TestOrigin.BUCKET_BITS).getMaxHeapBytes();
         Replica replica = createReplica(Ticker.systemTicker(), heapBytes);
@@ -190,14 +216,7 @@ class ReplicaTest extends OriginTestBase {
     @ValueSource(booleans = {false, true})
     void supersededVersionIsServedOnlyForTheFallbackDuration(boolean holdsAllShards) throws Exception {
         AtomicLong nowNanos = new AtomicLong();
-        Replica replica = createReplica(
-                new Ticker() {
-                    @Override
-                    public long read() {
-                        return nowNanos.get();
-                    }
-                },
-                Long.MAX_VALUE);
+        Replica replica = createReplica(createTicker(nowNanos), Long.MAX_VALUE);
         replica.setHoldsAllShards(holdsAllShards);
         Path nodeDirectory = directory.resolve("outdated");
         TestServer server = closeAfterTest(new TestServer(nodeDirectory, runtime));
@@ -243,6 +262,15 @@ class ReplicaTest extends OriginTestBase {
     private Replica createReplica(Ticker ticker, long heapBytes) {
         return closeAfterTest(
                 new Replica(List.of(TestOrigin.NETWORK.trustRoot()), InstantSource.system(), ticker, heapBytes));
+    }
+
+    private static Ticker createTicker(AtomicLong nowNanos) {
+        return new Ticker() {
+            @Override
+            public long read() {
+                return nowNanos.get();
+            }
+        };
     }
 
     private void publishLatest(Replica replica) {
