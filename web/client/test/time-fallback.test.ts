@@ -121,6 +121,19 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
     await assert.rejects(device.lookupShop({ bootClock }), /stale/);
   });
 
+  it('after a clock step, if release 0.5.0 has replaced the stored proof', async () => {
+    const device = new Device();
+    const { fleet } = device;
+    const bootClock = () => ({ bootId: 'first', uptimeMs: performance.now() + fleet.timeOffsetMs });
+    await device.lookupShop({ bootClock });
+    const value = { keyEpoch: '1', timestamp: Date.now(), wallMs: Date.now() };
+    await device.store.updateValue('time', () => JSON.stringify({ format: 1, value }));
+    device.stopSigners();
+    fleet.timeOffsetMs = EXPIRY_MS;
+    device.clockErrorMs = -120_000;
+    await assert.rejects(device.lookupShop({ bootClock }), /stale/);
+  });
+
   it('after a restart, if a running client saw the clock step back', async () => {
     const device = new Device();
     const clock = new AdjustableClock();

@@ -4,6 +4,8 @@ import type { ReadingCodec, StoredReading } from './stored-reading.js';
 import type { TimeSample } from './time-bound.js';
 
 const PROOF_KEY = 'time';
+/** A key of its own, because release 0.5.0 overwrites `PROOF_KEY` without a `bootTime`. */
+const BOOT_PROOF_KEY = 'boot-time';
 const CLOCKS_KEY = 'external-clocks';
 /** A late reading only overstates the elapsed time, whereas a missing one hides a clock step. */
 const EXTERNAL_CLOCK_TIMEOUT_MS = 5000;
@@ -40,8 +42,9 @@ export class ProofStore {
   ) {}
 
   async loadProof(): Promise<{ proof: TimeSample; isCovered: boolean } | undefined> {
-    const [stored, session] = await Promise.all([
+    const [lastProof, bootProof, session] = await Promise.all([
       this.hints.loadHint<StoredProof>(PROOF_KEY),
+      this.hints.loadHint<StoredProof>(BOOT_PROOF_KEY),
       this.sessionHints.loadHint<SessionProof>(CLOCKS_KEY),
     ]);
     const now = this.readings.clock();
@@ -54,16 +57,20 @@ export class ProofStore {
         return { proof: decodeProof(session, startMs), isCovered: true };
       }
     }
+    const usesBootProof =
+      bootProof &&
+      this.readings.isFromCurrentBoot(bootProof) &&
+      BigInt(bootProof.keyEpoch) >= BigInt(lastProof?.keyEpoch ?? 0);
+    const stored = usesBootProof ? bootProof : lastProof;
     if (!stored) return undefined;
     const startMs = this.readings.restoreReading(stored).monotonicMs;
     return { proof: decodeProof(stored, startMs), isCovered: false };
   }
 
   saveProof(proof: TimeSample): void {
-    this.hints.saveHint(PROOF_KEY, {
-      ...encodeProof(proof),
-      ...this.readings.encodeReading(proof.reading),
-    });
+    const stored = { ...encodeProof(proof), ...this.readings.encodeReading(proof.reading) };
+    if (stored.bootTime) this.hints.saveHint(BOOT_PROOF_KEY, stored);
+    this.hints.saveHint(PROOF_KEY, stored);
     this.#saveSession(undefined);
   }
 

@@ -31,6 +31,10 @@ export class ReadingCodec {
     };
   }
 
+  isFromCurrentBoot({ bootTime }: StoredReading): boolean {
+    return !!bootTime && bootTime.bootId === this.bootClock?.()?.bootId;
+  }
+
   /** After a reboot, or without a boot clock, only the wall clock tells the time since. */
   restoreReading({ wallMs, bootTime }: StoredReading): ClockReading {
     const now = this.clock();
