@@ -160,6 +160,19 @@ describe('a directory refresh', { concurrency: true }, () => {
     );
   });
 
+  it('does not turn a configured origin node into a mirror', async () => {
+    const fleet = new FakeFleet(0);
+    const store = new MemoryStateStore();
+    const nodes = [{ ...createAddress('origin'), role: 'mirror', status: 'delisted' }];
+    await store.updateValue('directory', () => JSON.stringify({ format: 1, value: { nodes } }));
+    fleet.current = createVersion({ directory: new ReferenceTree([createEntry('origin')], 0) });
+    const client = await fleet.openClient({ store });
+    assert.deepEqual(client.getStatus().mirrors, []);
+    await client.refreshDirectory();
+    await client.close();
+    assert.deepEqual(client.getStatus().mirrors, []);
+  });
+
   it('follows a lookup when it is due, and does not raise the floor', async () => {
     const fleet = new FakeFleet(1);
     const directory = new ReferenceTree([createEntry('added')], 0);

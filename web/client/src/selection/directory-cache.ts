@@ -61,7 +61,7 @@ export class DirectoryCache {
     this.#state = {
       ...this.#state,
       ...stored,
-      nodes: mergeByUrl(this.#configuredNodes, stored?.nodes ?? []),
+      nodes: mergeByUrl(this.#configuredNodes, this.#omitDemotedOrigins(stored?.nodes ?? [])),
     };
   }
 
@@ -138,9 +138,15 @@ export class DirectoryCache {
     this.#state.nodes = mergeByUrl(
       this.#configuredNodes.map((node) => ({ ...node, status: 'delisted' })),
       this.#state.nodes.filter((node) => !isRefreshed(node)),
-      listed,
+      this.#omitDemotedOrigins(listed),
     );
     return endKey;
+  }
+
+  /** A stolen online key can sign a mirror entry with the URL of a configured origin node. */
+  #omitDemotedOrigins(nodes: readonly NodeEntry[]): NodeEntry[] {
+    const originUrls = new Set(this.config.origins.map(({ url }) => url));
+    return nodes.filter(({ role, url }) => role === 'origin' || !originUrls.has(url));
   }
 
   /** A volunteer chooses the URL in a signed entry, so an unusable one is ignored. */

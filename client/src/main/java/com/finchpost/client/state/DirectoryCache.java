@@ -95,7 +95,7 @@ public final class DirectoryCache {
         cursor = requireNonNullElse(stored.cursor(), "");
         directory = new NodeDirectory(
                 concatenate(configured.getOrigins(), stored.origins()),
-                concatenate(configured.getMirrors(), stored.mirrors()),
+                omitOrigins(concatenate(configured.getMirrors(), stored.mirrors())),
                 stored.inactiveUrls(),
                 requireNonNullElse(stored.operatorsByUrl(), Map.of()));
     }
@@ -183,9 +183,18 @@ public final class DirectoryCache {
                 concatenate(
                         configured.getOrigins(),
                         origins.stream().map(DirectoryEntry::toAddress).toList()),
-                mirrors,
+                omitOrigins(mirrors),
                 inactiveUrls,
                 operatorsByUrl);
+    }
+
+    /** A stolen online key can sign a mirror entry with the URL of a configured origin node. */
+    private List<NodeAddress> omitOrigins(List<NodeAddress> mirrors) {
+        List<String> originUrls =
+                configured.getOrigins().stream().map(NodeAddress::url).toList();
+        return mirrors.stream()
+                .filter(mirror -> !originUrls.contains(mirror.url()))
+                .toList();
     }
 
     private static KeyRange createMirrorRange(String prefix) {
