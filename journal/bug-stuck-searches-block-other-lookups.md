@@ -9,6 +9,6 @@
 **Fix.** A search releases its permit once a node has refused it as busy or behind, it is 0.5 s old, and no answer awaits acceptance.
 A search that is only slow keeps it, because more concurrency would slow it further.
 
-**Cost.** Refused searches are limited by rate, to at most 64 new ones a second, and no longer by count. Above that rate other lookups still queue.
+**Cost.** Refused searches are limited by rate, to at most 64 new ones a second, and no longer by count. Above that rate other lookups still queue, which a `todo` test shows.
 
 **Tests.** `ConcurrentLookupTest.refusedSearchesDoNotBlockOtherLookups`; `client.test.ts`, "searches that nodes refuse".

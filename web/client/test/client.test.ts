@@ -1,5 +1,5 @@
 import assert from 'node:assert/strict';
-import { describe, it } from 'node:test';
+import { describe, it, type TestContext } from 'node:test';
 import { LookupError, MemoryStateStore } from '../src/index.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
@@ -252,7 +252,11 @@ it('a burst of lookups runs 32 searches at a time, and a waiting one can be abor
   assert.equal(searchCount, 32);
 });
 
-it('searches that nodes refuse do not block another lookup', async (context) => {
+async function assertLookupBesideRefusals(
+  context: TestContext,
+  refusedCount: number,
+  timeoutMs: number,
+): Promise<void> {
   const fleet = new FakeFleet(1);
   const client = await fleet.openClient();
   context.after(() => client.close());
@@ -262,12 +266,21 @@ it('searches that nodes refuse do not block another lookup', async (context) => 
     path === '/v1/lookup' && parameters.get('q') !== servedQuery
       ? new Response(null, { status: 429 })
       : undefined;
-  for (let index = 0; index < 40; index++) {
+  for (let index = 0; index < refusedCount; index++) {
     client.lookupCompanies([`shop-${index}.example`]).catch(() => undefined);
   }
-  const signal = AbortSignal.timeout(20_000);
+  const signal = AbortSignal.timeout(timeoutMs);
   assert.equal((await client.lookupCompanies(['shop.example'], { signal })).version, version);
-});
+}
+
+it('searches that nodes refuse do not block another lookup', (context) =>
+  assertLookupBesideRefusals(context, 40, 20_000));
+
+it(
+  'a burst of 1,000 refused searches does not delay another lookup',
+  { todo: 'refused searches release at most 64 permits a second' },
+  (context) => assertLookupBesideRefusals(context, 1000, 3000),
+);
 
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {
