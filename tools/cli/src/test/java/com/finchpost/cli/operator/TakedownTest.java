@@ -5,6 +5,7 @@ import static com.finchpost.cli.operator.OriginFixture.formatEdit;
 import static com.finchpost.cli.operator.OriginFixture.formatRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.protocol.codec.Json;
@@ -286,6 +287,22 @@ class TakedownTest {
         assertThat(origin.runSuccessfully("export").lines())
                 .hasSize(5001)
                 .allMatch(line -> line.matches(".*review/9[0-9]{19}\".*text.*"));
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void diffWithoutTheFlagAfterAnIdConversionDeletesNoReview() throws Exception {
+        String dump = formatReviews(20, 25);
+        origin.startNetwork(dump, "--allow-unordered-ids");
+        String conversion = origin.runSuccessfully("diff", "--ascending-ids", origin.writeFile(dump));
+        origin.runSuccessfully("write", origin.writeFile(conversion));
+
+        String edits = origin.runCommand("diff", origin.writeFile(dump)).output();
+
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(edits.contains("\"delete\"") && !edits.contains("\"put\""))
+                        .isFalse());
     }
 
     @Test
