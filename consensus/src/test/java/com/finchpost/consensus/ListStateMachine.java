@@ -21,6 +21,9 @@ public final class ListStateMachine implements StateMachine {
     static final String IMPORTED = "imported";
     static final String FAILING_ENTRY = "failing entry";
 
+    /** Changes the entries but not the position, as the origin's entries before a seal do. */
+    static final String UNSEALED_ENTRY = "unsealed entry";
+
     record State(LogPosition position, List<String> entries) {}
 
     public final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
@@ -60,7 +63,9 @@ public final class ListStateMachine implements StateMachine {
     public synchronized byte[] apply(LogPosition next, byte[] entry) {
         String text = new String(entry, StandardCharsets.UTF_8);
         checkState(position.index() < next.index() && !text.equals(FAILING_ENTRY), "cannot apply %s", next);
-        position = next;
+        if (!text.equals(UNSEALED_ENTRY)) {
+            position = next;
+        }
         entries.add(text);
         return Longs.toByteArray(entries.size() - 1L);
     }
@@ -72,7 +77,11 @@ public final class ListStateMachine implements StateMachine {
 
     @Override
     public synchronized LogPosition makeDurable() throws IOException {
-        Files.write(file, Json.encode(new State(position, entries)));
+        List<String> sealed = entries.reversed().stream()
+                .dropWhile(UNSEALED_ENTRY::equals)
+                .toList()
+                .reversed();
+        Files.write(file, Json.encode(new State(position, sealed)));
         return position;
     }
 

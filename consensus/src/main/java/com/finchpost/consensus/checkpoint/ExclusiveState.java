@@ -13,6 +13,9 @@ public final class ExclusiveState {
     private volatile boolean compactionSuspended;
     private volatile long requestedPurgeIndex;
 
+    /** Of the last entry that the state has received. {@link #getLastApplied} can be earlier. */
+    private long appliedIndex;
+
     public ExclusiveState(StateMachine stateMachine) {
         this.stateMachine = stateMachine;
     }
@@ -21,8 +24,14 @@ public final class ExclusiveState {
         return stateMachine.getLastApplied();
     }
 
+    /** Skips the entries that a restarted Ratis server replays; no proposer waits for their replies. */
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
-        return stateMachine.apply(position, entry);
+        if (position.index() <= appliedIndex) {
+            return new byte[0];
+        }
+        byte[] reply = stateMachine.apply(position, entry);
+        appliedIndex = position.index();
+        return reply;
     }
 
     public void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {
@@ -48,6 +57,7 @@ public final class ExclusiveState {
 
     public synchronized void installCheckpoint(Path directory) throws IOException {
         stateMachine.installCheckpoint(directory);
+        appliedIndex = 0;
     }
 
     /** While a peer copies a checkpoint, the log after it must stay, however long the transfer takes. */

@@ -49,6 +49,13 @@ public final class VoteGate implements AutoCloseable {
         watermark = reported;
     }
 
+    /** Extends the watermark to all replies so far. Call before the log is reloaded, which can discard entries. */
+    public synchronized void raiseWatermark() {
+        if (watermark != null) {
+            watermark = recorded;
+        }
+    }
+
     /** Applies to this node's own candidacy too, because a candidate counts its own vote. */
     boolean permitsVote(RequestVoteRequestProto request) throws IOException {
         Watermark current = requireWatermark();

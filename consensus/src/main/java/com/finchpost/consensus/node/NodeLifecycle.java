@@ -207,6 +207,7 @@ final class NodeLifecycle {
             gate = new VoteGate(
                     RestartMarker.open(config, Objects.requireNonNull(directory.getHistoryId()), "marker-v1"));
         }
+        gate.raiseWatermark();
         RatisServer server = new RatisServer(
                 config,
                 directory,

@@ -34,11 +34,13 @@ import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reproduces each way in which Ratis alone breaks Raft's guarantees, and repeats it with the guard. */
 class UnguardedRatisTest {
+    private static final String LOG_WRITER_HOOK = "SegmentedRaftLogWorker.runWorker";
     private static final LogPosition FIRST = new LogPosition(1, 1);
 
     @TempDir
@@ -107,11 +109,10 @@ class UnguardedRatisTest {
     }
 
     @Test
+    @ResourceLock(LOG_WRITER_HOOK)
     void resentEntryIsAcknowledgedBeforeItsFlushOnlyWithoutTheGuard() throws Exception {
         CompletableFuture<Boolean> diskResumed = new CompletableFuture<>();
-        CodeInjectionForTesting.put(
-                "SegmentedRaftLogWorker.runWorker",
-                (id, _, _) -> String.valueOf(id).equals("stalled") && diskResumed.join());
+        stallLogWriter(diskResumed);
         try (UnguardedGroup group = new UnguardedGroup(root, "leader", "candidate", "stalled")) {
             RatisServer follower = group.startServer("stalled");
             AppendEntriesRequestProto request = group.createAppend(1, LogPosition.INITIAL);
@@ -131,6 +132,34 @@ class UnguardedRatisTest {
             diskResumed.complete(true);
             assertThat(guarded.get().getResult()).isEqualTo(AppendResult.SUCCESS);
         }
+    }
+
+    @Test
+    @ResourceLock(LOG_WRITER_HOOK)
+    void allGuardsRefuseAnAppendWhoseTermEndedDuringItsFlush() throws Exception {
+        CompletableFuture<Boolean> diskResumed = new CompletableFuture<>();
+        stallLogWriter(diskResumed);
+        try (UnguardedGroup group = new UnguardedGroup(root, "leader", "candidate", "stalled")) {
+            RatisServer follower = group.startServer("stalled");
+            RaftHandler handler = createHandler(follower, true);
+            FutureTask<AppendEntriesReplyProto> append =
+                    new FutureTask<>(() -> handler.appendEntries(group.createAppend(1, LogPosition.INITIAL)));
+            try {
+                Thread.startVirtualThread(append);
+                awaitCondition().until(() -> follower.getLastPosition().equals(FIRST));
+                handler.requestVote(group.createVoteRequest(2, FIRST));
+            } finally {
+                diskResumed.complete(true);
+            }
+
+            assertThat(append.get().getResult()).isEqualTo(AppendResult.NOT_LEADER);
+        }
+    }
+
+    /** Blocks the log writer of the node "stalled" until {@code diskResumed} completes. */
+    private static void stallLogWriter(CompletableFuture<Boolean> diskResumed) {
+        CodeInjectionForTesting.put(
+                LOG_WRITER_HOOK, (id, _, _) -> String.valueOf(id).equals("stalled") && diskResumed.join());
     }
 
     @Test
