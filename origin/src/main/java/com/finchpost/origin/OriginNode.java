@@ -27,6 +27,7 @@ import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.time.ClusterClock;
 import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.origin.time.RawClock;
 import com.finchpost.origin.write.LogCompression;
 import com.finchpost.origin.write.LogFormatUpgrader;
 import com.finchpost.origin.write.WriteEndpoint;
@@ -99,7 +100,8 @@ public final class OriginNode implements AutoCloseable {
         secret = ClusterSecret.readFile(files.getClusterSecretFile());
         server = HttpServer.create(config.server(), files.directory(), runtime);
         server.getTrafficMeter().useLastResortHandshakeShare();
-        clock = new ClusterClock(runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+        clock = new ClusterClock(
+                runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), RawClock::readMillis);
         replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
         OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.getMetrics());
         feed.register(server.getRouter());

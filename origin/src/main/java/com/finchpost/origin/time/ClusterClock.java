@@ -1,5 +1,6 @@
 package com.finchpost.origin.time;
 
+import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class ClusterClock {
 
     private final InstantSource wallClock;
     private final LongSupplier monotonicMillis;
+    private final LongSupplier rawMillis;
 
     @GuardedBy("this")
     private final Map<String, Sample> samples = new HashMap<>();
@@ -76,7 +78,7 @@ public final class ClusterClock {
         }
     }
 
-    private record LastTime(long timeMillis, long monotonicMillis, long wallMillis) {}
+    private record LastTime(long timeMillis, long monotonicMillis, long wallMillis, long rawMillis) {}
 
     private record Reading(long timeMillis, long monotonicMillis) {
         long extrapolateTo(long nowMonotonicMillis, double rate) {
@@ -84,9 +86,11 @@ public final class ClusterClock {
         }
     }
 
-    public ClusterClock(InstantSource wallClock, LongSupplier monotonicMillis) {
+    /** {@code rawMillis} is a monotonic clock that no time daemon slews. */
+    public ClusterClock(InstantSource wallClock, LongSupplier monotonicMillis, LongSupplier rawMillis) {
         this.wallClock = wallClock;
         this.monotonicMillis = monotonicMillis;
+        this.rawMillis = rawMillis;
         lowerBound = new Reading(0, monotonicMillis.getAsLong());
     }
 
@@ -154,7 +158,7 @@ public final class ClusterClock {
         }
         advanceFloor(holdover);
         lowerBound = new Reading(floorMillis, now);
-        lastTime = new LastTime(floorMillis, now, wallClock.millis());
+        lastTime = new LastTime(floorMillis, now, wallClock.millis(), rawMillis.getAsLong());
         return OptionalLong.of(floorMillis);
     }
 
@@ -204,13 +208,15 @@ public final class ClusterClock {
         }
         long monotonicElapsedMillis = monotonicMillis.getAsLong() - lastTime.monotonicMillis();
         long wallElapsedMillis = wallClock.millis() - lastTime.wallMillis();
-        long elapsedMillis = Math.max(monotonicElapsedMillis, wallElapsedMillis);
+        long rawElapsedMillis = rawMillis.getAsLong() - lastTime.rawMillis();
+        long elapsedMillis = Longs.max(monotonicElapsedMillis, wallElapsedMillis, rawElapsedMillis);
         if (elapsedMillis > MAX_HOLDOVER_MILLIS
                 || Math.abs(wallElapsedMillis - monotonicElapsedMillis) > TOLERANCE_MILLIS) {
             lastTime = null;
             return OptionalLong.empty();
         }
-        // A clock that was ahead may be running slow until it is correct.
+        // A clock that was ahead may be running slow until it is correct. A slew by a virtual machine's host can reach
+        // the raw clock.
         long slewMillis = Math.clamp(
                 lastTime.wallMillis() - lastTime.timeMillis(), 0, elapsedMillis / ELAPSED_MILLIS_PER_SLEW_MILLI);
         return OptionalLong.of(

@@ -19,9 +19,12 @@ class ClusterClockTest {
     /** The error that a wrong rate has added to both local clocks. */
     private long driftMillis;
 
+    private boolean isRawClockSlewed = true;
+
     private final ClusterClock clock = new ClusterClock(
             () -> Instant.ofEpochMilli(getTrueMillis() + localSkewMillis + driftMillis),
-            () -> elapsedMillis + driftMillis);
+            () -> elapsedMillis + driftMillis,
+            () -> elapsedMillis + (isRawClockSlewed ? driftMillis : 0));
 
     @Test
     void wrongLocalClockDoesNotMoveClusterTime() {
@@ -147,6 +150,25 @@ class ClusterClockTest {
         driftMillis -= 25_000;
         assertThat(clock.readUpperBoundMillis(THREE).orElseThrow())
                 .isBetween(getTrueMillis(), getTrueMillis() + 10_000);
+    }
+
+    @Test
+    void holdoverBoundsThePresentWhenACorrectClockStartsToBeSlewed() {
+        isRawClockSlewed = false;
+        reportSkews(0, 0, 0);
+        assertThat(clock.readUpperBoundMillis(THREE)).isPresent();
+        elapsedMillis += 300_000;
+        driftMillis -= 25_000;
+        assertThat(clock.readUpperBoundMillis(THREE)).hasValue(getTrueMillis() + 150);
+    }
+
+    @Test
+    void rawClockCountsMilliseconds() throws InterruptedException {
+        long startNanos = System.nanoTime();
+        long startMillis = RawClock.readMillis();
+        Thread.sleep(1_100);
+        long rawElapsedMillis = RawClock.readMillis() - startMillis;
+        assertThat(rawElapsedMillis).isBetween(950L, (System.nanoTime() - startNanos) / 850_000);
     }
 
     @Test
