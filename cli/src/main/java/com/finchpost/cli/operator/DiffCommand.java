@@ -105,7 +105,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
 
     private void compareRecords(RecordClient client, RecordComparison comparison)
             throws IOException, InterruptedException {
-        IdConversionMatcher matcher = new IdConversionMatcher(group -> addGroup(client, group));
+        IdConversionMatcher matcher = new IdConversionMatcher(allowReusedId, group -> addGroup(client, group));
         while (comparison.hasNext()) {
             RecordComparison.Difference difference = comparison.compareNext();
             if (difference != null) {

@@ -1,6 +1,7 @@
 package com.finchpost.store.bulk;
 
 import com.finchpost.files.LineErrors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IdOrderDetector implements CompanyCheck {
     private final LineErrors errors;
-    private final boolean comparesDates;
+    private final Predicate<String> comparesDates;
     private @Nullable ReviewOrder previous;
     private long previousLineNumber;
     private boolean hasSeveralLengths;
@@ -20,7 +21,8 @@ final class IdOrderDetector implements CompanyCheck {
     private @Nullable String conflict;
     private long conflictLineNumber;
 
-    IdOrderDetector(LineErrors errors, boolean comparesDates) {
+    /** @param comparesDates whether the date of the review with a given key counts */
+    IdOrderDetector(LineErrors errors, Predicate<String> comparesDates) {
         this.errors = errors;
         this.comparesDates = comparesDates;
     }
@@ -34,7 +36,7 @@ final class IdOrderDetector implements CompanyCheck {
         }
         if (previous != null) {
             hasSeveralLengths = review.differsInLength(previous);
-            dateTrend += comparesDates ? review.compareDates(previous) : 0;
+            dateTrend += comparesDates.test(review.key()) ? review.compareDates(previous) : 0;
             if (hasSeveralLengths || (conflict == null && dateTrend > 0)) {
                 conflict = review.describeConflict(previous, "on line " + previousLineNumber);
                 conflictLineNumber = record.lineNumber();

@@ -10,6 +10,7 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.google.common.base.Ascii;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -79,12 +80,21 @@ public record InputRules(
 
     /** Returns the checks that compare the records of one company. */
     public List<CompanyCheck> createChecks(LineErrors errors) {
+        return createChecks(errors, _ -> !ascendingIds);
+    }
+
+    /** The same for a dump. It can be an export, whose converted ids have their database's order, whatever their dates. */
+    List<CompanyCheck> createDumpChecks(LineErrors errors) {
+        return createChecks(errors, key -> !ascendingIds && !AscendingIds.isConverted(key));
+    }
+
+    private List<CompanyCheck> createChecks(LineErrors errors, Predicate<String> comparesDates) {
         List<CompanyCheck> checks = new ArrayList<>();
         if (!allowMergedCompanies) {
             checks.add(new MergeDetector(errors));
         }
         if (!allowUnorderedIds) {
-            checks.add(new IdOrderDetector(errors, !ascendingIds));
+            checks.add(new IdOrderDetector(errors, comparesDates));
         }
         return checks;
     }

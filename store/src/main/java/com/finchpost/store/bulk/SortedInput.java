@@ -91,7 +91,7 @@ public final class SortedInput implements AutoCloseable {
                 .spillInput(workers);
         scanFiles(
                 spillFiles.stream().filter(file -> file.needsChecks(rules)).toList(),
-                () -> rules.createChecks(errors),
+                () -> rules.createDumpChecks(errors),
                 workers);
         errors.throwIfAny();
         return new SortedInput(spillFiles, toProgress.apply(lineCount));

@@ -5,7 +5,6 @@ import static com.finchpost.cli.operator.OriginFixture.formatEdit;
 import static com.finchpost.cli.operator.OriginFixture.formatRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.protocol.codec.Json;
@@ -289,20 +288,46 @@ class TakedownTest {
                 .allMatch(line -> line.matches(".*review/9[0-9]{19}\".*text.*"));
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** The longest id sorts after its converted form. */
+    @ParameterizedTest
+    @CsvSource({"20, false", "20, true", "020, false", "99999999999, false"})
+    void diffWithoutTheFlagAfterAnIdConversionDeletesNoReview(String id, boolean isImportConverted) throws Exception {
+        String dump = formatRecord(COMPANY, "review/" + id, "text");
+        origin.startNetwork(dump, "--ascending-ids=" + isImportConverted);
+        if (!isImportConverted) {
+            writeDifference(dump, "--ascending-ids");
+        }
+
+        CommandResult difference = origin.runCommand("diff", origin.writeFile(dump));
+
+        assertThat(difference.output()).isEmpty();
+        assertFails(difference, "pass --ascending-ids");
+    }
+
+    /** The other reviews fill a transaction between the old keys of id 7 and its new one. */
     @Test
-    void diffWithoutTheFlagAfterAnIdConversionDeletesNoReview() throws Exception {
-        String dump = formatReviews(20, 25);
-        origin.startNetwork(dump, "--allow-unordered-ids");
-        String conversion = origin.runSuccessfully("diff", "--ascending-ids", origin.writeFile(dump));
-        origin.runSuccessfully("write", origin.writeFile(conversion));
+    void idThatIsStoredWithAndWithoutLeadingZerosIsConvertedInOneTransaction() throws Exception {
+        String dump = formatReviews(7, 2100);
+        origin.startNetwork(dump + formatRecord(COMPANY, "review/007", "text"), "--allow-unordered-ids");
 
-        String edits = origin.runCommand("diff", origin.writeFile(dump)).output();
+        writeDifference(dump, "--ascending-ids");
 
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(edits.contains("\"delete\"") && !edits.contains("\"put\""))
-                        .isFalse());
+        assertThat(origin.runSuccessfully("diff", "--ascending-ids", origin.writeFile(dump)))
+                .isEmpty();
+    }
+
+    @Test
+    void exportWithConvertedIdsIsAcceptedWhateverItsDates() throws Exception {
+        origin.startNetwork(
+                formatRecord(COMPANY, "review/101", formatDatedValue(2))
+                        + formatRecord(COMPANY, "review/102", formatDatedValue(1)),
+                "--ascending-ids");
+        Path export = origin.writeFile(origin.runSuccessfully("export"));
+
+        assertThat(origin.runSuccessfully("diff", export)).isEmpty();
+        try (OriginFixture copy = new OriginFixture(Files.createDirectory(directory.resolve("copy")))) {
+            assertThat(copy.createNetwork(export).exitCode()).isZero();
+        }
     }
 
     @Test
