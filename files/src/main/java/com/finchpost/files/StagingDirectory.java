@@ -3,7 +3,6 @@ package com.finchpost.files;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +11,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 
 /**
  * An owner-only directory for a copy of records that must not outlive an unfinished command. It is deleted when it is
@@ -20,6 +20,7 @@ import java.nio.file.Path;
 public final class StagingDirectory implements AutoCloseable {
     private static final String PREFIX = "finchpost-partial-";
     private static final String LOCK_FILE_NAME = "lock";
+    private static final String CONTENT_NAME = "content";
 
     private final Path root;
     private final Path contentDirectory;
@@ -32,8 +33,10 @@ public final class StagingDirectory implements AutoCloseable {
         root = Files.createTempDirectory(parent, PREFIX);
         lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE_NEW, WRITE);
         lockFile.lock();
-        // A temporary directory is owner-only, also after it is moved.
-        contentDirectory = Files.createTempDirectory(root, "content");
+        // It stays owner-only after it is moved.
+        contentDirectory = Files.createDirectory(
+                root.resolve(CONTENT_NAME),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Runtime.getRuntime().addShutdownHook(shutdownHook);
     }
 
@@ -47,21 +50,17 @@ public final class StagingDirectory implements AutoCloseable {
         DurableFiles.renamePath(contentDirectory, target);
     }
 
-    /** Like {@link #moveTo}, for a {@code target} that has other files. A signal waits for the last rename. */
-    public synchronized void mergeInto(Path target) throws IOException {
+    /**
+     * Like {@link #moveTo}, into the parent, which can have other files. A signal waits for the last rename, that of
+     * {@code lastPath} in the content. An incomplete merge is reverted when this directory is deleted.
+     */
+    public synchronized void mergeIntoParent(Path lastPath) throws IOException {
         DurableFiles.syncTree(contentDirectory);
-        moveEntries(contentDirectory, target);
+        createJournal(root).mergeEntries(lastPath);
     }
 
-    private static void moveEntries(Path source, Path target) throws IOException {
-        for (Path entry : MoreFiles.listFiles(source)) {
-            Path destination = target.resolve(entry.getFileName());
-            if (Files.isDirectory(destination)) {
-                moveEntries(entry, destination);
-            } else {
-                DurableFiles.renamePath(entry, destination);
-            }
-        }
+    private static MergeJournal createJournal(Path root) {
+        return new MergeJournal(root.resolve("merge.properties"), root.resolve(CONTENT_NAME), root.resolveSibling("."));
     }
 
     @Override
@@ -84,6 +83,7 @@ public final class StagingDirectory implements AutoCloseable {
 
     private synchronized void deleteRoot() throws IOException {
         try (lockFile) {
+            createJournal(root).revertIncompleteMerge();
             if (Files.exists(contentDirectory)) {
                 // Under another name, a thread that still writes cannot add files. The lock file is deleted last.
                 DurableFiles.deleteRecursively(Files.move(contentDirectory, root.resolve("deleted")));
@@ -92,10 +92,15 @@ public final class StagingDirectory implements AutoCloseable {
         }
     }
 
-    private static void deleteAbandonedDirectories(Path parent) throws IOException {
+    /** Deletes what killed commands have left in {@code parent}, if that exists. */
+    public static void deleteAbandonedDirectories(Path parent) throws IOException {
+        if (!Files.isDirectory(parent)) {
+            return;
+        }
         try (DirectoryStream<Path> candidates = Files.newDirectoryStream(parent, PREFIX + "*")) {
             for (Path candidate : candidates) {
                 if (Files.isWritable(candidate) && isAbandoned(candidate)) {
+                    createJournal(candidate).revertIncompleteMerge();
                     DurableFiles.deleteRecursively(candidate);
                 }
             }

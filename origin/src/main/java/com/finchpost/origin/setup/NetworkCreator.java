@@ -104,13 +104,15 @@ public final class NetworkCreator {
         try (StagingDirectory staging = new StagingDirectory(directory)) {
             NetworkFiles files = new NetworkFiles(staging.getPath());
             creator.writeFiles(files, creator.control);
-            JsonFiles.writePrivateFile(creator.getFirstNode(files).getGenesisFile(), creator.createGenesis());
-            staging.mergeInto(directory);
+            Path genesisFile = creator.getFirstNode(files).getGenesisFile();
+            JsonFiles.writePrivateFile(genesisFile, creator.createGenesis());
+            staging.mergeIntoParent(genesisFile);
         }
     }
 
     /** Checks that {@code directory} holds no network, and returns the files of the node that gets the data. */
-    static NodeFiles checkUnused(NetworkSpec spec, Path directory) {
+    static NodeFiles checkUnused(NetworkSpec spec, Path directory) throws IOException {
+        StagingDirectory.deleteAbandonedDirectories(directory);
         NetworkFiles files = new NetworkFiles(directory);
         List<NodeFiles> nodes = spec.origins().stream()
                 .map(node -> files.getNodeFiles(node.id()))
@@ -135,7 +137,7 @@ public final class NetworkCreator {
             ReplicatedLog.format(
                     OriginConfig.readFile(firstNode.getConfigFile()).toLogConfig());
             T result = storeFactory.createStore(firstNode);
-            staging.mergeInto(directory);
+            staging.mergeIntoParent(firstNode.getDataDirectory());
             return result;
         }
     }
@@ -180,7 +182,7 @@ public final class NetworkCreator {
         return new Genesis(Genesis.FORMAT, control, spec.expectedRecordCount(), spec.bucketBits(), spec.shardCount());
     }
 
-    private static NetworkCreator generateKeys(NetworkSpec spec, Path directory) {
+    private static NetworkCreator generateKeys(NetworkSpec spec, Path directory) throws IOException {
         checkUnused(spec, directory);
         SigningKey onlineKey = SigningKey.generate(spec.networkId());
         List<SigningKey> offlineKeys = IntStream.rangeClosed(1, spec.offlineKeyCount())
