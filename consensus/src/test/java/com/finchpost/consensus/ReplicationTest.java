@@ -126,6 +126,23 @@ class ReplicationTest {
     }
 
     @Test
+    void entryThatIsPaddedToEndItsSegmentCommitsAtOnceOnSlowLinks() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.limitLinks(375_000);
+
+            // Unless it is compressed, each attempt takes over twice the timeout of an append.
+            awaitCondition()
+                    .ignoreExceptions()
+                    .until(() -> group.awaitLeader()
+                                    .log
+                                    .append(new byte[ReplicatedLog.MAX_SEGMENT_BYTES])
+                                    .get()
+                            != null);
+        }
+    }
+
+    @Test
     void leaderTransfersLeadershipToARunningFollowerAndKeepsEveryEntry() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

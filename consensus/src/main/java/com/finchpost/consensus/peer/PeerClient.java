@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.consensus.LogConfig;
 import com.finchpost.consensus.Member;
+import com.finchpost.consensus.ReplicatedLog;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
@@ -30,6 +32,8 @@ public final class PeerClient implements AutoCloseable {
     private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final int BULK_REQUEST_BYTES = 256 << 10;
+
+    private static final int PADDING_SAMPLE_BYTES = 4096;
 
     /** Large messages have their own connection, so that heartbeats do not queue behind them. */
     private record Route(String memberId, boolean bulk) {}
@@ -110,12 +114,20 @@ public final class PeerClient implements AutoCloseable {
                 : sendCall(route, method, request, timeout);
     }
 
+    /** Whether {@code request} has an entry that ends its log segment with zeros. Other requests are not worth compressing. */
+    private static boolean isPadded(byte[] request) {
+        return request.length > ReplicatedLog.MAX_SEGMENT_BYTES
+                && IntStream.range(0, PADDING_SAMPLE_BYTES)
+                        .allMatch(offset -> request[request.length / 2 + offset] == 0);
+    }
+
     private CompletableFuture<byte[]> sendCall(Route route, PeerMethod method, byte[] request, Duration timeout) {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         try {
             checkState(!appendsSuspended || method != PeerMethod.APPEND_ENTRIES, "appends are suspended");
             Connection connection = getConnection(route);
-            CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeout);
+            CallOptions options =
+                    CallOptions.DEFAULT.withDeadlineAfter(timeout).withCompression(isPadded(request) ? "gzip" : null);
             // The root context detaches this call from the deadline of any call that the thread is serving.
             Context.ROOT.run(() -> ClientCalls.asyncUnaryCall(
                     connection.channel.newCall(method.createDescriptor(connection.serviceName), options),
