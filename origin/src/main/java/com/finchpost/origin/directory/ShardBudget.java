@@ -32,6 +32,9 @@ public record ShardBudget(int shardCount, List<Long> shardBytes) {
     /** Above this, a mirror drops a shard by itself. */
     private static final double MAX_FILL_TO_KEEP_LAST_COPY = 0.85;
 
+    /** The part of a store's compaction reserve that does not shrink with its quota, such as memtables. */
+    private static final long FIXED_RESERVE_BYTES = 16 << 20;
+
     /** How long an offline mirror's copies still count, so that a reboot moves nothing. */
     private static final Duration OFFLINE_GRACE_PERIOD = Duration.ofMinutes(30);
 
@@ -107,8 +110,9 @@ public record ShardBudget(int shardCount, List<Long> shardBytes) {
 
     static Capacity computeCapacity(long diskQuotaBytes) {
         double quotaBytes = (double) diskQuotaBytes;
-        return new Capacity((long) (quotaBytes * MAX_FILL_TO_ADD), (long) (quotaBytes * MAX_FILL_TO_KEEP), (long)
-                (quotaBytes * MAX_FILL_TO_KEEP_LAST_COPY));
+        long keepLimit = (long) (quotaBytes * MAX_FILL_TO_KEEP);
+        long lastCopyLimit = (long) (quotaBytes * MAX_FILL_TO_KEEP_LAST_COPY) - FIXED_RESERVE_BYTES;
+        return new Capacity((long) (quotaBytes * MAX_FILL_TO_ADD), keepLimit, Math.max(keepLimit, lastCopyLimit));
     }
 
     private static boolean holdsLastCopy(ControlState state, DirectoryEntry entry, long nowMillis) {

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ShardBudgetTest {
-    private static final long QUOTA_BYTES = 1_000;
+    private static final long UNIT_BYTES = 1 << 20;
+    private static final long QUOTA_BYTES = 1_000 * UNIT_BYTES;
 
     @Test
     void assignmentFollowsDataGrowthWithHysteresis() {
@@ -39,7 +40,7 @@ class ShardBudgetTest {
                 createMirror("a-listed", Status.ONLINE, false, List.of(0)),
                 createMirror("b-enrolled", Status.ONLINE, true, List.of(0)),
                 createMirror("c-offline", Status.OFFLINE, true, List.of(1)));
-        ShardBudget budget = createBudget(2, QUOTA_BYTES / 2);
+        ShardBudget budget = createBudget(2, 500);
 
         assertThat(budget.planChanges(state, Duration.ofMinutes(29).toMillis(), false))
                 .isEmpty();
@@ -53,7 +54,8 @@ class ShardBudgetTest {
                 .withSharding(new Sharding(32, null));
         ShardBudget budget = createBudget(32, 160);
 
-        assertThat(ShardBudget.computeCapacity(QUOTA_BYTES).addLimit() / 160).isEqualTo(3);
+        assertThat(ShardBudget.computeCapacity(QUOTA_BYTES).addLimit() / (160 * UNIT_BYTES))
+                .isEqualTo(3);
         assertThat(budget.planChanges(state, 0, false)).isEmpty();
     }
 
@@ -73,6 +75,18 @@ class ShardBudgetTest {
                 createMirror("c", Status.ONLINE, true, List.of(1)));
 
         assertThat(createBudget(16, 800).planChanges(state, 0, false)).isEqualTo(Map.of("b", List.of()));
+    }
+
+    /** A store with this quota refuses writes at about 29 MB. */
+    @Test
+    void lastCopiesLeaveASmallQuotaItsSpaceForCompaction() {
+        ControlState state = createState(new MirrorRecord(
+                createMirror("a", Status.ONLINE, true, List.of(0, 1)).entry(),
+                new MirrorRecord.Enrolment(36 * UNIT_BYTES, 1, null, null),
+                0,
+                ""));
+
+        assertThat(createBudget(2, 15).planChanges(state, 0, false).get("a")).hasSize(1);
     }
 
     @Test
@@ -113,15 +127,15 @@ class ShardBudgetTest {
         return IntStream.range(from, to).boxed().toList();
     }
 
-    private static ShardBudget createBudget(int shardCount, long shardBytes) {
-        return new ShardBudget(shardCount, Collections.nCopies(shardCount, shardBytes));
+    private static ShardBudget createBudget(int shardCount, long shardUnits) {
+        return new ShardBudget(shardCount, Collections.nCopies(shardCount, shardUnits * UNIT_BYTES));
     }
 
-    private static ShardBudget createSkewedBudget(long firstShardBytes, long otherShardBytes) {
+    private static ShardBudget createSkewedBudget(long firstShardUnits, long otherShardUnits) {
         return new ShardBudget(
                 16,
                 IntStream.range(0, 16)
-                        .mapToObj(shard -> shard == 0 ? firstShardBytes : otherShardBytes)
+                        .mapToObj(shard -> (shard == 0 ? firstShardUnits : otherShardUnits) * UNIT_BYTES)
                         .toList());
     }
 
