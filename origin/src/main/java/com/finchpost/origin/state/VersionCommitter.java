@@ -100,7 +100,8 @@ final class VersionCommitter implements AutoCloseable {
     /** Returns a position that survives power loss. A burst's sync takes seconds, so there it is the previous call's. */
     LogPosition advanceDurablePosition() {
         if (!isInBurst()) {
-            return store.syncHead();
+            backgroundSync = CompletableFuture.completedFuture(store.syncHead());
+            return backgroundSync.join();
         }
         LogPosition durable = backgroundSync.join();
         backgroundSync = CompletableFuture.supplyAsync(

@@ -30,7 +30,6 @@ import com.finchpost.protocol.trust.TrustPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.write.Operation;
@@ -53,7 +52,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -360,6 +358,19 @@ class OriginStateMachineTest {
     }
 
     @Test
+    void firstCompactionOfABurstGetsThePreviousDurablePosition() throws IOException {
+        applyLog("node", List.of(createSeal(0)));
+        try (OriginStateMachine machine =
+                new OriginStateMachine(directory.resolve("node"), secret, new RecordingListener(new ArrayList<>()))) {
+            assertThat(machine.advanceDurablePosition().index()).isOne();
+
+            machine.apply(new LogPosition(1, 2), createFullVersion("burst").encode());
+
+            assertThat(machine.advanceDurablePosition().index()).isOne();
+        }
+    }
+
+    @Test
     void commitBetweenAnyTwoEntriesOfABurstHoldsExactlyOneSignedVersion() throws IOException {
         List<LogEntry> log = createBurstLog();
         applyLog("node", List.of());
@@ -593,30 +604,5 @@ class OriginStateMachineTest {
 
     private static LogEntry createSeal(long elapsedMillis) {
         return new LogEntry.Seal(START_MILLIS + elapsedMillis, 0, VersionManifest.NO_PREVIOUS);
-    }
-
-    private record RecordingListener(List<SealedVersion> versions) implements OriginStateMachine.Listener {
-        @Override
-        public void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot) {
-            versions.add(version);
-            if (snapshot != null) {
-                handleCommit(version.root(), version.signer(), snapshot);
-            }
-        }
-
-        @Override
-        public void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {
-            snapshot.close();
-        }
-
-        @Override
-        public byte[] handlePeerRequest(byte[] request) {
-            throw new AssertionError("unexpected peer request");
-        }
-
-        @Override
-        public void handleFatalError(Throwable cause) {
-            throw new AssertionError(cause);
-        }
     }
 }
