@@ -1,9 +1,13 @@
-# `restore` counts a survivor's uncommitted seal as a version
+# `restore` counted a survivor's uncommitted seal as a version
 
-**Found by** an independent tester of the origin's fixes, a model. **Open;** no fix was attempted.
+**Found by** an independent tester of the origin's fixes, a model.
 
-**Symptom.** It advised a restart from a deposed leader that lacked the version of `--min-version`. Only the time that the advice names shows this.
+**Symptom.** It advised a restart from a deposed leader that lacked the version of `--min-version`.
 
-**Cause.** `SurvivorLog` cannot tell which of the last entries were committed.
+**Cause.** `SurvivorLog` counted every seal. It also took a mirror's version to be in the log if any seal was later.
 
-**Test.** None yet.
+**Fix.** A version counts if the store or a later seal's proposer had applied it, or if a mirror offers it with a seal's exact timestamp.
+
+**Cost.** A log cannot show that its last seal was committed. If `--min-version` needs that seal, the error names its timestamp for the operator to compare, and gives no advice to restart.
+
+**Test.** `SurvivorLogTest`, and `RestoreTest.restartFromASurvivorIsAdvisedOnlyIfItsLogReachesTheStatedVersion`.

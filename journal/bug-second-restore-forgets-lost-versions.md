@@ -1,9 +1,13 @@
-# A second restore forgets which versions the first one lost
+# A second restore forgot which versions the first one lost
 
-**Found by** an independent tester of the restore fixes, a model. **Open.**
+**Found by** an independent tester of the restore fixes, a model.
 
-**Symptom.** After a restore that lost a takedown, and a second restore from the same backup, `review spread` confirms that takedown again.
+**Symptom.** After a restore that lost a takedown, and a second restore from the same backup, `review spread` confirmed that takedown again.
 
-**Cause.** `LostVersions` is store metadata, which mirrors do not have. A fix must put it into a signed tree; none was attempted.
+**Cause.** `LostVersions` was store metadata, which mirrors do not have.
 
-**Test.** The expected failure `RestoreTest.secondRestoreFromOneBackupRemembersTheVersionsThatTheFirstLost`.
+**Fix.** The ranges are records of the directory tree, which the roll-forward recovers and a restore keeps.
+
+**Cost.** One directory record per restore.
+
+**Test.** `RestoreTest.secondRestoreFromOneBackupRemembersTheVersionsThatTheFirstLost`.

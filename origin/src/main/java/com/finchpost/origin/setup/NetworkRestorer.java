@@ -143,8 +143,7 @@ public record NetworkRestorer(
     }
 
     private void checkLogRecovered(BackupCopy copy, RestoreSources sources, SurvivorLog log) throws IOException {
-        if (discardAfterVersion == null
-                && log.hasChangesAfter(copy.getSigningTime().toEpochMilli())) {
+        if (discardAfterVersion == null && isBehindLog(copy, log)) {
             throw new IOException("the log beside %s has writes after version %d, which may have been acknowledged%s%s"
                     .formatted(
                             backupDirectory,
@@ -156,22 +155,27 @@ public record NetworkRestorer(
 
     /** Returns no advice if the log may end before a signed version: that node would sign a second history. */
     private String describeLogRecovery(BackupCopy copy, RestoreSources sources, SurvivorLog log) {
-        List<VersionHeader> offers = sources.getOffers().headers();
-        boolean reachesLastVersion = minVersion == null
-                ? sources.listMissingMirrors().isEmpty()
-                : log.reachesVersion(minVersion)
-                        || offers.stream()
-                                        .mapToLong(VersionHeader::version)
-                                        .max()
-                                        .orElse(0)
-                                >= minVersion;
-        return log.hasChangesAfter(copy.getSigningTime().toEpochMilli())
-                        && reachesLastVersion
-                        && offers.stream().allMatch(header -> log.reachesTimestamp(header.timestampMillis()))
-                ? ". If the old origin signed nothing after " + log.getReplayedTime()
-                        + ", keep the writes in the survivor's log instead of restoring: start that node, start its peers with an empty"
-                        + " data/, and run 'finchpost origin override-gate' for each, the survivor first"
-                : "";
+        RestoreSources.Offers offers = sources.getOffers();
+        if (!isBehindLog(copy, log)
+                || !offers.headers().stream().allMatch(log::containsVersion)
+                || (minVersion == null && !sources.listMissingMirrors().isEmpty())) {
+            return "";
+        }
+        if (minVersion != null && minVersion > Math.max(log.getCommittedVersion(), offers.getNewestVersion())) {
+            return log.reachesVersion(minVersion)
+                    ? (". Its seals after version %d may be uncommitted. Only if the old origin's last version has exactly the"
+                                    + " timestamp %s, repeat the command with --min-version %1$d to see how to keep those writes")
+                            .formatted(log.getCommittedVersion(), log.getReplayedTime())
+                    : "";
+        }
+        return ". If the old origin signed nothing after " + log.getReplayedTime()
+                + ", keep the writes in the survivor's log instead of restoring: start that node, start its peers with an empty"
+                + " data/, and run 'finchpost origin override-gate' for each, the survivor first";
+    }
+
+    private static boolean isBehindLog(BackupCopy copy, SurvivorLog log) {
+        return log.hasChangesAfter(
+                copy.getStore(), copy.getVersion(), copy.getSigningTime().toEpochMilli());
     }
 
     /** No signature says that a version was the last, and every mirror can lack a later one. Only the operator knows. */

@@ -2,12 +2,20 @@ package com.finchpost.origin.setup;
 
 import com.finchpost.consensus.LogReader;
 import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.OutcomeJournal;
 import com.finchpost.origin.state.StateHead;
+import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.version.VersionHeader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +23,25 @@ import org.jspecify.annotations.Nullable;
  * log's last entries can be uncommitted. Seals by size have no entry, so versions are identified by their timestamps.
  */
 final class SurvivorLog {
+    /** The transaction ids of each batch, by the value of {@code sealedMillis} before it. */
+    private final NavigableMap<Long, long[]> idDigestsByMillis = new TreeMap<>();
+
+    /** Each value of {@code replayedMillis} after a seal. */
+    private final Set<Long> sealTimestamps = new HashSet<>();
+
     private long lastIndex;
     private boolean hasGapSinceSeal;
 
     /** An upper bound of the timestamp of the last version that the entries so far have sealed. */
     private long sealedMillis;
 
-    /** The value of {@code sealedMillis} before the last change. */
+    /** The value of {@code sealedMillis} before the last change that is not a batch. */
     private long lastChangeMillis = Long.MIN_VALUE;
 
-    /** Lower bounds of the last version that a restart would replay, and of its timestamp. They count no seal by size. */
+    /** The last version that the store or a seal's proposer had applied. Another leader can have replaced later seals. */
+    private long committedVersion;
+
+    /** Lower bounds of the last version that a restart would replay, and of its timestamp. */
     private long replayedVersion;
 
     private long replayedMillis;
@@ -34,6 +51,7 @@ final class SurvivorLog {
     SurvivorLog(Path storeDirectory, StateHead head) throws IOException {
         lastIndex = head.position().index();
         sealedMillis = head.timestampMillis();
+        committedVersion = head.version();
         replayedVersion = head.version();
         replayedMillis = head.timestampMillis();
         Path logDirectory = storeDirectory.resolve("../log");
@@ -42,24 +60,41 @@ final class SurvivorLog {
         }
     }
 
-    /** Whether the version with {@code timestampMillis} may lack a change of the log. */
-    boolean hasChangesAfter(long timestampMillis) {
-        return hasGapSinceSeal || timestampMillis <= lastChangeMillis;
+    /** Whether {@code version}, whose records {@code store} has, may lack a change of the log. */
+    boolean hasChangesAfter(StateStore store, long version, long timestampMillis) {
+        if (hasGapSinceSeal || timestampMillis <= lastChangeMillis) {
+            return true;
+        }
+        // A seal by size can have included these batches, which only their outcomes show.
+        long[] idDigests = idDigestsByMillis.tailMap(timestampMillis).values().stream()
+                .flatMapToLong(Arrays::stream)
+                .toArray();
+        try {
+            return idDigests.length > 0 && !OutcomeJournal.containsAll(store, version, idDigests);
+        } catch (VerificationException e) {
+            throw new IllegalStateException("this release cannot read the outcome journal: " + e.getMessage(), e);
+        }
     }
 
-    boolean reachesTimestamp(long timestampMillis) {
-        return timestampMillis <= replayedMillis;
+    /** Whether a restart would replay the version of {@code header}, and not another one with its number. */
+    boolean containsVersion(VersionHeader header) {
+        return header.version() <= committedVersion || sealTimestamps.contains(header.timestampMillis());
     }
 
+    /** Counts uncommitted seals too. */
     boolean reachesVersion(long version) {
         return version <= replayedVersion;
+    }
+
+    long getCommittedVersion() {
+        return committedVersion;
     }
 
     Instant getReplayedTime() {
         return Instant.ofEpochMilli(replayedMillis);
     }
 
-    private void addEntry(long index, byte @Nullable [] encoded) {
+    void addEntry(long index, byte @Nullable [] encoded) {
         hasGapSinceSeal |= index > lastIndex + 1;
         hasGap |= hasGapSinceSeal;
         lastIndex = index;
@@ -71,8 +106,10 @@ final class SurvivorLog {
                 case LogEntry.Seal seal -> {
                     sealedMillis = Math.max(seal.timestampMillis(), sealedMillis + 1);
                     if (!hasGap) {
-                        replayedVersion++;
+                        committedVersion = Math.max(committedVersion, seal.proposerVersion());
+                        replayedVersion = Math.max(replayedVersion, committedVersion) + 1;
                         replayedMillis = Math.max(seal.timestampMillis(), replayedMillis + 1);
+                        sealTimestamps.add(replayedMillis);
                     }
                     if (hasGapSinceSeal) {
                         hasGapSinceSeal = false;
@@ -83,7 +120,8 @@ final class SurvivorLog {
                 case LogEntry.Control control when control.tokenHash() == null -> {}
                 case LogEntry.FormatUpgrade _ -> {}
                 // A seal by size can follow, with a timestamp 1 ms after the previous one.
-                default -> lastChangeMillis = sealedMillis++;
+                case LogEntry.Batch batch -> idDigestsByMillis.put(sealedMillis++, OutcomeJournal.digestIds(batch));
+                default -> lastChangeMillis = sealedMillis;
             }
         } catch (VerificationException e) {
             throw new IllegalStateException("this release cannot read log entry " + index + ": " + e.getMessage(), e);

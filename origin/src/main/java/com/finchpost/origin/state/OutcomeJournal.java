@@ -16,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Digests of each version's outcomes, as records of the data tree. Mirrors hold no {@link OutcomeTable}, so without
@@ -38,6 +40,31 @@ public final class OutcomeJournal {
 
     static Bytes digestId(Bytes id) {
         return Bytes.wrap(Arrays.copyOf(Hash.digest(id.array()).toByteArray(), ID_DIGEST_BYTES));
+    }
+
+    public static long[] digestIds(LogEntry.Batch batch) {
+        return batch.transactions().stream()
+                .mapToLong(transaction ->
+                        Longs.fromByteArray(digestId(transaction.id()).array()))
+                .toArray();
+    }
+
+    /** Returns whether the versions up to {@code maxVersion} have an outcome for each of {@code idDigests}. */
+    public static boolean containsAll(StateStore store, long maxVersion, long[] idDigests)
+            throws VerificationException {
+        Set<Long> missingDigests = new HashSet<>(Longs.asList(idDigests));
+        try (StoreSnapshot snapshot = store.records().openSnapshot()) {
+            for (Hash partition : JournalPartitions.OUTCOMES.getPartitions()) {
+                JournalPartitions.readRecords(snapshot, partition, 0, (version, value) -> {
+                    if (version <= maxVersion) {
+                        Map<Bytes, Bytes> entries = new HashMap<>();
+                        decodeRecord(value, version, entries);
+                        entries.keySet().forEach(digest -> missingDigests.remove(Longs.fromByteArray(digest.array())));
+                    }
+                });
+            }
+        }
+        return missingDigests.isEmpty();
     }
 
     /** Returns the mutations that record {@code entriesById}, the {@link OutcomeTable} entries of {@code version}. */

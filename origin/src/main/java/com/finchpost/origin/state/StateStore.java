@@ -16,9 +16,11 @@ import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** A store directory that also records its layout before any split. A checkpoint and a backup have the same form. Thread-safe. */
@@ -83,7 +85,9 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout) implemen
         try (WriteTransaction transaction = records.beginTransaction()) {
             ControlTables.writeChanges(transaction, readControlState(), control);
             long purgeVersion = PurgeRequest.readVersion(transaction);
+            List<Range<Long>> lostVersions = LostVersions.readRanges(transaction);
             transaction.clearBuckets(TreeId.DIRECTORY, 0, 1);
+            lostVersions.forEach(range -> LostVersions.writeRange(transaction, range));
             if (purgeVersion > 0) {
                 transaction.apply(TreeId.DIRECTORY, PurgeRequest.createMutation(purgeVersion));
             }

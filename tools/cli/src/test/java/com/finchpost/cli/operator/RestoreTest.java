@@ -2,9 +2,9 @@ package com.finchpost.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
+import com.finchpost.consensus.LogReader;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
@@ -13,10 +13,14 @@ import com.finchpost.origin.OriginCluster;
 import com.finchpost.origin.OriginNode;
 import com.finchpost.origin.TestSpecs;
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -26,6 +30,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.write.Operation;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
@@ -52,21 +57,30 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The loss of an origin, and its aftermath, with one origin node and real mirrors. */
+@Execution(ExecutionMode.CONCURRENT)
 class RestoreTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final String ADMIN = " --config @network/admin.json";
@@ -76,9 +90,13 @@ class RestoreTest {
     private static final String RESTORE =
             "restore --backup @backup --spec @network.json --directory @restored" + OFFLINE_KEYS;
     private static final String CONFIRMED_RESTORE = RESTORE + " --min-version 1";
+    private static final String SURVIVOR_RESTORE = RESTORE.replace("@backup", "@network/origin/data/store");
     private static final String PUT =
             "{\"op\": \"put\", \"company\": \"shop.example\", \"key\": \"review/10\", \"value\": \"defamatory\"}";
     private static final String DELETE = "{\"op\": \"delete\", \"company\": \"shop.example\", \"key\": \"review/10\"}";
+    private static final String BULK_VALUE = "x".repeat(50_000);
+    private static final int BULK_RECORD_COUNT = 100;
+    private static final int BULK_TRANSACTION_COUNT = 9;
 
     private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(2));
     private final HttpTransport transport = runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE);
@@ -253,17 +271,62 @@ class RestoreTest {
         origin.stopNodes();
         origin.startNodes(spec);
         loseOriginAfterTakedown();
-        // After a power loss or a burst, a store is several versions behind its log.
-        Path store = directory.resolve("network/origin/data/store");
-        DurableFiles.deleteRecursively(store);
-        Files.move(directory.resolve("backup"), store);
-        String restore = RESTORE.replace("@backup", "@network/origin/data/store");
+        replaceStoreWithBackup("network");
 
         OriginFixture.assertFails(
-                executeCommand(restore + " --accept-data-loss"), "has writes after version", "override-gate");
-        runCommand(restore + " --min-version 1");
+                executeCommand(SURVIVOR_RESTORE + " --accept-data-loss"), "has writes after version", "override-gate");
+        runCommand(SURVIVOR_RESTORE + " --min-version 1");
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void restartFromTheOnlyRemainingDiskKeepsABulkWriteThatRestoreWouldLose() throws Exception {
+        // A restore turns the network into one of three nodes.
+        loseOriginAfterTakedown();
+        Path runtimeDirectory = directory.resolve("group-run");
+        spec = writeSpec(Stream.of("origin", "second", "third")
+                .map(id -> TestSpecs.createNodeSpec(id, runtimeDirectory.resolve(id)))
+                .toList());
+        runCommand(CONFIRMED_RESTORE);
+        origin = startOrigin("restored");
+        DurableFiles.deleteRecursively(directory.resolve("backup"));
+        writeEdit("review", PUT.replace("10", "11"), RESTORED_ADMIN);
+        runCommand("backup --output @backup" + RESTORED_ADMIN);
+        writeBulkEdits();
+        writeEdit("second-takedown", DELETE.replace("10", "11"), RESTORED_ADMIN);
+        origin.stopNodes();
+        replaceStoreWithBackup("restored");
+        for (Path lost : List.of(
+                runtimeDirectory,
+                directory.resolve("restored/second/data"),
+                directory.resolve("restored/third/data"))) {
+            DurableFiles.deleteRecursively(lost);
+        }
+
+        String restore = RESTORE.replace("@restored", "@unused").replace("@backup", "@restored/origin/data/store");
+        for (String options : List.of("", " --min-version 1", " --accept-data-loss")) {
+            OriginFixture.assertFails(executeCommand(restore + options), "override-gate");
+        }
+        for (NodeSpec node : spec.origins()) {
+            origin.startNode(node.id());
+        }
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> assertThat(origin.nodes.values())
+                        .allSatisfy(
+                                node -> assertThat(node.getStatus().problem()).contains("empty disks")));
+        spec.origins().forEach(node -> runCommand("origin override-gate " + node.url() + RESTORED_ADMIN));
+
+        await().atMost(TIMEOUT)
+                .until(() -> executeCommand("origin status" + RESTORED_ADMIN).exitCode() == 0);
+        List<String> records = runCommand("export" + RESTORED_ADMIN)
+                .replace(BULK_VALUE, "bulk-value")
+                .lines()
+                .toList();
+        assertThat(records).noneMatch(line -> line.contains("review/11"));
+        assertThat(records)
+                .filteredOn(line -> line.contains("bulk-value"))
+                .hasSize(BULK_TRANSACTION_COUNT * BULK_RECORD_COUNT);
     }
 
     @Test
@@ -271,16 +334,26 @@ class RestoreTest {
         runCommand("backup --output @backup" + ADMIN);
         mirrors.get("first").close(Duration.ZERO);
         long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        writeEdit("later", PUT.replace("shop", "other"), ADMIN);
         origin.stopNodes();
-        Path store = directory.resolve("network/origin/data/store");
-        DurableFiles.deleteRecursively(store);
-        Files.move(directory.resolve("backup"), store);
-        String restore = RESTORE.replace("@backup", "@network/origin/data/store") + " --min-key-epoch 1 --min-version ";
+        List<byte[]> entries = new ArrayList<>();
+        LogReader.readEntries(directory.resolve("network/origin/data/log"), 0, (_, entry) -> entries.add(entry));
+        long lastVersion = 0;
+        for (byte[] entry : entries) {
+            if (entry != null && LogEntry.decode(entry) instanceof LogEntry.Seal seal) {
+                lastVersion = Math.max(lastVersion, seal.proposerVersion() + 1);
+            }
+        }
+        replaceStoreWithBackup("network");
+        String restore = SURVIVOR_RESTORE + " --min-key-epoch 1 --min-version ";
         startMirror("first", Duration.ZERO);
 
-        CommandResult lagging = executeCommand(restore + (takedownVersion + 1_000));
-        OriginFixture.assertFails(lagging, "has writes after version");
-        assertThat(lagging.errors()).doesNotContain("override-gate");
+        // Nothing in a log shows whether its last seal was committed.
+        for (long version : List.of(lastVersion, takedownVersion + 1_000)) {
+            CommandResult lagging = executeCommand(restore + version);
+            OriginFixture.assertFails(lagging, "has writes after version");
+            assertThat(lagging.errors()).doesNotContain("override-gate");
+        }
         OriginFixture.assertFails(
                 executeCommand(restore + takedownVersion), "has writes after version", "override-gate");
 
@@ -291,7 +364,6 @@ class RestoreTest {
                 .doesNotContain("defamatory");
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
     @Test
     void secondRestoreFromOneBackupRemembersTheVersionsThatTheFirstLost() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
@@ -299,54 +371,79 @@ class RestoreTest {
         origin.stopNodes();
         runCommand(RESTORE + " --accept-data-loss");
         origin = startOrigin("restored");
-        awaitMirror("first", origin.nodes.get("origin").getStatus().signedVersion());
+        long keptVersion = writeEdit("other", PUT.replace("shop", "other"), RESTORED_ADMIN);
+        awaitMirror("first", keptVersion);
         await().atMost(TIMEOUT).until(mirrors.get("first")::isSynced);
         origin.stopNodes();
         runCommand(CONFIRMED_RESTORE.replace("@restored", "@second"));
         origin = startOrigin("second");
 
-        int exitCode = executeCommand("review spread --wait 90 " + lostVersion + " --config @second/admin.json")
-                .exitCode();
-        assertThrows(AssertionError.class, () -> assertThat(exitCode).isNotZero());
+        OriginFixture.assertFails(
+                executeCommand("review spread --wait 90 " + lostVersion + " --config @second/admin.json"),
+                "was lost in a restore");
+        runCommand("review spread --wait 90 " + keptVersion + " --config @second/admin.json");
     }
 
     @Test
     void nextVersionExceedsThoseOfAnEarlierRestoreOnAFastClock() throws Exception {
-        SigningKey key = rotateToKnownKey();
-        runCommand("backup --output @backup" + ADMIN);
+        loseOriginAfterTakedown();
+        runCommand(CONFIRMED_RESTORE);
+        // A fast clock affects only the first version's number.
+        try (StateStore store = StateStore.open(directory.resolve("restored/origin/data/store"))) {
+            StateHead head = store.readHead();
+            store.writeInitialState(
+                    store.readControlState(),
+                    head.version() + Duration.ofHours(1).toMillis(),
+                    head.timestampMillis());
+        }
+        origin = startOrigin("restored");
+        long highVersion = writeEdit("high", PUT.replace("shop", "high"), RESTORED_ADMIN);
+        awaitMirror("first", highVersion);
+        String lookup = "lookup --config @network/client.json --state @client-state --json shop.example";
+        await().atMost(TIMEOUT)
+                .until(() ->
+                        Json.MAPPER.readTree(runCommand(lookup)).get("version").longValue() >= highVersion);
         origin.stopNodes();
-        VersionHeader served = getServedHeader("first");
-        long highVersion = System.currentTimeMillis() + Duration.ofHours(25).toMillis();
-        SignedRoot root = SignedRoot.sign(
-                new VersionHeader(
-                        served.networkId(),
-                        served.keyEpoch(),
-                        highVersion,
-                        served.timestampMillis(),
-                        served.bucketBits(),
-                        served.dataRoot(),
-                        served.directoryRoot()),
-                key);
+        long lastVersion = mirrors.get("first").getReplica().getLatestVersion();
 
-        String output = runCommand(RESTORE + " --accept-data-loss --mirror " + startRootServer(() -> root));
+        runCommand(RESTORE.replace("@restored", "@second") + " --accept-data-loss");
 
-        assertThat(parseVersion(output.lines().findFirst().orElseThrow())).isGreaterThan(highVersion);
+        origin = startOrigin("second");
+        long version = writeEdit("takedown", DELETE, " --config @second/admin.json");
+        assertThat(version).isGreaterThan(lastVersion);
+        awaitMirror("first", version);
+        mirrors.get("first").close(Duration.ZERO);
+        assertThat(runCommand(lookup)).contains("4.5").doesNotContain("defamatory");
     }
 
     @Test
     void purgeRequestAndMirrorQuotaSinceTheBackupAreKept() throws Exception {
+        joinMirror("full", ADMIN);
+        Random random = new Random(1);
+        StringBuilder edits = new StringBuilder();
+        for (int index = 0; index < 800; index++) {
+            byte[] value = new byte[40_000];
+            random.nextBytes(value);
+            edits.append(OriginFixture.formatEdit(Operation.ofPut(
+                    index + ".example", "score", Base64.getEncoder().encodeToString(value))));
+        }
+        Files.writeString(directory.resolve("large.jsonl"), edits);
+        runCommand("write @large.jsonl" + ADMIN);
         runCommand("backup --output @backup" + ADMIN);
         mirrors.get("first").close(Duration.ZERO);
         Path configFile = directory.resolve("first/mirror.json");
-        long quotaBytes = 3L << 30;
+        long quotaBytes = 36L << 20;
         JsonFiles.writeFile(
                 configFile, JsonFiles.readFile(configFile, ObjectNode.class).put("disk_quota_bytes", quotaBytes));
         startMirror("first", Duration.ZERO);
-        Callable<Boolean> hasQuota = () ->
-                origin.admin.fetchOverview().mirrors().getFirst().enrolment().diskQuotaBytes() == quotaBytes;
+        Callable<Boolean> hasQuota = () -> origin.admin.fetchOverview().mirrors().stream()
+                .anyMatch(mirror -> mirror.enrolment() != null
+                        && mirror.enrolment().diskQuotaBytes() == quotaBytes
+                        && mirror.entry().shards().size() < mirror.entry().shardCount());
         await().atMost(TIMEOUT).until(hasQuota);
         long purgeVersion = origin.admin.requestPurge();
         awaitMirror("first", purgeVersion + 1);
+        awaitMirror("full", purgeVersion + 1);
         origin.stopNodes();
 
         runCommand(CONFIRMED_RESTORE);
@@ -357,6 +454,10 @@ class RestoreTest {
         }
         origin = startOrigin("restored");
         await().atMost(TIMEOUT).until(hasQuota);
+        mirrors.get("first").close(Duration.ZERO);
+        startMirror("first", Duration.ZERO);
+        // Several audit intervals, each of which can assign shards.
+        await().atMost(TIMEOUT).during(Duration.ofSeconds(5)).until(hasQuota);
         runCommand("review spread --purged --wait 90 " + purgeVersion + RESTORED_ADMIN);
     }
 
@@ -601,12 +702,33 @@ class RestoreTest {
                 .containsExactly(directory.resolve("backups/daily"));
     }
 
+    /** After a power loss or a burst, a store is several versions behind its log. */
+    private void replaceStoreWithBackup(String networkDirectory) throws IOException {
+        Path store = directory.resolve(networkDirectory, "origin/data/store");
+        DurableFiles.deleteRecursively(store);
+        Files.move(directory.resolve("backup"), store);
+    }
+
+    /** Writes enough to the restored origin for seals by size. */
+    private void writeBulkEdits() throws IOException {
+        Files.writeString(
+                directory.resolve("bulk.jsonl"),
+                IntStream.range(0, BULK_TRANSACTION_COUNT)
+                        .mapToObj(index -> OriginFixture.formatEdit(IntStream.range(0, BULK_RECORD_COUNT)
+                                .mapToObj(id ->
+                                        Operation.ofPut("bulk-" + index + ".example", "review/r" + id, BULK_VALUE))
+                                .toArray(Operation[]::new)))
+                        .collect(Collectors.joining()));
+        runCommand("write @bulk.jsonl" + RESTORED_ADMIN);
+    }
+
     private NetworkSpec writeSpec(String runtimeDirectoryName) throws IOException {
-        NetworkSpec created = TestSpecs.createNetworkSpec(
-                List.of(TestSpecs.createNodeSpec("origin", directory.resolve(runtimeDirectoryName))),
-                List.of(),
-                true,
-                new OriginSettings(100, 1_000, 1_000, null));
+        return writeSpec(List.of(TestSpecs.createNodeSpec("origin", directory.resolve(runtimeDirectoryName))));
+    }
+
+    private NetworkSpec writeSpec(List<NodeSpec> origins) throws IOException {
+        NetworkSpec created =
+                TestSpecs.createNetworkSpec(origins, List.of(), true, new OriginSettings(100, 1_000, 1_000, null));
         JsonFiles.writeFile(directory.resolve("network.json"), created);
         return created;
     }

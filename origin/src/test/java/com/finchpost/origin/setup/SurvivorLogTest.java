@@ -1,0 +1,108 @@
+package com.finchpost.origin.setup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.origin.TestSpecs;
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.state.EncodedTransaction;
+import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.OriginStateMachine;
+import com.finchpost.origin.state.OutcomeTable;
+import com.finchpost.origin.state.RecordingListener;
+import com.finchpost.origin.state.StateHead;
+import com.finchpost.origin.state.StateStore;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SurvivorLogTest {
+    private static final StateHead HEAD =
+            new StateHead(1, LogPosition.INITIAL, 10, 1_000, VersionManifest.NO_PREVIOUS, new OutcomeTable(0, 0));
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void sealsOfADeposedLeaderAreNotTheVersionsOfItsSuccessor() throws IOException {
+        SurvivorLog log = new SurvivorLog(directory, HEAD);
+        log.addEntry(1, new LogEntry.Seal(2_000, 10, VersionManifest.NO_PREVIOUS).encode());
+        log.addEntry(2, new LogEntry.Seal(3_000, 11, VersionManifest.NO_PREVIOUS).encode());
+        log.addEntry(3, new LogEntry.Seal(4_000, 11, VersionManifest.NO_PREVIOUS).encode());
+
+        assertThat(log.getCommittedVersion()).isEqualTo(11);
+        assertThat(log.containsVersion(createHeader(12, 3_900))).isFalse();
+        assertThat(log.containsVersion(createHeader(12, 3_000))).isTrue();
+    }
+
+    @Test
+    void versionsThatWereSealedBySizeAreCounted() throws IOException {
+        SurvivorLog log = new SurvivorLog(directory, HEAD);
+        log.addEntry(1, new LogEntry.Seal(2_000, 13, VersionManifest.NO_PREVIOUS).encode());
+
+        assertThat(log.getCommittedVersion()).isEqualTo(13);
+        assertThat(log.containsVersion(createHeader(13, 1_003))).isTrue();
+    }
+
+    @Test
+    void versionThatWasSealedBySizeHasEveryWriteUpToItsLastEntry() throws IOException {
+        NetworkCreator.createNetwork(
+                TestSpecs.createNetworkSpec(
+                        List.of(TestSpecs.createNodeSpec("origin", directory.resolve("run"))),
+                        List.of(),
+                        true,
+                        OriginSettings.DEFAULT),
+                directory,
+                InputStream.nullInputStream(),
+                _ -> {});
+        NetworkFiles files = new NetworkFiles(directory);
+        Path storeDirectory = files.getNodeFiles("origin").getStoreDirectory();
+        try (OriginStateMachine machine = new OriginStateMachine(
+                storeDirectory, files.readClusterSecret(), new RecordingListener(new ArrayList<>()))) {
+            StateStore store = machine.getStore().orElseThrow();
+            SurvivorLog log = new SurvivorLog(storeDirectory, store.readHead());
+            String tokenHash = Iterables.getOnlyElement(
+                            machine.getControl().credentials().values())
+                    .tokenHash();
+            for (int index = 1; index <= 4; index++) {
+                byte[] entry = encodeBatch(tokenHash, index);
+                machine.apply(new LogPosition(1, index), entry);
+                log.addEntry(index, entry);
+            }
+            assertThat(machine.makeDurable().index()).isEqualTo(4);
+            StateHead head = store.readHead();
+
+            assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
+                    .isFalse();
+            log.addEntry(5, encodeBatch(tokenHash, 5));
+            assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
+                    .isTrue();
+        }
+    }
+
+    /** Returns an entry of 5 MB, so that the fourth fills a version. */
+    private static byte[] encodeBatch(String tokenHash, int logIndex) {
+        Transaction put = Transaction.of(Operation.ofPut("shop.example", "score", "x".repeat(50_000)));
+        return new LogEntry.Transactions(
+                        tokenHash,
+                        IntStream.range(0, 100)
+                                .mapToObj(index -> EncodedTransaction.of(logIndex + "-" + index, put))
+                                .toList())
+                .encode();
+    }
+
+    private static VersionHeader createHeader(long version, long timestampMillis) {
+        return new VersionHeader(
+                "test", 1, version, timestampMillis, 4, VersionManifest.NO_PREVIOUS, VersionManifest.NO_PREVIOUS);
+    }
+}
