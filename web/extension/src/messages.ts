@@ -129,9 +129,9 @@ export async function requestRevalidation({ keyEpoch, version }: AnswerVersion):
   return (await sendRequest<boolean>({ type: 'revalidate', keyEpoch, version })) ?? false;
 }
 
-/** For the worker. A hidden tab needs no notification, because it revalidates when it returns. */
+/** For the worker. Only a tab itself knows whether it is visible: in a split view, an inactive one is. */
 export async function broadcastAnswer(notification: AnswerNotification): Promise<void> {
-  const tabs = await chrome.tabs.query({ active: true });
+  const tabs = (await chrome.tabs.query({ discarded: false })).filter(({ frozen }) => !frozen);
   // A call rejects if its destination has no view.
   await Promise.allSettled([
     chrome.runtime.sendMessage(notification),

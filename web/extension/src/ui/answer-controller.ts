@@ -210,7 +210,8 @@ export class AnswerController {
 
   #handleAnswer({ viewId, candidateHosts, keyEpoch, version }: AnswerNotification): void {
     const answer = this.#current?.answer;
-    if (!answer || viewId === this.#viewId) return;
+    // A hidden tab revalidates its answer when it returns.
+    if (!answer || viewId === this.#viewId || this.environment.document.hidden) return;
     const coversHost = candidateHosts.some((host) => `.${this.host}`.endsWith(`.${host}`));
     const isNewerVersion = coversHost && BigInt(version) > BigInt(answer.version);
     if (!isNewerVersion && BigInt(keyEpoch) <= BigInt(answer.keyEpoch)) return;

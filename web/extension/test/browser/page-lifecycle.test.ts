@@ -82,6 +82,18 @@ describe('the badge', () => {
       });
 
       if (target === 'chromium')
+        it('shows no older version in a tab that is visible but not active, as in a split view', async () => {
+          await setRating('split', 4.5);
+          const badge = await session.openVerifiedShop('split', SHOP_PATH);
+          await badge.page.emulateFocusedPage(true);
+          await setRating('split', 1.2);
+          await session.openVerifiedShop('outlet.split', SHOP_PATH);
+          assert.equal(await badge.page.evaluate('document.hidden'), false);
+          await badge.waitForText('.rating', /1\.2/);
+          await badge.page.close();
+        });
+
+      if (target === 'chromium')
         it('shows no older version than the toolbar popup has shown', async () => {
           await setRating('popup', 4.5);
           const badge = await session.openVerifiedShop('popup', SHOP_PATH);
