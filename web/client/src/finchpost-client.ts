@@ -223,7 +223,7 @@ export class FinchpostClient {
     ]);
     const client = new FinchpostClient(config, options, trustStore, hints, policyStore, state);
     await Promise.all([
-      client.#directory.loadState(),
+      client.#directory.loadState(trustStore.verifier.recoveryEpoch),
       client.#time.loadState(),
       client.#keyEpochMonitor.loadState(),
     ]);
@@ -257,10 +257,10 @@ export class FinchpostClient {
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
     const answer = await this.#searchAnswer(query, 'data', signal);
     this.#lastSource = answer.node;
-    this.#directory.refreshIfDue(this.#searcher.getHomeRegion(), answer.node).then(
-      (isRefreshed) => isRefreshed && this.#updateDirectory(),
-      // The failure has reached onAttemptFailure, and a later lookup retries.
-      () => undefined,
+    this.#background.trackRefresh(
+      this.#directory
+        .refreshIfDue(this.#searcher.getHomeRegion(), answer.node)
+        .then((isRefreshed) => isRefreshed && this.#updateDirectory()),
     );
     void this.#time.linkExternalClocks();
     this.#keyEpochMonitor.checkIfDue(answer.node);
@@ -307,7 +307,7 @@ export class FinchpostClient {
     });
   }
 
-  /** Cancels lookups, and waits for probes, a key-epoch check and pending writes. */
+  /** Cancels lookups, and waits for probes, a refresh, a key-epoch check and pending writes. */
   async close(): Promise<void> {
     this.#searcher.closeSearches(new Error('client is closed'));
     await Promise.all([
@@ -338,6 +338,9 @@ export class FinchpostClient {
     signal?: AbortSignal,
     minTimeSource?: TimeSource,
   ): Promise<AcceptedAnswer> {
+    if (this.#directory.applyRecovery(this.trustStore.verifier.recoveryEpoch)) {
+      this.#updateDirectory();
+    }
     const runAttempt = this.#createTask(query, tree, minTimeSource);
     const answer = this.#searcher.runLookup(
       async (attempt) => {

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { describe, it, type TestContext } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 import { LookupError, MemoryStateStore } from '../src/index.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
@@ -171,6 +172,47 @@ describe('a directory refresh', { concurrency: true }, () => {
     await client.refreshDirectory();
     await client.close();
     assert.deepEqual(client.getStatus().mirrors, []);
+  });
+
+  it('has no precedence over the configuration once a recovery retires its key', async () => {
+    const fleet = new FakeFleet(1);
+    const store = new MemoryStateStore();
+    const forgedOrigin = createRecord(
+      'origin',
+      'europe/thief',
+      JSON.stringify({ ...createAddress('thief'), status: 'online' }),
+    );
+    fleet.current = createVersion({
+      directory: new ReferenceTree([createEntry('forged'), forgedOrigin], 0),
+    });
+    const client = await fleet.openClient({ store });
+    const configured = client.getStatus().mirrors;
+    await client.refreshDirectory();
+    fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
+    fleet.current = createVersion({ version: 101, epoch: 2 });
+    await client.lookupCompanies(SHOP);
+    await client.close();
+
+    const { mirrors } = (await fleet.openClient({ store })).getStatus();
+    assert.deepEqual(
+      mirrors.filter(({ status }) => status === 'online'),
+      configured,
+    );
+    assert.equal(mirrors.find(({ id }) => id === 'thief')?.status, 'delisted');
+  });
+
+  it('completes although the client is closed right after the lookup', async () => {
+    const fleet = new FakeFleet(0);
+    const store = new MemoryStateStore();
+    fleet.current = createVersion({ directory: new ReferenceTree([createEntry('added')], 0) });
+    const client = await fleet.openClient({ store });
+    fleet.intercept = (request) =>
+      request.path === '/v1/directory'
+        ? setTimeout(100).then(() => fleet.serveHonestly(request))
+        : undefined;
+    await client.lookupCompanies(SHOP);
+    await client.close();
+    assert.equal((await fleet.openClient({ store })).getStatus().mirrors[0]?.id, 'added');
   });
 
   it('follows a lookup when it is due, and does not raise the floor', async () => {

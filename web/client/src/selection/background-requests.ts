@@ -10,6 +10,8 @@ import { awaitWithTimeout } from '../wait.js';
 import { classifyFailure, isAttemptError } from './attempt-error.js';
 import type { Attempt } from './searcher.js';
 
+const REFRESH_DRAIN_TIMEOUT_MS = 2500;
+
 export interface BackgroundOptions {
   readonly fetch: FetchFunction;
   readonly timeoutMs: number;
@@ -28,15 +30,18 @@ export function createProbeQuery(): Query {
 export class BackgroundRequests {
   readonly #controllers = new Set<AbortController>();
   readonly #probes = new Set<Promise<unknown>>();
+  readonly #refreshes = new Set<Promise<unknown>>();
   #isClosed = false;
 
   constructor(private readonly options: BackgroundOptions) {}
 
   startProbe(node: NodeEntry): void {
-    const probe = this.#probeMirror(node)
-      .catch(() => undefined)
-      .finally(() => this.#probes.delete(probe));
-    this.#probes.add(probe);
+    trackTask(this.#probes, this.#probeMirror(node));
+  }
+
+  /** Makes `closeRequests` wait for a refresh of the directory. */
+  trackRefresh(refresh: Promise<unknown>): void {
+    trackTask(this.#refreshes, refresh);
   }
 
   /** Ignores the outcome: the late attempt on the same connection reports any failure. */
@@ -61,9 +66,12 @@ export class BackgroundRequests {
     }
   }
 
-  /** Lets a short-lived process complete its probes, for at most `timeoutMs`, and aborts the rest. */
+  /** Lets a short-lived process complete a refresh and, for at most `timeoutMs`, its probes. Aborts the rest. */
   async closeRequests(timeoutMs: number): Promise<void> {
-    await awaitWithTimeout(Promise.all(this.#probes), timeoutMs);
+    await Promise.all([
+      awaitWithTimeout(Promise.all(this.#probes), timeoutMs),
+      awaitWithTimeout(Promise.all(this.#refreshes), REFRESH_DRAIN_TIMEOUT_MS),
+    ]);
     this.#isClosed = true;
     for (const controller of this.#controllers) controller.abort();
   }
@@ -117,4 +125,10 @@ export class BackgroundRequests {
     this.options.onAttemptFailure?.({ nodeId: node.id, reason, message });
     return classifyFailure(error);
   }
+}
+
+/** Keeps `task` in `tasks` until it ends. Its failure has already reached `onAttemptFailure`. */
+function trackTask(tasks: Set<Promise<unknown>>, task: Promise<unknown>): void {
+  const tracked = task.catch(() => undefined).finally(() => tasks.delete(tracked));
+  tasks.add(tracked);
 }

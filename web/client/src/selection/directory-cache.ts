@@ -23,6 +23,8 @@ interface DirectoryState {
   /** When the page before `cursor` was read. */
   fullRefreshedAt: number;
   cursor?: string;
+  /** The newest recovery that `nodes` reflects. */
+  recoveryEpoch?: string;
 }
 
 /** Reads one page of the directory tree: from `source`, or else from any node. */
@@ -55,14 +57,40 @@ export class DirectoryCache {
     };
   }
 
-  async loadState(): Promise<void> {
+  async loadState(recoveryEpoch: bigint): Promise<void> {
     const stored = await this.hints.loadHint<DirectoryState>(STATE_KEY);
-    if (!stored) this.hints.saveHint(STATE_KEY, { ...this.#state, nodes: [] });
+    if (!stored) {
+      this.#state.recoveryEpoch = String(recoveryEpoch);
+      this.hints.saveHint(STATE_KEY, { ...this.#state, nodes: [] });
+    }
     this.#state = {
       ...this.#state,
       ...stored,
       nodes: mergeByUrl(this.#configuredNodes, this.#omitDemotedOrigins(stored?.nodes ?? [])),
     };
+    this.applyRecovery(recoveryEpoch);
+  }
+
+  /**
+   * Returns to the configured nodes after a recovery, because the stolen key may have signed the
+   * other entries. Those remain as delisted mirrors, in case no configured node is left.
+   *
+   * @returns whether `keyEpoch` is a new recovery
+   */
+  applyRecovery(keyEpoch: bigint): boolean {
+    if (keyEpoch <= BigInt(this.#state.recoveryEpoch ?? 0)) return false;
+    const learned = this.#state.nodes.map((node): NodeEntry => ({
+      ...node,
+      role: 'mirror',
+      status: 'delisted',
+    }));
+    this.#state = {
+      nodes: mergeByUrl(learned, this.#configuredNodes),
+      regionRefreshedAt: 0,
+      fullRefreshedAt: 0,
+      recoveryEpoch: String(keyEpoch),
+    };
+    return true;
   }
 
   listNodes(role: NodeRole): NodeEntry[] {
@@ -120,6 +148,7 @@ export class DirectoryCache {
     prefix = '',
     pageKey?: string,
   ): Promise<string | undefined> {
+    const { recoveryEpoch } = this.#state;
     const listed: NodeEntry[] = [];
     let cursor: Uint8Array | undefined = utf8ToBytes(pageKey ?? prefix);
     do {
@@ -128,6 +157,9 @@ export class DirectoryCache {
       listed.push(...page.records.flatMap(({ value }) => this.#parseEntry(value, role) ?? []));
       cursor = page.cursor;
     } while (cursor && pageKey === undefined);
+    if (recoveryEpoch !== this.#state.recoveryEpoch) {
+      return this.#refreshEntries(role, source, prefix, pageKey);
+    }
 
     const endKey = cursor && decodeUtf8(cursor);
     const isRefreshed = (node: NodeEntry) => {

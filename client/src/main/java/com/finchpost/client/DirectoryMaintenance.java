@@ -76,6 +76,17 @@ final class DirectoryMaintenance {
         });
     }
 
+    void applyRecovery(long keyEpoch) {
+        if (cache.applyRecovery(keyEpoch)) {
+            publishDirectory();
+        }
+    }
+
+    /** Synchronized, so that an earlier directory cannot replace a later one. */
+    private synchronized void publishDirectory() {
+        searcher.setDirectory(cache.getDirectory());
+    }
+
     /** Does not block. {@code source} has just given an accepted answer. */
     void refreshIfDue(NodeAddress source) {
         cache.claimDueRefresh(searcher.getHomeRegion()).ifPresent(refresh -> {
@@ -119,7 +130,7 @@ final class DirectoryMaintenance {
             List<DirectoryEntry> mirrors = new ArrayList<>();
             Bytes endKey = readEntries(source, refresh.range(), refresh.isOnePage(), mirrors);
             cache.applyRefresh(refresh, endKey, origins, mirrors);
-            searcher.setDirectory(cache.getDirectory());
+            publishDirectory();
         } catch (AttemptException e) {
             // Moves the client to another mirror, so that one mirror cannot withhold the directory for ever.
             boolean isBusy = e.getFailure().kind() == Failure.Kind.BUSY;

@@ -62,8 +62,12 @@ public final class FinchpostClient implements Closeable {
 
     FinchpostClient(ClientBuilder options) throws IOException {
         StateFile stateFile = options.statePath == null ? null : StateFile.open(options.statePath);
-        var directoryCache = new DirectoryCache(options.network.directory(), stateFile, options.clock);
         trust = new TrustStore(options.network.trustRoot(), stateFile);
+        var directoryCache = new DirectoryCache(
+                options.network.directory(),
+                stateFile,
+                options.clock,
+                trust.getSnapshot().recoveryEpoch());
         if (options.transport == null) {
             ownedEventLoops = EventLoops.create(1);
             transport = options.network.createTransport(ownedEventLoops, ChannelCustomizer.NONE);
@@ -170,6 +174,7 @@ public final class FinchpostClient implements Closeable {
             }
         };
         try (var task = new QueryTask(time, new AcceptanceLock(trust), tree, query)) {
+            maintenance.applyRecovery(trust.getSnapshot().recoveryEpoch());
             time.renewIfDue();
             result = searcher.runLookup(task, releasePermit);
         } catch (SearchFailedException e) {

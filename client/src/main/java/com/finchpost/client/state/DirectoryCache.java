@@ -2,6 +2,7 @@ package com.finchpost.client.state;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.client.policy.NodeDirectory;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.protocol.Limits;
@@ -39,14 +40,15 @@ public final class DirectoryCache {
     private static final long RETRY_INTERVAL_MILLIS = Duration.ofMinutes(1).toMillis();
     private static final KeyRange MIRROR_RANGE = createMirrorRange("");
 
-    /** The mirrors to read: all of {@code range}, or its first page. */
-    public record Refresh(KeyRange range, boolean isOnePage) {}
+    /** The mirrors to read: all of {@code range}, or its first page. {@code recoveryEpoch} was the newest at its start. */
+    public record Refresh(KeyRange range, boolean isOnePage, long recoveryEpoch) {}
 
     /**
      * The node lists are empty until the first refresh. Times are wall-clock milliseconds since 1970.
      *
      * @param fullDueAt when the page at {@code cursor} is due
      * @param cursor null in format 1, like {@code operatorsByUrl}
+     * @param recoveryEpoch the newest recovery that the entries reflect, or null for none
      */
     record StoredDirectory(
             int format,
@@ -56,7 +58,10 @@ public final class DirectoryCache {
             List<NodeAddress> mirrors,
             Set<String> inactiveUrls,
             @Nullable String cursor,
-            @Nullable Map<String, String> operatorsByUrl) {
+            @Nullable Map<String, String> operatorsByUrl,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Long recoveryEpoch) {
         StoredDirectory {
             if (format != 1) {
                 ConfigFormat.checkFormat(format, FORMAT);
@@ -72,11 +77,13 @@ public final class DirectoryCache {
     private NodeDirectory directory;
     private long regionDueAt;
     private long pageDueAt;
+    private long recoveryEpoch;
     private String cursor = "";
     private long nextClaimMonotonicMillis = Long.MIN_VALUE;
 
     /** Loads the cache that belongs to {@code stateFile}. With a null {@code stateFile}, nothing is stored. */
-    public DirectoryCache(NodeDirectory configured, @Nullable StateFile stateFile, DeviceClock clock) {
+    public DirectoryCache(
+            NodeDirectory configured, @Nullable StateFile stateFile, DeviceClock clock, long knownRecoveryEpoch) {
         this.configured = configured;
         this.file = stateFile == null ? null : stateFile.resolveSibling(".directory");
         this.clock = clock;
@@ -86,8 +93,8 @@ public final class DirectoryCache {
             // The configuration is a recent copy of the directory, and new clients must not all refresh together.
             regionDueAt = clock.readWallMillis() + ThreadLocalRandom.current().nextLong(REGION_INTERVAL_MILLIS);
             pageDueAt = clock.readWallMillis() + ThreadLocalRandom.current().nextLong(PAGE_INTERVAL_MILLIS);
-            writeStored(
-                    new StoredDirectory(FORMAT, regionDueAt, pageDueAt, List.of(), List.of(), Set.of(), "", Map.of()));
+            recoveryEpoch = knownRecoveryEpoch;
+            writeStored(encodeDirectory(new NodeDirectory(List.of(), List.of())));
             return;
         }
         regionDueAt = stored.regionDueAt();
@@ -98,6 +105,28 @@ public final class DirectoryCache {
                 omitOrigins(concatenate(configured.getMirrors(), stored.mirrors())),
                 stored.inactiveUrls(),
                 requireNonNullElse(stored.operatorsByUrl(), Map.of()));
+        recoveryEpoch = requireNonNullElse(stored.recoveryEpoch(), 0L);
+        var _ = applyRecovery(knownRecoveryEpoch);
+    }
+
+    /**
+     * Returns to the configured nodes if {@code keyEpoch} is a new recovery, because the stolen key may have signed the
+     * other entries. Those remain as inactive mirrors, in case no configured node is left. Returns whether it was new.
+     */
+    public synchronized boolean applyRecovery(long keyEpoch) {
+        if (keyEpoch <= recoveryEpoch) {
+            return false;
+        }
+        recoveryEpoch = keyEpoch;
+        List<NodeAddress> learned = omitOrigins(concatenate(directory.getMirrors(), directory.getOrigins()));
+        Set<String> inactiveUrls = new HashSet<>();
+        learned.forEach(node -> inactiveUrls.add(node.url()));
+        configured.getMirrors().forEach(mirror -> inactiveUrls.remove(mirror.url()));
+        directory = new NodeDirectory(
+                configured.getOrigins(), concatenate(learned, configured.getMirrors()), inactiveUrls, Map.of());
+        regionDueAt = 0;
+        pageDueAt = 0;
+        return true;
     }
 
     public synchronized NodeDirectory getDirectory() {
@@ -111,11 +140,11 @@ public final class DirectoryCache {
         }
         Refresh refresh;
         if (directory.getMirrors().isEmpty()) {
-            refresh = new Refresh(MIRROR_RANGE, false);
+            refresh = new Refresh(MIRROR_RANGE, false, recoveryEpoch);
         } else if (region != null && isDue(regionDueAt, REGION_INTERVAL_MILLIS)) {
-            refresh = new Refresh(createMirrorRange(region + "/"), false);
+            refresh = new Refresh(createMirrorRange(region + "/"), false, recoveryEpoch);
         } else if (isDue(pageDueAt, PAGE_INTERVAL_MILLIS)) {
-            refresh = new Refresh(MIRROR_RANGE.withLow(Bytes.ofUtf8(cursor)), true);
+            refresh = new Refresh(MIRROR_RANGE.withLow(Bytes.ofUtf8(cursor)), true, recoveryEpoch);
         } else {
             return Optional.empty();
         }
@@ -128,6 +157,9 @@ public final class DirectoryCache {
             Refresh refresh, Bytes endKey, List<DirectoryEntry> origins, List<DirectoryEntry> mirrors) {
         StoredDirectory stored;
         synchronized (this) {
+            if (refresh.recoveryEpoch() < recoveryEpoch) {
+                return;
+            }
             Predicate<NodeAddress> isRefreshed = node -> {
                 Bytes key = Bytes.ofUtf8(node.region() + "/" + node.id());
                 return key.compareTo(refresh.range().low()) >= 0 && key.compareTo(endKey) < 0;
@@ -139,17 +171,22 @@ public final class DirectoryCache {
             } else {
                 regionDueAt = clock.readWallMillis() + REGION_INTERVAL_MILLIS;
             }
-            stored = new StoredDirectory(
-                    FORMAT,
-                    regionDueAt,
-                    pageDueAt,
-                    directory.getOrigins(),
-                    directory.getMirrors(),
-                    directory.getInactiveUrls(),
-                    cursor,
-                    directory.getOperatorsByUrl());
+            stored = encodeDirectory(directory);
         }
         writeStored(stored);
+    }
+
+    private StoredDirectory encodeDirectory(NodeDirectory nodes) {
+        return new StoredDirectory(
+                FORMAT,
+                regionDueAt,
+                pageDueAt,
+                nodes.getOrigins(),
+                nodes.getMirrors(),
+                nodes.getInactiveUrls(),
+                cursor,
+                nodes.getOperatorsByUrl(),
+                recoveryEpoch == 0 ? null : recoveryEpoch);
     }
 
     private NodeDirectory mergeEntries(
