@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.consensus.LogReader;
@@ -382,6 +383,18 @@ class RestoreTest {
                 executeCommand("review spread --wait 90 " + lostVersion + " --config @second/admin.json"),
                 "was lost in a restore");
         runCommand("review spread --wait 90 " + keptVersion + " --config @second/admin.json");
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void keyRecoveryKeepsATakedownSinceTheBackup() throws Exception {
+        loseOriginAfterTakedown();
+        OriginFixture.assertFails(executeCommand(CONFIRMED_RESTORE + " --recovery"), "cannot roll forward");
+
+        runCommand(RESTORE + " --recovery --accept-data-loss");
+
+        String page = startRestoredOriginAndLookUp();
+        assertThrows(AssertionError.class, () -> assertThat(page).doesNotContain("defamatory"));
     }
 
     @Test
