@@ -211,6 +211,7 @@ public final class OriginNode implements AutoCloseable {
                     replica,
                     time,
                     this::createMirrorTransport,
+                    runtime.getEventLoops(),
                     runtime.getExecutor(),
                     auditInterval,
                     server.getMetrics());

@@ -26,6 +26,7 @@ import com.finchpost.server.HttpServer;
 import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -198,17 +199,12 @@ class DirectoryTest {
                 HttpServer mirror = startMirror(cluster)) {
             AtomicBoolean disconnected = new AtomicBoolean();
             AtomicInteger failedAuditCount = new AtomicInteger();
-            cluster.stopNode(NODE);
-            cluster.nodes.put(
-                    NODE,
-                    OriginNode.start(
-                            cluster.readConfig(NODE), cluster.runtime.withClientCustomizer((channel, address) -> {
-                                if (disconnected.get()) {
-                                    failedAuditCount.addAndGet(address.getPort() == mirror.getPort() ? 1 : 0);
-                                    var _ = channel.close();
-                                }
-                            })));
-            cluster.awaitReady();
+            restartNode(cluster, (channel, address) -> {
+                if (disconnected.get()) {
+                    failedAuditCount.addAndGet(address.getPort() == mirror.getPort() ? 1 : 0);
+                    var _ = channel.close();
+                }
+            });
             enrolMirror(cluster, mirror);
             awaitStatus(cluster, Status.ONLINE);
 
@@ -222,6 +218,27 @@ class DirectoryTest {
                             .entry()
                             .status())
                     .isEqualTo(Status.ONLINE);
+        }
+    }
+
+    @Test
+    void deadMirrorGoesOfflineWhileOnlyAnotherMirrorIsReachable() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer deadMirror = startMirror(cluster);
+                HttpServer liveMirror = startMirror(cluster)) {
+            AtomicBoolean blocked = new AtomicBoolean();
+            restartNode(cluster, (channel, address) -> {
+                if (blocked.get() && address.getPort() != liveMirror.getPort()) {
+                    var _ = channel.close();
+                }
+            });
+            enrolMirror(cluster, deadMirror);
+            enrolOtherMirror(cluster, liveMirror.getLocalUrl());
+            awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
+
+            blocked.set(true);
+
+            awaitStatus(cluster, Status.OFFLINE, Status.ONLINE);
         }
     }
 
@@ -325,6 +342,19 @@ class DirectoryTest {
         }
     }
 
+    private static void restartNode(OriginCluster cluster, ChannelCustomizer clientCustomizer) throws IOException {
+        cluster.stopNode(NODE);
+        cluster.nodes.put(
+                NODE,
+                OriginNode.start(cluster.readConfig(NODE), cluster.runtime.withClientCustomizer(clientCustomizer)));
+        cluster.awaitReady();
+    }
+
+    private static void enrolOtherMirror(OriginCluster cluster, String url) throws Exception {
+        SigningKey key = SigningKey.generate("other");
+        sendStatement(cluster, createStatement(key, "other", url, "europe", 1), key, createInvitation(cluster, 1));
+    }
+
     private HttpServer startMirror(OriginCluster cluster) throws IOException {
         HttpServer server = HttpServer.create(
                 ServerConfig.ofLoopback(0),
@@ -371,7 +401,7 @@ class DirectoryTest {
                         .encode());
     }
 
-    private static void awaitStatus(OriginCluster cluster, Status expected) {
+    private static void awaitStatus(OriginCluster cluster, Status... expected) {
         await().atMost(TIMEOUT)
                 .untilAsserted(() -> assertThat(readDirectory(cluster))
                         .extracting(DirectoryEntry::status)

@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param userInfo {@code user:password} for basic authentication
  */
-record HttpProxy(String host, int port, @Nullable String userInfo) {
+public record HttpProxy(String host, int port, @Nullable String userInfo) {
+    /** Returns whether this process connects to {@code url} through a proxy. */
+    public static boolean isUsedFor(String url) {
+        return findProxy(Endpoint.parse(url), System.getenv()) != null;
+    }
+
     /**
      * Returns the proxy of the JVM's {@code https.proxyHost} or, without that property, of {@code HTTPS_PROXY} in {@code
      * environment}. Returns null for a direct connection.

@@ -19,12 +19,17 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.Metrics;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.transport.HttpProxy;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
+import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -33,7 +38,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -45,6 +49,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MirrorAuditor {
     private static final int FAILURES_UNTIL_OFFLINE = 3;
+    private static final int REFERENCE_MIRROR_COUNT = 8;
     private static final Logger LOG = LoggerFactory.getLogger(MirrorAuditor.class);
 
     /** Bounds the changes of leader while no node can audit. */
@@ -59,8 +64,8 @@ public final class MirrorAuditor {
     private final Map<DirectoryEntry.Status, LongAdder> auditCounts;
     private final Queue<AuditResult> finishedAudits = new ConcurrentLinkedQueue<>();
 
-    /** The audits since the last result that ended in a failure of this node. */
-    private final AtomicInteger localFailureCount = new AtomicInteger();
+    /** Counts, by mirror id, the audits since the last result that ended in a failure of this node. */
+    private final Multiset<String> localFailures = ConcurrentHashMultiset.create();
 
     private volatile String localFailureMessage = "";
 
@@ -82,14 +87,25 @@ public final class MirrorAuditor {
             Replica replica,
             ClusterTime time,
             Supplier<HttpTransport> transports,
+            EventLoops eventLoops,
             Executor executor,
             Duration interval,
             Metrics metrics) {
         this.state = state;
         this.time = time;
         this.executor = executor;
-        connectivity = new ConnectivityCheck(transports, this::listReferenceUrls, interval.dividedBy(10));
-        probe = new MirrorProbe(transports, replica, connectivity);
+        Duration checkInterval = interval.dividedBy(10);
+        connectivity =
+                new ConnectivityCheck(transports, this::listReferenceUrls, this::sampleMirrorUrls, checkInterval);
+        probe = new MirrorProbe(
+                transports,
+                replica,
+                connectivity,
+                new ResolverCheck(
+                        eventLoops::resolveHost,
+                        HttpProxy::isUsedFor,
+                        SystemResolver::hasDefiniteAnswer,
+                        checkInterval));
         intervalNanos = interval.toNanos();
         auditCounts = Maps.toMap(
                 List.of(DirectoryEntry.Status.values()),
@@ -108,12 +124,13 @@ public final class MirrorAuditor {
         if (!state.log().isLeader()) {
             schedules.clear();
             finishedAudits.clear();
-            localFailureCount.set(0);
+            localFailures.clear();
             return;
         }
         ControlState control = state.requireControl();
         long nowMillis = time.requireMillis();
         schedules.keySet().retainAll(control.mirrors().keySet());
+        localFailures.retainAll(schedules.keySet());
         List<AuditResult> changes = collectChanges(control);
         control.listMirrorEntries().stream()
                 .filter(mirror -> mirror.status() != DirectoryEntry.Status.DELISTED)
@@ -126,12 +143,13 @@ public final class MirrorAuditor {
 
     /** Only the leader audits, so the directory would otherwise keep its statuses for as long as the failure lasts. */
     private void transferLeadershipIfUnableToAudit(ControlState control) {
-        int failureCount = localFailureCount.get();
+        int failureCount = localFailures.size();
         if (failureCount >= Math.max(FAILURES_UNTIL_OFFLINE, control.mirrors().size())
+                && 2 * localFailures.elementSet().size() >= schedules.size()
                 && System.nanoTime() - nextTransferNanos >= 0) {
             nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
             LOG.warn(
-                    "Transferring the leadership, because {} audits in a row failed on this node: {}",
+                    "Transferring the leadership, because {} audits failed on this node: {}",
                     failureCount,
                     localFailureMessage);
             state.log().transferLeadership();
@@ -149,6 +167,16 @@ public final class MirrorAuditor {
                 .toList();
     }
 
+    private List<String> sampleMirrorUrls() {
+        List<DirectoryEntry> mirrors =
+                new ArrayList<>(SplitPolicy.listOnlineMirrors(state.machine().getControl()));
+        Collections.shuffle(mirrors);
+        return mirrors.stream()
+                .limit(REFERENCE_MIRROR_COUNT)
+                .map(DirectoryEntry::url)
+                .toList();
+    }
+
     private void startAuditIfDue(DirectoryEntry mirror, ControlState control, long nowMillis) {
         long nowNanos = System.nanoTime();
         Schedule schedule = schedules.computeIfAbsent(
@@ -162,10 +190,10 @@ public final class MirrorAuditor {
         executor.execute(() -> {
             try {
                 finishedAudits.add(probe.auditMirror(mirror, query, control, nowMillis));
-                localFailureCount.set(0);
+                localFailures.setCount(mirror.id(), 0);
             } catch (TransportException e) {
                 localFailureMessage = String.valueOf(e.getMessage());
-                localFailureCount.incrementAndGet();
+                localFailures.add(mirror.id());
             } catch (InterruptedException _) {
                 Thread.currentThread().interrupt();
             }

@@ -42,12 +42,18 @@ final class MirrorProbe {
     private final Replica replica;
 
     private final ConnectivityCheck connectivity;
+    private final ResolverCheck resolver;
 
     /** The member of {@code GET /v1/status} that names a node. Ids are unique among mirrors and origin nodes. */
     @JsonIgnoreProperties(ignoreUnknown = true)
     record NodeIdentity(String id) {}
 
-    MirrorProbe(Supplier<HttpTransport> transports, Replica replica, ConnectivityCheck connectivity) {
+    MirrorProbe(
+            Supplier<HttpTransport> transports,
+            Replica replica,
+            ConnectivityCheck connectivity,
+            ResolverCheck resolver) {
+        this.resolver = resolver;
         this.connectivity = connectivity;
         this.replica = replica;
         this.transports = transports;
@@ -67,7 +73,7 @@ final class MirrorProbe {
                 identity = fetchIdentity(transport, mirror);
             }
         } catch (TransportException e) {
-            if (e.isLocal() || connectivity.isConnectivityLost()) {
+            if (e.isLocal() || resolver.isResolverFailure(mirror.url()) || connectivity.isConnectivityLost()) {
                 throw e;
             }
             return createResult(mirror, DirectoryEntry.Status.OFFLINE, "unreachable: " + e.getMessage());
