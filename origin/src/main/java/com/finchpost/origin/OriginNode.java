@@ -45,6 +45,7 @@ import com.finchpost.server.Router;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,6 +145,16 @@ public final class OriginNode implements AutoCloseable {
 
     public OriginStatus getStatus() {
         return monitor.getStatus();
+    }
+
+    @VisibleForTesting
+    ReplicatedState getState() {
+        return state;
+    }
+
+    @VisibleForTesting
+    ClusterTime getTime() {
+        return time;
     }
 
     /** Completes when the node is closed. It fails if the log stopped for good, after which the process should exit. */

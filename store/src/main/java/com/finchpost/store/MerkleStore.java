@@ -171,6 +171,13 @@ public final class MerkleStore implements AutoCloseable {
         return estimateBytes(fromBucket, toBucket, /* includeMemtables= */ false);
     }
 
+    /** Like {@link #estimateDiskBytes}, but omits overwritten and deleted data. Reads all records of the buckets. */
+    public long measureLiveBytes(int fromBucket, int toBucket) throws InterruptedException {
+        try (StoreSnapshot snapshot = openSnapshot()) {
+            return snapshot.getTree(TreeId.DATA).measureLiveBytes(fromBucket, toBucket);
+        }
+    }
+
     private long estimateBytes(int fromBucket, int toBucket, boolean includeMemtables) {
         return state.snapshot().getTree(TreeId.DATA).estimateDiskBytes(fromBucket, toBucket, includeMemtables)
                 + ((state.engine().getBlobBytes() * (toBucket - fromBucket)) >> options.bucketBits());

@@ -149,6 +149,15 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
         return Bytes.wrap(value);
     }
 
+    long measureLiveBytes(int fromBucket, int toBucket) throws InterruptedException {
+        long byteCount = 0;
+        for (KeySpace keySpace : KeySpace.values()) {
+            byteCount += snapshot.measureLiveBytes(
+                    keySpace.getColumn(), encodeBucketKey(keySpace, fromBucket), encodeBucketKey(keySpace, toBucket));
+        }
+        return byteCount;
+    }
+
     long estimateDiskBytes(int fromBucket, int toBucket, boolean includeMemtables) {
         return Arrays.stream(KeySpace.values())
                 .mapToLong(keySpace -> engine.estimateBytes(

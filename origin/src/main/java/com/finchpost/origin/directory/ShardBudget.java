@@ -9,7 +9,6 @@ import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.replica.enrolment.MirrorStatement;
-import com.finchpost.store.MerkleStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Converts disk quotas into shard assignments.
@@ -45,11 +43,7 @@ public record ShardBudget(int shardCount, List<Long> shardBytes) {
 
     /** Returns the size on disk of each shard of {@code layout}. */
     static List<Long> estimateShardBytes(ReplicatedState state, TreeLayout layout) {
-        MerkleStore records = state.requireStore().records();
-        return IntStream.range(0, layout.shardCount())
-                .mapToObj(shard ->
-                        records.estimateFlushedBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)))
-                .toList();
+        return state.requireStore().shardSizes().estimateShardBytes(layout);
     }
 
     /**

@@ -107,7 +107,7 @@ public final class ShardPlanner {
                 : holder.capacity().lastCopyLimit();
     }
 
-    /** Terminates because each move lowers the total deficit. */
+    /** Terminates because each move lowers the number of shards without a holder, or else the total deficit. */
     private void repairDeficits(List<Holder> holders, boolean idealOnly) {
         for (boolean moved = true; moved; ) {
             moved = false;
@@ -131,7 +131,7 @@ public final class ShardPlanner {
         return false;
     }
 
-    /** Gives {@code holder} the shard {@code target} for as many shards as it displaces, if that lowers the deficit. */
+    /** Gives {@code holder} the shard {@code target} for as many shards as it displaces, if that improves the coverage. */
     private boolean tryExchangeShards(Holder holder, int target, boolean idealOnly) {
         if (getShards(holder).isEmpty() && worldCopies[target] > 0) {
             return false;
@@ -150,7 +150,9 @@ public final class ShardPlanner {
             }
         }
         boolean ideal = cost == 0 && !getOperators(holder, target).contains(holder.operator());
-        if (computeBenefit(holder, target) <= cost || (idealOnly && !ideal)) {
+        boolean coversMoreShards =
+                worldCopies[target] == 0 && sources.stream().allMatch(source -> worldCopies[source] > 1);
+        if ((computeBenefit(holder, target) <= cost && !coversMoreShards) || (idealOnly && !ideal)) {
             return false;
         }
         sources.forEach(source -> removeShard(holder, source));

@@ -31,6 +31,10 @@ public final class ShardRebalancer {
         ControlState control = state.requireControl();
         ShardBudget budget = ShardBudget.of(state, control);
         Map<String, List<Integer>> changes = budget.planChanges(control, time.requireMillis(), false);
+        if (state.requireStore().shardSizes().isPartlyMeasured()) {
+            // A split waits for the measurement, so these rounds do not count.
+            outgrownRoundCount = 0;
+        }
         outgrownRoundCount = changes.containsValue(List.of()) ? outgrownRoundCount + 1 : 0;
         if (outgrownRoundCount > 0 && outgrownRoundCount < ROUNDS_UNTIL_EMPTYING) {
             changes = budget.planChanges(control, time.requireMillis(), true);

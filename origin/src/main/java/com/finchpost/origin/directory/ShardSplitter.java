@@ -17,7 +17,7 @@ import java.util.Set;
 
 /** Carries out the {@link SplitPolicy} and operators' requests. The state is replicated, so a new leader continues it. */
 public final class ShardSplitter {
-    /** A split is irreversible, and the size estimate includes overwritten data until the next compaction. */
+    /** A split is irreversible, so a shard that exceeds the limit only briefly does not start one. */
     static final int DUE_CHECKS_UNTIL_REQUEST = 3;
 
     private final ReplicatedState state;
@@ -44,6 +44,10 @@ public final class ShardSplitter {
 
     /** While this node leads, requests a split that is due, and executes a pending one that need not wait. */
     public void advanceSplit() throws InterruptedException {
+        // Followers measure too, because they plan the shards of mirrors that enrol through them.
+        state.requireStore()
+                .shardSizes()
+                .measureChangedRanges(state.requireLayout(state.machine().getControl()), maxShardBytes);
         boolean enabled = state.log().isLeader() && state.machine().getLogFormat() >= LogFormat.SPLITS;
         if (enabled) {
             requestSplitIfDue(state.requireControl());
@@ -101,7 +105,11 @@ public final class ShardSplitter {
 
     private void requestSplitIfDue(ControlState control) throws InterruptedException {
         SplitPolicy policy = createPolicy(control);
-        dueCheckCount = control.sharding().pendingSplit() == null && policy.isSplitDue() ? dueCheckCount + 1 : 0;
+        dueCheckCount = control.sharding().pendingSplit() == null
+                        && state.requireStore().shardSizes().isFullyMeasured()
+                        && policy.isSplitDue()
+                ? dueCheckCount + 1
+                : 0;
         if (dueCheckCount >= DUE_CHECKS_UNTIL_REQUEST) {
             dueCheckCount = 0;
             state.commitCommand(

@@ -20,11 +20,12 @@ import com.google.common.collect.Range;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** A store directory that also records its layout before any split. A checkpoint and a backup have the same form. Thread-safe. */
-public record StateStore(MerkleStore records, TreeLayout initialLayout) implements AutoCloseable {
+public record StateStore(MerkleStore records, TreeLayout initialLayout, ShardSizes shardSizes)
+        implements AutoCloseable {
     /** Written last, so a directory that has it is complete. */
     public static final String LAYOUT_FILE = "layout.json";
 
@@ -49,7 +50,8 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout) implemen
         TreeLayout layout = JsonFiles.readFile(directory.resolve(LAYOUT_FILE), LayoutFile.class)
                 .layout();
         try {
-            return new StateStore(MerkleStore.open(directory, StoreOptions.forOrigin(layout.bucketBits())), layout);
+            MerkleStore records = MerkleStore.open(directory, StoreOptions.forOrigin(layout.bucketBits()));
+            return new StateStore(records, layout, new ShardSizes(records, layout));
         } catch (StoreException e) {
             throw new IOException("the store is damaged or in use by another process: " + e.getMessage(), e);
         }
@@ -117,11 +119,7 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout) implemen
     }
 
     public long estimateLargestShardBytes(TreeLayout layout) {
-        return IntStream.range(0, layout.shardCount())
-                .mapToLong(shard ->
-                        records.estimateFlushedBytes(layout.getFirstBucket(shard), layout.getFirstBucket(shard + 1)))
-                .max()
-                .orElseThrow();
+        return Collections.max(shardSizes.estimateShardBytes(layout));
     }
 
     @Override

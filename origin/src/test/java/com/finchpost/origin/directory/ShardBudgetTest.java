@@ -117,6 +117,19 @@ class ShardBudgetTest {
     }
 
     @Test
+    void firstCopyOfALargeShardOutweighsAnyNumberOfFurtherCopies() {
+        for (List<String> ids : List.of(List.of("a", "b"), List.of("a", "b", "c"))) {
+            ControlState state = createState(ids.stream()
+                    .map(id -> createMirror(id, Status.ONLINE, true, listShards(1, 16)))
+                    .toArray(MirrorRecord[]::new));
+
+            assertThat(createSkewedBudget(700, 40).planChanges(state, 0, false).values())
+                    .singleElement()
+                    .satisfies(shards -> assertThat(shards).contains(0));
+        }
+    }
+
+    @Test
     void shardThatExceedsTheQuotaIsTheOnlyOneRemoved() {
         ControlState state = createState(createMirror("a", Status.ONLINE, true, listShards(0, 16)));
 

@@ -20,7 +20,7 @@ final class EngineOptions implements AutoCloseable {
     private static final long ARENA_BLOCK_BYTES = 64L << 10;
     private static final int MIN_BLOB_BYTES = 512;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
-    private static final int VALUE_BLOCK_BYTES = 8 << 10;
+    static final int VALUE_BLOCK_BYTES = 8 << 10;
     private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
     private static final int MAX_COMPACTION_FILES = 12;
 

@@ -158,6 +158,22 @@ public final class EngineSnapshot implements AutoCloseable {
         });
     }
 
+    /** Returns the approximate size of table files with only the entries that {@link #scanRange} visits. */
+    public long measureLiveBytes(Column column, byte[] fromKey, byte[] toKey) throws InterruptedException {
+        TableSizeCounter counter = new TableSizeCounter(column);
+        scanRange(column, fromKey, toKey, (key, value) -> {
+            counter.addEntry(key, value);
+            return !engine.isClosed() && !Thread.currentThread().isInterrupted();
+        });
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        if (engine.isClosed()) {
+            throw new StoreException("store " + engine.directory + " was closed during a scan");
+        }
+        return counter.countBytes();
+    }
+
     private EngineBatch.@Nullable Change findUnwrittenChange(Column column, byte[] key) {
         return backgroundWrite == null ? null : backgroundWrite.findUnwrittenChange(column, key);
     }

@@ -1,0 +1,172 @@
+package com.finchpost.origin;
+
+import static com.finchpost.origin.OriginCluster.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.AuditResult;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.directory.ShardRebalancer;
+import com.finchpost.origin.directory.ShardSplitter;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.state.ShardSizes;
+import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.replica.enrolment.EnrolmentRequest;
+import com.finchpost.replica.enrolment.MirrorStatement;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the splitter's and the rebalancer's rounds one at a time, on a node whose own are inactive. */
+class ShardSizeTest {
+    private static final String NODE = "origin-0";
+
+    private final Random random = new Random(1);
+    private OriginCluster cluster;
+    private ReplicatedState state;
+    private ShardSizes sizes;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = OriginCluster.start(
+                directory.resolve("network"), OriginCluster.createSpec(1, new OriginSettings(50, 100, 0, null), true));
+        state = cluster.nodes.get(NODE).getState();
+        sizes = state.requireStore().shardSizes();
+    }
+
+    @AfterEach
+    void closeCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void overwritesCauseNoSplitButNewRecordsDo() throws Exception {
+        int initialCount = getLayout().shardCount();
+        writeAndFlush("review/1");
+        ShardSplitter splitter = createSplitter(estimateLargestShardBytes() * 3 / 2);
+        for (int round = 0; round < 3; round++) {
+            writeAndFlush("review/1");
+        }
+        for (int round = 0; round < 6; round++) {
+            splitter.advanceSplit();
+        }
+        assertThat(getLayout().shardCount()).isEqualTo(initialCount);
+
+        for (int index = 2; index <= 4; index++) {
+            writeAndFlush("review/" + index);
+        }
+        await().atMost(TIMEOUT).until(() -> {
+            splitter.advanceSplit();
+            return getLayout().shardCount() > initialCount;
+        });
+    }
+
+    @Test
+    void splitStartsAtTheThirdCheck() throws Exception {
+        int initialCount = getLayout().shardCount();
+        writeAndFlush("review/1");
+        measureAllRanges();
+        ShardSplitter splitter = createSplitter(1);
+
+        splitter.advanceSplit();
+        splitter.advanceSplit();
+        assertThat(getLayout().shardCount()).isEqualTo(initialCount);
+        splitter.advanceSplit();
+        assertThat(getLayout().shardCount()).isEqualTo(2 * initialCount);
+    }
+
+    @Test
+    void outgrownMirrorLosesItsLastShardInTheFifthRound() throws Exception {
+        writeAndFlush("review/1");
+        measureAllRanges();
+        int largestShard = sizes.estimateShardBytes(getLayout()).indexOf(estimateLargestShardBytes());
+        enrolOnlineMirror(1000);
+        state.commitCommand(new ControlCommand.AssignShards(
+                Map.of("mirror", List.of(largestShard)),
+                state.requireControl().sharding().shardCount()));
+        ShardRebalancer rebalancer =
+                new ShardRebalancer(state, cluster.nodes.get(NODE).getTime());
+
+        for (int round = 1; round < 5; round++) {
+            rebalancer.rebalanceShards();
+        }
+        assertThat(state.requireControl().listMirrorEntries().getFirst().shards())
+                .containsExactly(largestShard);
+        rebalancer.rebalanceShards();
+        assertThat(state.requireControl().listMirrorEntries().getFirst().shards())
+                .isEmpty();
+    }
+
+    private void enrolOnlineMirror(long quotaBytes) throws Exception {
+        SigningKey key = SigningKey.generate("mirror");
+        String url = cluster.nodes.get(NODE).getUrl() + "/mirror";
+        var statement =
+                new MirrorStatement("mirror", key.getVerifierKey().toString(), url, "europe", quotaBytes, 40, 1, null);
+        String secret = cluster.admin
+                .createInvitation("volunteer", 1, Instant.now().plusSeconds(600))
+                .secret();
+        byte[] request = EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, key, secret)
+                .encode();
+        var response = cluster.sendPost(NODE, EnrolmentRequest.PATH, "unused", request);
+        assertThat(response.status()).as(response.getBodyText()).isEqualTo(200);
+        state.commitCommand(new ControlCommand.RecordAudits(
+                List.of(new AuditResult("mirror", url, DirectoryEntry.Status.ONLINE, "audit passed")),
+                System.currentTimeMillis()));
+    }
+
+    private void writeAndFlush(String key) {
+        cluster.writeTransactions(
+                NODE,
+                IntStream.range(0, 400)
+                        .mapToObj(index -> Transaction.of(
+                                        Operation.ofPut("shop-" + index + ".example", key, createValue()))
+                                .withId(UUID.randomUUID().toString()))
+                        .toArray(Transaction[]::new));
+        state.openCurrentSnapshot().close();
+        state.requireStore().records().createCheckpoint(directory.resolve("checkpoint-" + random.nextLong()));
+    }
+
+    private String createValue() {
+        byte[] bytes = new byte[1000];
+        random.nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
+    }
+
+    private void measureAllRanges() {
+        await().atMost(TIMEOUT).until(() -> {
+            sizes.measureChangedRanges(getLayout(), 0);
+            return sizes.isFullyMeasured();
+        });
+    }
+
+    private ShardSplitter createSplitter(long maxShardBytes) {
+        return new ShardSplitter(state, cluster.nodes.get(NODE).getTime(), maxShardBytes, (urls, _) -> urls);
+    }
+
+    private long estimateLargestShardBytes() {
+        return Collections.max(sizes.estimateShardBytes(getLayout()));
+    }
+
+    private TreeLayout getLayout() {
+        return state.requireLayout(state.requireControl());
+    }
+}
