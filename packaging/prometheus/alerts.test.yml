@@ -186,6 +186,32 @@ tests:
         eval_time: 15s
         exp_samples: [{value: 1}]
 
+  - name: monthly traffic keeps firing while the capped node refuses scrapes, until its count restarts
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_monthly_traffic_bytes{instance="a"}', values: 99 stale _x78 1}
+      - {series: 'finchpost_monthly_traffic_cap_bytes{instance="a"}', values: 100 stale _x78 100}
+      - {series: 'up{instance="a"}', values: 1 0x78 1}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMonthlyTrafficHigh"})
+        eval_time: 19m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMonthlyTrafficHigh"})
+        eval_time: 20m
+        exp_samples: []
+
+  - name: a mirror without any root fires until it has one
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_mirror_root_age_seconds', values: NaN NaN NaN 3}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorRootOld"})
+        eval_time: 30s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorRootOld"})
+        eval_time: 45s
+        exp_samples: []
+
   - name: a fork fires at once
     interval: 15s
     input_series:

@@ -61,20 +61,26 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The HTTPS certificate expires within 7 days, and in the last quarter of its lifetime.
+      # The age is NaN, which differs from itself, while the mirror has no root.
       - alert: FinchpostMirrorRootOld
-        expr: finchpost_mirror_root_age_seconds > 60
+        expr: finchpost_mirror_root_age_seconds > 60 or finchpost_mirror_root_age_seconds != finchpost_mirror_root_age_seconds
         for: 15s
         labels: {severity: critical}
         annotations:
-          summary: The mirror's root is over 60 s old. Clients reject it at 300 s.
+          summary: The mirror's root is missing or over 60 s old. Clients reject it at 300 s.
       - alert: FinchpostMirrorNotSynced
         expr: up{job="finchpost-mirror"} == 0 or finchpost_mirror_synced == 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: The mirror is down or lacks assigned data.
+      # A node past its cap refuses scrapes, so the ratio keeps its last value while the target is down.
+      - record: instance:finchpost_monthly_traffic:ratio
+        expr: >-
+          finchpost_monthly_traffic_bytes / finchpost_monthly_traffic_cap_bytes
+          or (instance:finchpost_monthly_traffic:ratio and up == 0)
       - alert: FinchpostMonthlyTrafficHigh
-        expr: finchpost_monthly_traffic_bytes / finchpost_monthly_traffic_cap_bytes > 0.9
+        expr: instance:finchpost_monthly_traffic:ratio > 0.9
         labels: {severity: warning}
         annotations:
           summary: The node has used 90% of its monthly traffic cap.
