@@ -7,13 +7,23 @@ import static org.awaitility.Awaitility.await;
 import com.finchpost.server.tls.CertificateAuthority;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.HttpTransport;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
 
 class CertificateReloadTest extends ServerFixture {
@@ -47,6 +57,35 @@ class CertificateReloadTest extends ServerFixture {
         tls.reloadIfChanged();
         assertThat(tls.getExpiry()).isEqualTo(expiry);
         assertThatThrownBy(() -> startServer(config)).hasMessageContaining("key.pem does not match");
+    }
+
+    @Test
+    void expiredCertificateDoesNotReplaceAValidOne() throws Exception {
+        ServerTls tls = loadValidCertificate();
+        Optional<Instant> expiry = tls.getExpiry();
+
+        writeCertificate(Instant.now().minusSeconds(7200), Instant.now().minusSeconds(3600));
+        tls.reloadIfChanged();
+
+        assertThat(tls.getExpiry()).isEqualTo(expiry);
+        assertThatThrownBy(tls::loadCertificate).hasMessageContaining("expired at");
+    }
+
+    @Test
+    void futureCertificateAppliesOnlyOnceItIsValid() throws Exception {
+        ServerTls tls = loadValidCertificate();
+        Optional<Instant> expiry = tls.getExpiry();
+        Instant notAfter = Instant.now().plusSeconds(7200).truncatedTo(ChronoUnit.SECONDS);
+
+        writeCertificate(Instant.now().plusSeconds(3600), notAfter);
+        tls.reloadIfChanged();
+        assertThat(tls.getExpiry()).isEqualTo(expiry);
+
+        writeCertificate(Instant.now().plusSeconds(2), notAfter);
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            tls.reloadIfChanged();
+            assertThat(tls.getExpiry()).contains(notAfter);
+        });
     }
 
     @Test
@@ -97,5 +136,29 @@ class CertificateReloadTest extends ServerFixture {
         ServerConfig config = createTlsConfig();
         Files.writeString(Path.of(config.tls().certificateFile()), "text");
         assertThatThrownBy(() -> startServer(config)).hasMessageContaining("certificate.pem has no PEM certificate");
+    }
+
+    private ServerTls loadValidCertificate() throws Exception {
+        ServerConfig.Tls files = createTlsConfig().tls();
+        ServerTls tls = new ServerTls(Path.of(files.certificateFile()), Path.of(files.keyFile()), new Metrics());
+        tls.loadCertificate();
+        return tls;
+    }
+
+    private void writeCertificate(Instant notBefore, Instant notAfter) throws Exception {
+        KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        X500Name name = new X500Name("CN=localhost");
+        writePem("key.pem", new JcaPKCS8Generator(keys.getPrivate(), null));
+        writePem(
+                "certificate.pem",
+                new JcaX509v3CertificateBuilder(
+                                name, BigInteger.ONE, Date.from(notBefore), Date.from(notAfter), name, keys.getPublic())
+                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
+    }
+
+    private void writePem(String fileName, Object object) throws Exception {
+        try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(directory.resolve(fileName)))) {
+            writer.writeObject(object);
+        }
     }
 }

@@ -47,7 +47,17 @@ public final class ServerTls {
             Supplier<QuicSslContext> quicContext,
             Instant expiry,
             Duration lifetime,
-            int handshakeBytes) {}
+            int handshakeBytes) {
+        @Nullable
+        String findValidityProblem() {
+            Instant now = Instant.now();
+            Instant notBefore = expiry.minus(lifetime);
+            if (now.isBefore(notBefore)) {
+                return "is not valid before " + notBefore;
+            }
+            return now.isAfter(expiry) ? "expired at " + expiry : null;
+        }
+    }
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -85,13 +95,7 @@ public final class ServerTls {
                         OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
                         OpenSslCertificateCompressionConfig.newBuilder().build()));
         Instant expiry = chain.getFirst().getNotAfter().toInstant();
-        if (expiry.isBefore(Instant.now())) {
-            if (getExpiry().filter(Instant.now()::isBefore).isPresent()) {
-                throw new IOException("the certificate in " + certificateFile + " expired at " + expiry);
-            }
-            LOG.warn("The certificate in {} expired at {}; clients will refuse it", certificateFile, expiry);
-        }
-        loaded = new Loaded(
+        Loaded candidate = new Loaded(
                 context,
                 Suppliers.memoize(
                         () -> QuicSslContextBuilder.forServer(key, null, chain.toArray(X509Certificate[]::new))
@@ -101,6 +105,15 @@ public final class ServerTls {
                 expiry,
                 Duration.between(chain.getFirst().getNotBefore().toInstant(), expiry),
                 HANDSHAKE_OVERHEAD_BYTES + countEncodedBytes(chain));
+        String problem = candidate.findValidityProblem();
+        if (problem != null) {
+            Loaded previous = loaded;
+            if (previous != null && previous.findValidityProblem() == null) {
+                throw new IOException("the certificate in " + certificateFile + " " + problem);
+            }
+            LOG.warn("The certificate in {} {}; clients will refuse it", certificateFile, problem);
+        }
+        loaded = candidate;
         fileVersions = versions;
         loggedFailure = "";
     }
