@@ -76,6 +76,7 @@ public final class MirrorNode implements AutoCloseable {
         SigningKey key = config.readKey();
         lockDataDirectory(Path.of(config.dataDirectory()), resources);
         server = HttpServer.create(config.server(), Path.of(config.dataDirectory()), runtime);
+        server.setNodeId(config.id());
         resources.register(server::close);
 
         HttpTransport transport = server.createTransport(config.caCertificate(), config.createAddressPolicy());

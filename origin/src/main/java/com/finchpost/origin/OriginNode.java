@@ -100,6 +100,7 @@ public final class OriginNode implements AutoCloseable {
         TrustRoot trustRoot = config.decodeTrustRoot();
         secret = ClusterSecret.readFile(files.getClusterSecretFile());
         server = HttpServer.create(config.server(), files.directory(), runtime);
+        server.setNodeId(config.id());
         server.getTrafficMeter().useLastResortHandshakeShare();
         clock = new ClusterClock(
                 runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), RawClock::readMillis);

@@ -23,10 +23,10 @@ import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
+import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
-import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,6 +40,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTest {
     private static final String NODE = "origin-0";
@@ -138,9 +140,18 @@ class DirectoryTest {
         }
     }
 
-    @Test
-    void aliasOfAnOriginNodeStaysOffline() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aliasOfAnOriginNodeStaysOffline(boolean hidesStatus) throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 1)) {
+            if (hidesStatus) {
+                restartNode(
+                        cluster,
+                        cluster.runtime.withHandlerDecorator(
+                                (route, handler) -> route.path().equals("/v1/status")
+                                        ? Handler.ofImmediate(_ -> Response.ofText(404, "hidden"))
+                                        : handler));
+            }
             String alias = cluster.nodes.get(NODE).getUrl().replace("127.0.0.1", "localhost");
             sendStatement(
                     cluster,
@@ -199,12 +210,12 @@ class DirectoryTest {
                 HttpServer mirror = startMirror(cluster)) {
             AtomicBoolean disconnected = new AtomicBoolean();
             AtomicInteger failedAuditCount = new AtomicInteger();
-            restartNode(cluster, (channel, address) -> {
+            restartNode(cluster, cluster.runtime.withClientCustomizer((channel, address) -> {
                 if (disconnected.get()) {
                     failedAuditCount.addAndGet(address.getPort() == mirror.getPort() ? 1 : 0);
                     var _ = channel.close();
                 }
-            });
+            }));
             enrolMirror(cluster, mirror);
             awaitStatus(cluster, Status.ONLINE);
 
@@ -227,11 +238,11 @@ class DirectoryTest {
                 HttpServer deadMirror = startMirror(cluster);
                 HttpServer liveMirror = startMirror(cluster)) {
             AtomicBoolean blocked = new AtomicBoolean();
-            restartNode(cluster, (channel, address) -> {
+            restartNode(cluster, cluster.runtime.withClientCustomizer((channel, address) -> {
                 if (blocked.get() && address.getPort() != liveMirror.getPort()) {
                     var _ = channel.close();
                 }
-            });
+            }));
             enrolMirror(cluster, deadMirror);
             enrolOtherMirror(cluster, liveMirror.getLocalUrl());
             awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
@@ -342,11 +353,9 @@ class DirectoryTest {
         }
     }
 
-    private static void restartNode(OriginCluster cluster, ChannelCustomizer clientCustomizer) throws IOException {
+    private static void restartNode(OriginCluster cluster, NodeRuntime runtime) throws IOException {
         cluster.stopNode(NODE);
-        cluster.nodes.put(
-                NODE,
-                OriginNode.start(cluster.readConfig(NODE), cluster.runtime.withClientCustomizer(clientCustomizer)));
+        cluster.nodes.put(NODE, OriginNode.start(cluster.readConfig(NODE), runtime));
         cluster.awaitReady();
     }
 

@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
  * serves {@code /healthz}, {@code /readyz} and {@code /metrics} itself, and owns no platform thread. Thread-safe.
  */
 public final class HttpServer implements AutoCloseable {
+    /** Names the node in each response of status 400. A reverse proxy may hide the status route, but not the lookups. */
+    public static final String NODE_ID_HEADER = "finchpost-node";
+
     private static final Logger LOG = LoggerFactory.getLogger(HttpServer.class);
 
     /** Leaves half of the usual 10 s between SIGTERM and SIGKILL for closing storage. */
@@ -59,6 +62,7 @@ public final class HttpServer implements AutoCloseable {
     private final @Nullable ServerTls tls;
     private final @Nullable AcmeClient acme;
     private final AdmissionController admission;
+    private final Dispatcher dispatcher;
     private final Listener listener;
 
     /** Weak, so that a transport which its user has closed and dropped does not accumulate. */
@@ -91,11 +95,8 @@ public final class HttpServer implements AutoCloseable {
                         (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
         admission = new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
-        listener = new Listener(
-                runtime.getEventLoops(),
-                runtime.getServerCustomizer(),
-                tls,
-                new Dispatcher(router, admission, trafficMeter, config, runtime.getClock(), metrics));
+        dispatcher = new Dispatcher(router, admission, trafficMeter, config, runtime.getClock(), metrics);
+        listener = new Listener(runtime.getEventLoops(), runtime.getServerCustomizer(), tls, dispatcher);
         router.get("/healthz", TrafficClass.OPERATIONS, Handler.ofImmediate(request -> Response.ofText(200, "ok\n")));
         router.get(
                 "/readyz",
@@ -179,6 +180,11 @@ public final class HttpServer implements AutoCloseable {
     /** Returns when the served certificate expires; empty for plain HTTP. */
     public Optional<Instant> getCertificateExpiry() {
         return tls == null ? Optional.empty() : tls.getExpiry();
+    }
+
+    /** Sets the value of {@link #NODE_ID_HEADER}. */
+    public void setNodeId(String nodeId) {
+        dispatcher.setNodeId(nodeId);
     }
 
     /** Sets the check behind {@code /readyz}. It returns why the node is not ready, or empty, and may block. */

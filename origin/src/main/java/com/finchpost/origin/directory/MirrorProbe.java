@@ -16,6 +16,7 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.TrustHistory;
+import com.finchpost.server.HttpServer;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
@@ -96,15 +97,27 @@ final class MirrorProbe {
                 : createResult(mirror, DirectoryEntry.Status.OFFLINE, "lookup ended with status " + response.status());
     }
 
-    /** Returns null if the status is unavailable, since a reverse proxy may hide it. */
+    /** Returns null if a reverse proxy hides both the status and the header of a refused lookup. */
     private static @Nullable NodeIdentity fetchIdentity(HttpTransport transport, DirectoryEntry mirror)
             throws InterruptedException {
         try {
             HttpResponse response = transport.fetchResponse(HttpRequest.get(mirror.url() + STATUS_PATH)
                     .withTimeout(TIMEOUT)
                     .withMaxResponseBytes(MAX_STATUS_BYTES));
-            return response.status() == 200 ? Json.decode(response.body(), NodeIdentity.class) : null;
+            if (response.status() == 200) {
+                return Json.decode(response.body(), NodeIdentity.class);
+            }
         } catch (TransportException | IllegalArgumentException _) {
+            // A proxy may also close the connection, or serve a page of its own.
+        }
+        try {
+            String id = transport
+                    .fetchResponse(HttpRequest.get(mirror.url() + ReadPaths.LOOKUP)
+                            .withTimeout(TIMEOUT)
+                            .withMaxResponseBytes(MAX_STATUS_BYTES))
+                    .getHeader(HttpServer.NODE_ID_HEADER);
+            return id == null ? null : new NodeIdentity(id);
+        } catch (TransportException _) {
             return null;
         }
     }

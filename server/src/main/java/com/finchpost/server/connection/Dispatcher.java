@@ -49,6 +49,7 @@ public final class Dispatcher {
     final TrafficMeter trafficMeter;
     final DateHeader dateHeader;
     final LongAdder shedConnectionCount;
+    volatile @Nullable String nodeId;
     private final Map<TrafficClass, Counters> counters = new EnumMap<>(TrafficClass.class);
     private final AtomicLong nextErrorLogNanos = new AtomicLong(System.nanoTime());
 
@@ -94,6 +95,10 @@ public final class Dispatcher {
                     + field.getValue().length();
         }
         return byteCount;
+    }
+
+    public void setNodeId(String nodeId) {
+        this.nodeId = nodeId;
     }
 
     Counters getCounters(TrafficClass trafficClass) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.server.BodyStream;
+import com.finchpost.server.HttpServer;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.server.Router;
@@ -379,6 +380,10 @@ final class Exchange {
                 original.getStatus() == 503 && trafficClass.isUsedByBrowsers() ? original.withStatus(429) : original;
         if (trafficClass == TrafficClass.WRITE && (response.getStatus() == 429 || response.getStatus() == 503)) {
             response = response.withHeader(WriteResponse.NOT_PROPOSED_HEADER, "true");
+        }
+        String nodeId = response.getStatus() == 400 ? dispatcher.nodeId : null;
+        if (nodeId != null) {
+            response = response.withHeader(HttpServer.NODE_ID_HEADER, nodeId);
         }
         if (altSvcValue != null) {
             response = response.withHeader("alt-svc", altSvcValue);
