@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.LoopbackPorts;
 import io.netty.channel.ChannelHandler;
@@ -144,6 +145,15 @@ class Http3Test extends ServerFixture {
 
         HttpServer tcpServer = startServer(createTlsConfig());
         assertThat(sendGet(transport, tcpServer, "/hello").join().headers()).doesNotContainKey("alt-svc");
+    }
+
+    @Test
+    void doesNotAdvertiseHttp3ToFirefox() throws Exception {
+        HttpRequest request = HttpRequest.get(startServer(createHttp3Config()).getLocalUrl() + "/hello")
+                .withHeader("user-agent", "Mozilla/5.0 (X11; Linux x86_64; rv:153.0) Gecko/20100101 Firefox/153.0")
+                .withTimeout(TIMEOUT);
+
+        assertThat(createTransport().fetchResponse(request).headers()).doesNotContainKey("alt-svc");
     }
 
     @Test

@@ -3,6 +3,7 @@ package com.finchpost.server.connection;
 import com.finchpost.server.Request;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The header that advertises HTTP/3 (RFC 7838). It names no host, which clients would take for a tracking attempt. */
 final class AltSvcHeader {
@@ -10,8 +11,14 @@ final class AltSvcHeader {
 
     private AltSvcHeader() {}
 
-    /** Uses the port that the client addressed, which differs from the bound one behind port forwarding. */
-    static String createValue(Request.HeaderLookup requestHeaders) {
+    /**
+     * Uses the port that the client addressed, which differs from the bound one behind port forwarding. Returns null for
+     * Firefox, which does not return to TCP when UDP becomes blocked.
+     */
+    static @Nullable String createValue(Request.HeaderLookup requestHeaders) {
+        if (String.valueOf(requestHeaders.get("user-agent")).contains("Firefox/")) {
+            return null;
+        }
         CharSequence authority = requestHeaders.get(":authority");
         if (authority == null) {
             authority = requestHeaders.get("host");
