@@ -2,6 +2,7 @@ package com.finchpost.server.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.server.Metrics;
@@ -18,6 +19,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -226,6 +228,29 @@ class AdmissionControllerTest {
         assertThat(repair.uplinkShare()).isBetween(0.2, 0.4);
         assertThat(lookups.uplinkShare()).isGreaterThan(0.5);
         assertThat(List.of(sync, time)).extracting(Source::admittedRatio).containsOnly(1.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CLIENT,300", "SYNC,2"})
+    void knownIssueFloodFromSeveralAddressesLeavesOtherClientsServed(TrafficClass floodedClass, int addressCount)
+            throws IOException {
+        Source flooders = new Source(floodedClass, 0, addressCount, 5000, 10_000);
+        flooders.connectionCount = 100;
+        Source clients = new Source(TrafficClass.CLIENT, 300, 200, 134, 10_000);
+        simulateTraffic(flooders, clients);
+        assertThrows(
+                AssertionError.class, () -> assertThat(clients.admittedRatio()).isGreaterThan(0.9));
+    }
+
+    @Test
+    void knownIssueClientsBehindOneAddressGetAnEqualShareInAnOverload() throws IOException {
+        Source shared = new Source(TrafficClass.CLIENT, 0, 1, 150, 10_000);
+        shared.connectionCount = 100;
+        Source others = new Source(TrafficClass.CLIENT, 1, 400, 600, 10_000);
+        simulateTraffic(shared, others);
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(shared.admittedRatio()).isGreaterThan(0.9 * others.admittedRatio()));
     }
 
     private void simulateTraffic(Source... sources) throws IOException {
