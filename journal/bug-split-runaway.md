@@ -10,5 +10,4 @@
 - **Cost.** A split starts two audit intervals later, and each check estimates 128 ranges.
 - **Test.** `SplitPolicyTest.companyAboveTheLimitCausesNoSplitThatCannotShrinkItsShard`, and the cases for skewed sizes and last copies in
   `ShardBudgetTest`.
-- **Remainder.** `bench growth --records 20000 --duration 180`, once on an overloaded host, still reached 64 shards and left one mirror without a
-  shard, but every shard kept at least 2 copies. The likely cause is that the size estimate includes overwritten data until a compaction.
+- **Remainder.** [Overwritten data](bug-overwritten-data-causes-splits.md) still caused splits.

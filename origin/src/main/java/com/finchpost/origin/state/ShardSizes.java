@@ -21,7 +21,7 @@ public final class ShardSizes {
 
     private static final Duration MAX_ROUND_DURATION = Duration.ofSeconds(2);
 
-    /** Limits the scans to a tenth of the time. */
+    /** Limits repeated scans to a tenth of the time. */
     private static final int PAUSE_FACTOR = 9;
 
     /** {@code changedBytes} sums the changes of {@code flushedBytes} since the scan, in either direction. */
@@ -60,21 +60,35 @@ public final class ShardSizes {
 
     /** Scans the ranges that changed most, once a shard has exceeded {@code maxShardBytes}. Call it periodically. */
     public synchronized void measureChangedRanges(TreeLayout layout, long maxShardBytes) throws InterruptedException {
+        if (isFullyMeasured()) {
+            refreshMeasurements();
+        } else if (isPartlyMeasured() || Collections.max(estimateShardBytes(layout)) > maxShardBytes) {
+            // A split waits for this pass, so it does not pause.
+            for (int range : listChangedRanges()) {
+                measureRange(range);
+            }
+        }
+    }
+
+    private void refreshMeasurements() throws InterruptedException {
         long startNanos = System.nanoTime();
-        if (startNanos - nextRoundNanos < 0
-                || (measurementsByRange.isEmpty() && Collections.max(estimateShardBytes(layout)) <= maxShardBytes)) {
+        if (startNanos - nextRoundNanos < 0) {
             return;
         }
         measurementsByRange.replaceAll((range, previous) -> previous.withFlushedBytes(estimateFlushedBytes(range)));
         for (int range : listChangedRanges()) {
-            long flushedBytes = estimateFlushedBytes(range);
-            long liveBytes = records.measureLiveBytes(ranges.getFirstBucket(range), ranges.getFirstBucket(range + 1));
-            measurementsByRange.put(range, new Measurement(liveBytes, flushedBytes, 0));
+            measureRange(range);
             if (System.nanoTime() - startNanos > MAX_ROUND_DURATION.toNanos()) {
                 break;
             }
         }
         nextRoundNanos = System.nanoTime() + PAUSE_FACTOR * (System.nanoTime() - startNanos);
+    }
+
+    private void measureRange(int range) throws InterruptedException {
+        long flushedBytes = estimateFlushedBytes(range);
+        long liveBytes = records.measureLiveBytes(ranges.getFirstBucket(range), ranges.getFirstBucket(range + 1));
+        measurementsByRange.put(range, new Measurement(liveBytes, flushedBytes, 0));
     }
 
     private List<Integer> listChangedRanges() {
