@@ -75,12 +75,12 @@ groups:
         annotations:
           summary: The mirror is down or lacks assigned data.
       # A node past its cap refuses scrapes, so the ratio keeps its last value while the target is down.
-      - record: instance:finchpost_monthly_traffic:ratio
+      - record: finchpost:monthly_traffic:ratio
         expr: >-
           finchpost_monthly_traffic_bytes / finchpost_monthly_traffic_cap_bytes
-          or (instance:finchpost_monthly_traffic:ratio and up == 0)
+          or (finchpost:monthly_traffic:ratio and up == 0)
       - alert: FinchpostMonthlyTrafficHigh
-        expr: instance:finchpost_monthly_traffic:ratio > 0.9
+        expr: finchpost:monthly_traffic:ratio > 0.9
         labels: {severity: warning}
         annotations:
           summary: The node has used 90% of its monthly traffic cap.
