@@ -37,5 +37,6 @@ The condition on CPU time corrects that, and `CarrierOverload` tests it.
 
 ## Limits
 
-A deadlock still costs at least 1 s: the test program took 1.9 to 4.0 s, start-up included. One that pins over 1,024 further threads is not resolved. The watchdog recognises carriers by the name of a JDK class;
+A deadlock still costs at least 1 s: the test program took 1.9 to 4.0 s, start-up included. One that pins over 1,024 further threads would not be resolved, but we could not produce it:
+with 3,000 waiting threads on one carrier, and 5,000 on 64, the program ended within 4 s (one run each). The watchdog recognises carriers by the name of a JDK class;
 `CarrierWatchdogTest` fails if a JDK changes it.
