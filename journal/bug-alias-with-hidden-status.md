@@ -1,6 +1,6 @@
 # An alias of another node passed its audits if the status was hidden
 
-- **Found by** a developer, a model, by reading the first fix for aliases.
+- **Found by** a model, by reading the first fix for aliases.
 - **Symptom.** A mirror whose URL was a second name of an origin node went `online` if `/v1/status` answered 404 there.
 - **Cause.** Only the status named the node.
 - **Fix.** Every response of status 400 names the node in `Finchpost-Node`. Without a status, the audit sends a lookup without a query, which no
