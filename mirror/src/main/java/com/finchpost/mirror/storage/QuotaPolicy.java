@@ -3,11 +3,16 @@ package com.finchpost.mirror.storage;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Ints;
-import java.util.Collection;
+import com.finchpost.protocol.tree.ShardSet;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Sets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
- * Decides how many shards fit in a disk quota, so that the store rarely has to refuse a write. The origin normally
+ * Decides which shards fit in a disk quota, so that the store rarely has to refuse a write. The origin normally
  * assigns few enough; this covers a lowered quota, a wrong estimate and other files. Not thread-safe.
  */
 final class QuotaPolicy {
@@ -24,8 +29,10 @@ final class QuotaPolicy {
     private static final long CHANGE_INTERVAL_NANOS = MINUTES.toNanos(10);
 
     private final long quotaBytes;
-    private int shardLimit = Integer.MAX_VALUE;
-    private long shardBytes;
+
+    /** The size of each dropped shard when it was last held. A lower bound if its download was unfinished. */
+    private Map<Integer, Long> bytesByDroppedShard = new HashMap<>();
+
     private long nextDropNanos;
     private long nextAddNanos;
 
@@ -34,48 +41,87 @@ final class QuotaPolicy {
         this.nextDropNanos = nowNanos + MIN_FULL_NANOS;
     }
 
-    /** Returns the limit that admits the same bytes after a split from {@code oldCount} to {@code newCount} shards. */
-    int scaleShardLimit(int oldCount, int newCount) {
-        shardLimit = Ints.saturatedCast((long) shardLimit * newCount / oldCount);
-        shardBytes = shardBytes * oldCount / newCount;
-        return shardLimit;
+    /** Keeps the parts of the dropped shards dropped after a split from {@code oldCount} to {@code newCount} shards. */
+    void splitDroppedShards(int oldCount, int newCount) {
+        Map<Integer, Long> bytesByPart = new HashMap<>();
+        bytesByDroppedShard.forEach((shard, bytes) -> ShardSet.streamOverlapping(shard, oldCount, newCount)
+                .forEach(part -> bytesByPart.put(part, bytes * oldCount / newCount)));
+        bytesByDroppedShard = bytesByPart;
     }
 
-    /** Omits empty shards, whose download has not begun. */
-    static long computeMeanShardBytes(Collection<Long> bytesOfShards) {
-        return (long) bytesOfShards.stream()
-                .mapToLong(Long::longValue)
-                .filter(bytes -> bytes > 0)
-                .average()
-                .orElse(0);
+    /** Returns the {@code assignedShards} that are not dropped, and forgets the dropped shards that are unassigned. */
+    Set<Integer> selectShards(Set<Integer> assignedShards) {
+        bytesByDroppedShard.keySet().retainAll(assignedShards);
+        return Set.copyOf(Sets.difference(assignedShards, bytesByDroppedShard.keySet()));
     }
 
     /**
-     * Returns the most shards to hold: as many as fit by their estimated size, or one fewer than now if the store stays full.
+     * Drops the shards that do not fit by their stored size, and more if the store stays full. Restores those that fit
+     * again. No shard's size is inferred from another's, because one company can be most of the data.
      *
+     * @param bytesByShard the stored size of each owned shard
      * @param otherBytes the size of the files in the data directory that belong to neither the store nor the cache
      * @param reservedBytes the size of all files in the data directory, plus the space that compactions can need
      */
-    int updateShardLimit(int ownedCount, long meanShardBytes, long otherBytes, long reservedBytes, long nowNanos) {
-        if (ownedCount > 0) {
-            shardBytes = meanShardBytes;
-        }
-        long fittingCount = Math.max(0, (long) (MAX_SHARD_FILL * quotaBytes) - otherBytes) / Math.max(1, shardBytes);
-        if (reservedBytes <= MAX_RESERVED_FILL * quotaBytes) {
+    void updateDroppedShards(
+            Map<Integer, Long> bytesByShard,
+            Set<Integer> readyShards,
+            long otherBytes,
+            long reservedBytes,
+            long nowNanos) {
+        long maxBytes = (long) (MAX_SHARD_FILL * quotaBytes);
+        long availableBytes = maxBytes - otherBytes;
+        long maxReservedBytes = (long) (MAX_RESERVED_FILL * quotaBytes);
+        if (reservedBytes <= maxReservedBytes) {
             nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
         } else if (nowNanos - nextDropNanos >= 0) {
-            fittingCount = Math.min(fittingCount, Math.max(0, ownedCount - 1));
+            // Bytes beyond the quota do not count, because they may belong to shards that await erasure.
+            long excessBytes = Math.min(reservedBytes, quotaBytes) - maxReservedBytes;
+            long storedBytes =
+                    bytesByShard.values().stream().mapToLong(Long::longValue).sum();
+            availableBytes = Math.min(availableBytes, storedBytes - excessBytes);
         }
-        if (fittingCount < ownedCount) {
-            shardLimit = (int) fittingCount;
+        if (dropExcessShards(bytesByShard, readyShards, availableBytes)) {
             nextDropNanos = nowNanos + CHANGE_INTERVAL_NANOS;
             nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
-        } else if (shardLimit == ownedCount
-                && nowNanos - nextAddNanos >= 0
-                && reservedBytes + shardBytes < MAX_SHARD_FILL * quotaBytes) {
-            shardLimit++;
+        } else if (nowNanos - nextAddNanos >= 0 && restoreFittingShards(maxBytes - reservedBytes)) {
             nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
         }
-        return shardLimit;
+    }
+
+    /** Keeps the largest shards that fit in {@code availableBytes}, and returns whether any was dropped. */
+    private boolean dropExcessShards(Map<Integer, Long> bytesByShard, Set<Integer> readyShards, long availableBytes) {
+        long remainingBytes = availableBytes;
+        boolean hasDropped = false;
+        for (Map.Entry<Integer, Long> shard : sortBySize(bytesByShard).reversed()) {
+            // An unfinished download would exceed the limit next.
+            if (shard.getValue() > remainingBytes || (hasDropped && !readyShards.contains(shard.getKey()))) {
+                bytesByDroppedShard.put(shard.getKey(), shard.getValue());
+                hasDropped = true;
+            } else {
+                remainingBytes -= shard.getValue();
+            }
+        }
+        return hasDropped;
+    }
+
+    /** Restores the smallest dropped shards that fit in {@code freeBytes}, and returns whether there was any. */
+    private boolean restoreFittingShards(long freeBytes) {
+        long remainingBytes = freeBytes;
+        boolean hasRestored = false;
+        for (Map.Entry<Integer, Long> shard : sortBySize(bytesByDroppedShard)) {
+            remainingBytes -= shard.getValue();
+            if (remainingBytes > 0) {
+                bytesByDroppedShard.remove(shard.getKey());
+                hasRestored = true;
+            }
+        }
+        return hasRestored;
+    }
+
+    private static List<Map.Entry<Integer, Long>> sortBySize(Map<Integer, Long> bytesByShard) {
+        return ImmutableSortedMap.copyOf(bytesByShard).entrySet().stream()
+                .sorted(Map.Entry.comparingByValue())
+                .toList();
     }
 }

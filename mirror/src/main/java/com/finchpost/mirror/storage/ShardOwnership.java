@@ -11,9 +11,7 @@ import com.finchpost.store.StoreException;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +26,6 @@ public final class ShardOwnership {
     private final MirrorStore store;
     private final @Nullable QuotaPolicy quotaPolicy;
     private long nextQuotaCheckNanos = System.nanoTime();
-    private Map<Integer, Long> bytesByShard = Map.of();
-    private int shardLimit = Integer.MAX_VALUE;
     private volatile int shardCount;
     private volatile boolean listed;
     private volatile Set<Integer> ownedShards = Set.of();
@@ -76,26 +72,23 @@ public final class ShardOwnership {
         if (quotaPolicy != null && isAssigned() && now - nextQuotaCheckNanos >= 0) {
             nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
             try {
-                bytesByShard = Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard));
-                long meanShardBytes = QuotaPolicy.computeMeanShardBytes(bytesByShard.values());
                 long reservedBytes = store.getReservedBytes() - PageFileBudget.measureFileBytes(dataDirectory);
-                shardLimit = quotaPolicy.updateShardLimit(
-                        ownedShards.size(), meanShardBytes, measureOtherBytes(), reservedBytes, now);
+                quotaPolicy.updateDroppedShards(
+                        Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard)),
+                        getProgress().readyShards(),
+                        measureOtherBytes(),
+                        reservedBytes,
+                        now);
             } catch (StoreException _) {
-                // A closed store does not grow, so the last limit remains valid.
+                // A closed store does not grow, so the last selection remains valid.
             }
         }
-        if (isAssigned() && newShardCount != shardCount) {
-            bytesByShard = Maps.toMap(assignedShards, shard -> estimateSplitShardBytes(newShardCount, shard));
-            if (quotaPolicy != null) {
-                shardLimit = quotaPolicy.scaleShardLimit(shardCount, newShardCount);
-            }
+        if (quotaPolicy != null && isAssigned() && newShardCount != shardCount) {
+            quotaPolicy.splitDroppedShards(shardCount, newShardCount);
         }
-        Set<Integer> selected = assignedShards.stream()
-                .filter(shard -> shard < newShardCount)
-                .sorted(Comparator.comparingLong(shard -> -bytesByShard.getOrDefault(shard, -1L)))
-                .limit(shardLimit)
-                .collect(toUnmodifiableSet());
+        Set<Integer> validShards =
+                assignedShards.stream().filter(shard -> shard < newShardCount).collect(toUnmodifiableSet());
+        Set<Integer> selected = quotaPolicy == null ? validShards : quotaPolicy.selectShards(validShards);
         if (newShardCount != shardCount || !selected.equals(ownedShards)) {
             BitSet shardBits = new BitSet();
             selected.forEach(shardBits::set);
@@ -104,15 +97,6 @@ public final class ShardOwnership {
             shardCount = newShardCount;
         }
         listed = ownEntry != null;
-    }
-
-    /** Returns 0 while the store is closed. The estimate only orders the shards. */
-    private long estimateSplitShardBytes(int newShardCount, int shard) {
-        try {
-            return store.estimateShardBytes(newShardCount, shard);
-        } catch (StoreException _) {
-            return 0;
-        }
     }
 
     /** Omits the page file, which shrinks to the space that is left. */
