@@ -6,6 +6,9 @@ import com.google.common.base.Throwables;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** Keeps a node's process from staying up without working. For a failed thread start, cli/jvm.options ends it. */
 public final class NodeProcessGuards {
@@ -33,6 +36,23 @@ public final class NodeProcessGuards {
     /** Like {@link ShutdownHooks#closeOnExit}, but also writes what {@code node} logs while it closes. */
     public Thread closeOnExit(AutoCloseable node) {
         return ShutdownHooks.closeOnExit(node, this::awaitWritten);
+    }
+
+    /** Like {@link #closeOnExit(AutoCloseable)}, but exits after {@code timeout} even if {@code node} is still closing. */
+    public Thread closeOnExit(AutoCloseable node, Duration timeout) {
+        return closeOnExit(() -> {
+            var closing = new FutureTask<>(() -> {
+                node.close();
+                return true;
+            });
+            Thread.ofPlatform().daemon().name("shutdown").start(closing);
+            try {
+                closing.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+            } catch (TimeoutException _) {
+                System.err.println("finchpost: shutdown exceeded its timeout of " + timeout.toSeconds()
+                        + " s; exiting without closing the store");
+            }
+        });
     }
 
     /** Halts, because shutdown hooks need new threads, and can wait for the dead one. */

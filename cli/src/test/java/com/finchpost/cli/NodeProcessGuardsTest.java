@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,6 +30,9 @@ class NodeProcessGuardsTest {
             } catch (OutOfMemoryError _) {
                 // A future would hide the error in the same way.
             }
+        } else if (arguments[0].equals("blocked-close")) {
+            var _ = guards.closeOnExit(new CountDownLatch(1)::await, Duration.ofSeconds(1));
+            System.exit(0);
         } else {
             for (int i = 0; i < 10_000; i++) {
                 LoggerFactory.getLogger("node").warn("x".repeat(1_000));
@@ -72,6 +76,14 @@ class NodeProcessGuardsTest {
         assertThat(process.waitFor(TIMEOUT)).isTrue();
         assertThat(process.errorReader(UTF_8).readAllAsString()).contains("Failed to start");
         assertThat(process.exitValue()).isEqualTo(1);
+    }
+
+    @Test
+    void processExitsAfterTheTimeoutAlthoughClosingBlocks() throws Exception {
+        startProcess("blocked-close");
+
+        assertThat(process.waitFor(TIMEOUT)).isTrue();
+        assertThat(process.errorReader(UTF_8).readAllAsString()).contains("timeout of 1 s");
     }
 
     private void startProcess(String fault) throws IOException {

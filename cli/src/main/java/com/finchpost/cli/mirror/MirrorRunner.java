@@ -23,6 +23,9 @@ final class MirrorRunner implements AutoCloseable {
 
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
 
+    /** A corruption recovery or a stalled disk can block closing for minutes, and the store tolerates a crash. */
+    private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(7);
+
     /** Every mirror starts with problems that resolve themselves. */
     private static final long QUIET_START_SECONDS = 15;
 
@@ -46,7 +49,7 @@ final class MirrorRunner implements AutoCloseable {
         PrintWriter output = guards.createOutputWriter();
         MirrorNode node = MirrorNode.start(config, NodeRuntime.create());
         MirrorRunner runner = new MirrorRunner(node, config.resolvePath(STATUS_FILE_NAME), output);
-        guards.closeOnExit(runner);
+        guards.closeOnExit(runner, SHUTDOWN_TIMEOUT);
         output.println("Mirror " + config.id() + " listens on " + node.getUrl());
         while (true) {
             runner.reportStatus();
