@@ -36,6 +36,9 @@ public final class Forwarder implements SectionSource {
     private static final int MAX_ORIGIN_REQUESTS = 2;
     private static final int MAX_REQUESTS = MAX_MIRROR_REQUESTS + MAX_ORIGIN_REQUESTS;
 
+    /** Replaces {@link #MAX_REQUESTS} while no origin node is ready. It covers every candidate of one search. */
+    private static final int MAX_REQUESTS_WITHOUT_ORIGIN = HolderTable.MAX_SEARCHED_COUNT + MAX_ORIGIN_REQUESTS;
+
     /** Holders share the load if their latency is within a third, plus this margin, of the lowest. */
     private static final long LATENCY_MARGIN_NANOS = MILLISECONDS.toNanos(3);
 
@@ -55,7 +58,14 @@ public final class Forwarder implements SectionSource {
     @Override
     public CompletableFuture<byte[]> fetchSection(
             BucketQuery bucket, Hash bucketHash, byte @Nullable [] outdatedSection, MemoryAccount memory) {
-        return requester.requestFirst(new SectionPlan(bucket.query(), bucketHash, outdatedSection, memory));
+        var plan = new SectionPlan(bucket.query(), bucketHash, outdatedSection, memory);
+        CompletableFuture<byte[]> section = requester.requestFirst(plan);
+        var _ = section.whenComplete((_, failure) -> {
+            if (failure != null && plan.searchExhausted) {
+                holders.moveSearchWindow(plan.shard);
+            }
+        });
+        return section;
     }
 
     static int getShard(HolderTable holders, Query subQuery) {
@@ -73,6 +83,9 @@ public final class Forwarder implements SectionSource {
         private final int shard;
         private final List<Peer> requested = new ArrayList<>();
         private int originRequestCount;
+
+        /** Whether every candidate was asked while no origin node was ready. */
+        private volatile boolean searchExhausted;
 
         SectionPlan(Query subQuery, Hash bucketHash, byte @Nullable [] outdatedSection, MemoryAccount memory) {
             this.memory = memory;
@@ -96,6 +109,10 @@ public final class Forwarder implements SectionSource {
                         .findFirst()
                         .orElse(null);
                 originRequestCount++;
+            }
+            if (next == null && allowsCostlyNode && holders.listReadyOrigins().isEmpty()) {
+                next = requested.size() < MAX_REQUESTS_WITHOUT_ORIGIN ? selectRemainingHolder() : null;
+                searchExhausted = next == null;
             }
             if (next == null && allowsCostlyNode && requested.size() < MAX_REQUESTS) {
                 // An outage of this mirror's own link penalises honest holders too.
@@ -128,6 +145,18 @@ public final class Forwarder implements SectionSource {
         @Override
         public void releaseMemory() {
             baseMemory.close();
+        }
+
+        /** Includes unready holders, because a mirror that restarted without the origin has data but no ready shard. */
+        private @Nullable Peer selectRemainingHolder() {
+            Predicate<Peer> filter = holder -> holder.acceptsRequests(Service.LOOKUP);
+            Peer ready = selectMirror(filter);
+            return ready != null
+                    ? ready
+                    : holders.listUnreadyHolders(shard).stream()
+                            .filter(holder -> filter.test(holder) && !requested.contains(holder))
+                            .findFirst()
+                            .orElse(null);
         }
 
         private @Nullable Peer selectMirror(Predicate<Peer> filter) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -35,6 +36,9 @@ public final class HolderTable implements AutoCloseable {
     // bounds the connections of a fleet in which nobody is ready yet, and still finds a single honest holder.
     private static final int PREFERRED_CANDIDATE_COUNT = 8;
     private static final int SEARCH_WINDOW_SIZE = 4;
+
+    /** The most candidates that one search covers, in this region and in the others. */
+    public static final int MAX_SEARCHED_COUNT = 2 * (PREFERRED_CANDIDATE_COUNT + SEARCH_WINDOW_SIZE);
 
     /** While the origin can supply the data, the search is not urgent. */
     private static final Duration SLOW_SEARCH_INTERVAL = Duration.ofSeconds(15);
@@ -217,14 +221,22 @@ public final class HolderTable implements AutoCloseable {
 
     /** Lets later selections try other candidates, after one found nothing. Rate-limited. */
     public void moveSearchWindow(int shard) {
-        Duration interval = listReadyOrigins().isEmpty() ? FAST_SEARCH_INTERVAL : SLOW_SEARCH_INTERVAL;
+        boolean isUrgent = listReadyOrigins().isEmpty();
+        Duration interval = isUrgent ? FAST_SEARCH_INTERVAL : SLOW_SEARCH_INTERVAL;
         long nowNanos = getScheduler().getNowNanos();
-        searchWindows.merge(
+        SearchWindow updated = searchWindows.merge(
                 shard,
                 new SearchWindow(0, nowNanos),
                 (window, _) -> nowNanos - window.movedNanos() < interval.toNanos()
                         ? window
                         : new SearchWindow(window.offset() + SEARCH_WINDOW_SIZE, nowNanos));
+        if (isUrgent && updated.movedNanos() == nowNanos) {
+            // A failure of this mirror's own link or resolver also makes every node appear unreachable.
+            Stream.concat(peers.getMirrors().stream(), peers.getOrigins().stream())
+                    .map(peers::findPeer)
+                    .filter(Objects::nonNull)
+                    .forEach(Peer::limitUnreachableProbeDelay);
+        }
     }
 
     private void searchCandidates(

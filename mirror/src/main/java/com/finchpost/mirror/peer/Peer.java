@@ -214,6 +214,13 @@ public final class Peer {
         return probeResult == ProbeResult.UNREADY || probeResult == ProbeResult.READY;
     }
 
+    /** Makes the next probe of an unreachable node due as soon as that of an unready one. */
+    synchronized void limitUnreachableProbeDelay() {
+        if (probeResult == ProbeResult.UNREACHABLE) {
+            probeDelay.limitDelay(MAX_UNREADY_PROBE_INTERVAL);
+        }
+    }
+
     /** Returns true if a probe is due; the caller then sends it and calls {@link #finishProbe}. */
     synchronized boolean tryStartProbe() {
         if (probing || probeDelay.isActive()) {

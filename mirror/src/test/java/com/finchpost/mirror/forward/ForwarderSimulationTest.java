@@ -18,7 +18,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs forwarding at a mirror's peak rate in virtual time. */
 class ForwarderSimulationTest {
@@ -62,6 +65,60 @@ class ForwarderSimulationTest {
 
         assertThat(waitMillis).hasSize(3_000);
         assertThat(waitMillis.getLast()).isLessThanOrEqualTo(780);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 40})
+    void holdersThatAnswer404DoNotHideTheHonestOneFromInfrequentLookups(int holderCount) {
+        fleet.replaceNode(SimulatedFleet.ORIGIN_URL, _ -> null);
+        SimulatedFleet.Node withholding =
+                SimulatedFleet.withProbes(true, _ -> SimulatedFleet.createResponse(404, new byte[0]));
+        List<String> urls = Stream.generate(
+                        () -> fleet.addMirror(0, withholding).url())
+                .limit(holderCount)
+                .toList();
+
+        for (String url : urls) {
+            fleet.replaceNode(url, SimulatedFleet.withProbes(true, HONEST));
+            assertThat(Stream.generate(this::tryForwardSection).limit(10).anyMatch(Boolean::booleanValue))
+                    .as(url)
+                    .isTrue();
+            assertThat(tryForwardSection()).as(url).isTrue();
+            fleet.replaceNode(url, withholding);
+        }
+    }
+
+    @Test
+    void unreadyHolderIsAskedWhileNoOriginNodeIsReady() {
+        fleet.replaceNode(SimulatedFleet.ORIGIN_URL, _ -> null);
+        fleet.addMirror(0, SimulatedFleet.withProbes(false, HONEST));
+        fleet.scheduler.advanceTime(Duration.ofSeconds(10));
+
+        assertThat(tryForwardSection()).isTrue();
+    }
+
+    @Test
+    void holderIsUsedWithinSecondsOfAnOutageOfAllLinks() {
+        fleet.replaceNode(SimulatedFleet.ORIGIN_URL, _ -> null);
+        String url = fleet.addMirror(0, _ -> null).url();
+        fleet.scheduler.advanceTime(Duration.ofMinutes(2));
+        // The outage ends directly after a probe, at the start of the longest delay.
+        fleet.requests.clear();
+        while (fleet.requests.stream().noneMatch(request -> request.url().startsWith(url))) {
+            fleet.scheduler.advanceTime(Duration.ofSeconds(1));
+        }
+        fleet.scheduler.advanceTime(Duration.ofSeconds(2));
+        fleet.replaceNode(url, SimulatedFleet.withProbes(true, HONEST));
+
+        assertThat(List.of(tryForwardSection(), tryForwardSection())).contains(true);
+    }
+
+    /** Forwards one section, waits until every retry delay has ended, and returns whether the section arrived. */
+    private boolean tryForwardSection() {
+        var section = forwarder.fetchSection(
+                QUERY.splitByBucket(4).getFirst(), TreeHashes.EMPTY_BUCKET, null, MemoryAccount.UNLIMITED);
+        fleet.scheduler.advanceTime(Duration.ofSeconds(8));
+        return section.isDone() && !section.isCompletedExceptionally();
     }
 
     /** Forwards 100 sections a second, and returns the ascending waits of those that succeed. */
