@@ -39,6 +39,9 @@ final class Upstream {
     /** Keeps a peer that answers every poll at once from occupying the processor. */
     private static final int MAX_POLLS_PER_TICK = 4;
 
+    /** The delay after an origin node has refused a poll because its budget is exhausted. */
+    private static final long POLL_RETRY_MILLIS = 1_000;
+
     @FunctionalInterface
     interface BodyHandler {
         void handleBody(byte[] body) throws VerificationException;
@@ -62,6 +65,7 @@ final class Upstream {
     private boolean answered;
     private boolean polling;
     private int remainingPolls;
+    private long nextPollMillis;
     private long lastUsefulMillis;
     private long receivedBytes;
 
@@ -186,7 +190,7 @@ final class Upstream {
 
     /** Asks for an announcement of anything that the mirror lacks, unless a poll is in progress. */
     void pollAnnouncement(Map<Integer, Long> nextVersions, @Nullable SignedRoot knownRoot) {
-        if (polling || remainingPolls == 0 || isClosed()) {
+        if (polling || remainingPolls == 0 || isClosed() || executor.getNowMillis() < nextPollMillis) {
             return;
         }
         polling = true;
@@ -210,7 +214,7 @@ final class Upstream {
         var _ = request.response()
                 .whenComplete((response, failure) -> executor.execute(() -> {
                     if (requests.remove(request)) {
-                        handleCompletion(response, failure, handler);
+                        handleCompletion(target, response, failure, handler);
                     }
                 }));
         return request;
@@ -253,11 +257,19 @@ final class Upstream {
         return root.getVersion() <= head.version() && root.header().keyEpoch() <= head.keyEpoch();
     }
 
-    private void handleCompletion(HttpResponse response, @Nullable Throwable failure, BodyHandler handler) {
+    private void handleCompletion(
+            String target, HttpResponse response, @Nullable Throwable failure, BodyHandler handler) {
         if (failure != null) {
             boolean oversized = failure instanceof TransportException e
                     && e.getReason() == TransportException.Reason.RESPONSE_TOO_LARGE;
             close(oversized ? DropReason.WITHHELD : DropReason.UNREACHABLE, String.valueOf(failure.getMessage()));
+        } else if (response.status() == 429
+                && isOrigin()
+                && target.startsWith(Announcement.PATH)
+                && !requests.isEmpty()) {
+            // Closing would cancel a download that the origin may already have charged to its budget.
+            polling = false;
+            nextPollMillis = executor.getNowMillis() + POLL_RETRY_MILLIS;
         } else if (response.status() != 200) {
             close(DropReason.REFUSED, PeerOutcome.describeResponse(response));
         } else {

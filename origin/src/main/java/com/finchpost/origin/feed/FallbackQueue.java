@@ -63,6 +63,7 @@ final class FallbackQueue {
             .thenComparingInt(Waiter::tieBreaker);
 
     private final FeedLog log;
+    private final AnnouncementQueue announcements;
     private final ScheduledExecutorService scheduler;
     private final Map<String, Double> usageByMirror = new HashMap<>();
     private final Map<String, Waiter> waitersByMirror = new HashMap<>();
@@ -78,6 +79,7 @@ final class FallbackQueue {
 
     FallbackQueue(FeedLog log, ScheduledExecutorService scheduler) {
         this.log = log;
+        this.announcements = new AnnouncementQueue(scheduler);
         this.scheduler = scheduler;
     }
 
@@ -107,9 +109,7 @@ final class FallbackQueue {
                     firstVersions,
                     new CompletableFuture<>());
             replaced = waitersByMirror.put(mirror.id(), waiter);
-            if (nowNanos - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
-                creditBudget(takeMinimumBudget(), Math.max(budgetBytes, MAX_BATCH_BYTES));
-            }
+            creditIdleBudget();
         }
         if (replaced != null) {
             refuseWaiter(replaced);
@@ -119,6 +119,31 @@ final class FallbackQueue {
             var _ = scheduler.schedule(() -> expireWaiter(waiter), MAX_WAIT_MILLIS, MILLISECONDS);
         }
         return waiter.batch();
+    }
+
+    /** Completes when the budget covers an announcement of {@code byteCount} bytes. Announcements get at most half of it. */
+    CompletableFuture<?> enqueueAnnouncement(DirectoryEntry mirror, int byteCount) {
+        CompletableFuture<?> admission = announcements.enqueueRequest(mirror, byteCount);
+        creditIdleBudget();
+        serveWaiters();
+        serveAnnouncements();
+        return admission;
+    }
+
+    /** Admits waiting announcements. Delisted mirrors get none while a listed mirror awaits a payload. */
+    void serveAnnouncements() {
+        boolean includesDelisted;
+        synchronized (this) {
+            includesDelisted = waitersByMirror.values().stream().allMatch(Waiter::isDelisted);
+        }
+        announcements.serveWaiters(includesDelisted);
+    }
+
+    /** Adds the minimum budget while no version does. */
+    private synchronized void creditIdleBudget() {
+        if (System.nanoTime() - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
+            creditBudget(takeMinimumBudget(), Math.max(budgetBytes, MAX_BATCH_BYTES));
+        }
     }
 
     private void expireWaiter(Waiter waiter) {
@@ -134,7 +159,8 @@ final class FallbackQueue {
         waiter.batch().completeExceptionally(new HttpException(429, "the origin's feed budget is exhausted"));
     }
 
-    private void creditBudget(double byteCount, double maxBudgetBytes) {
+    private void creditBudget(double totalBytes, double maxBudgetBytes) {
+        double byteCount = totalBytes - announcements.refillBudget(totalBytes / 2);
         double repaidBytes = Math.min(debtBytes, Math.max(byteCount / 2, budgetBytes + byteCount - maxBudgetBytes));
         debtBytes -= repaidBytes;
         budgetBytes = Math.min(budgetBytes + byteCount - repaidBytes, maxBudgetBytes);

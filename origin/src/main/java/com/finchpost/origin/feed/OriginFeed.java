@@ -115,5 +115,6 @@ public final class OriginFeed {
         payloads.forEach(log::appendPayload);
         policy.recordVersion(manifest.header(), Payload.sumLengths(payloads));
         server.announceState();
+        policy.serveAnnouncements();
     }
 }

@@ -10,6 +10,7 @@ import com.finchpost.replica.feed.FeedPolicy;
 import com.finchpost.replica.feed.MirrorAuthenticator;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.SlotSchedule;
+import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
@@ -21,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Bounds an origin node's feed egress. The holder of a {@link SlotSchedule} slot gets each payload of its term once and
- * at once. Every other download waits in the {@link FallbackQueue}. Thread-safe.
+ * at once. Every other download, and every announcement to a mirror without a slot,
+ * waits in the {@link FallbackQueue}. Thread-safe.
  */
 final class OriginPolicy implements FeedPolicy {
     /** Copies of the stream that the fallback queues of all origin nodes may send together. */
@@ -111,6 +113,24 @@ final class OriginPolicy implements FeedPolicy {
         return batch.isEmpty()
                 ? fallbackQueue.enqueueRequest(requireSigner(credential), firstVersions)
                 : CompletableFuture.completedFuture(batch);
+    }
+
+    @Override
+    public CompletableFuture<?> admitAnnouncement(FeedCredential credential, int byteCount) {
+        DirectoryEntry mirror = requireSigner(credential);
+        return holdsSlot(mirror)
+                ? CompletableFuture.completedFuture(true)
+                : fallbackQueue.enqueueAnnouncement(mirror, byteCount);
+    }
+
+    /** Call after a version is announced, so that its budget is not spent on the previous announcement. */
+    void serveAnnouncements() {
+        fallbackQueue.serveAnnouncements();
+    }
+
+    private synchronized boolean holdsSlot(DirectoryEntry mirror) {
+        return Stream.concat(Stream.of(Topics.GLOBAL), mirror.shards().stream().map(Topics::ofShard))
+                .anyMatch(topic -> isScheduled(new Grant(mirror.id(), topic)));
     }
 
     private DirectoryEntry requireSigner(FeedCredential credential) {

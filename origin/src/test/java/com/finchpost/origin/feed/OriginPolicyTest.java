@@ -17,8 +17,10 @@ import com.finchpost.replica.feed.SlotSchedule;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -201,6 +203,45 @@ class OriginPolicyTest {
         sealVersion();
 
         assertThat(batch.getNow(List.of())).isNotEmpty();
+    }
+
+    @Test
+    void announcementsShareTheBudgetWithPayloadsAndReachEveryMirror() {
+        policy.setDirectory(FeedFixtures.setStatus(MIRRORS, DirectoryEntry.Status.OFFLINE, _ -> true), ORIGINS);
+        Set<FeedCredential> served = new HashSet<>();
+        LongAdder announcementBytes = new LongAdder();
+
+        for (int index = 0; index < 20; index++) {
+            requestFromAll(CREDENTIALS, sealVersion(20_000));
+            policy.serveAnnouncements();
+            for (FeedCredential credential : CREDENTIALS) {
+                var _ = policy.admitAnnouncement(credential, 1_000).thenRun(() -> {
+                    served.add(credential);
+                    announcementBytes.add(1_000);
+                });
+            }
+        }
+
+        assertThat((sentBytes.doubleValue() + announcementBytes.doubleValue()) / log.getAppendedBytes())
+                .isLessThan(8.5);
+        assertThat(sentBytes.doubleValue() / log.getAppendedBytes()).isGreaterThan(3);
+        assertThat(served).hasSameSizeAs(CREDENTIALS);
+    }
+
+    @Test
+    void slotHolderGetsAnnouncementsWhenTheBudgetIsExhausted() {
+        sealVersion();
+        String holderId = new SlotSchedule(MIRRORS, ORIGINS)
+                .getSlots(Topics.GLOBAL, 1_000)
+                .getFirst()
+                .mirrorId();
+
+        assertThat(CREDENTIALS.stream()
+                        .filter(credential ->
+                                policy.admitAnnouncement(credential, 100_000).isDone()))
+                .hasSizeLessThan(CREDENTIALS.size() / 2);
+        assertThat(policy.admitAnnouncement(signCredential(holderId, ORIGIN_AUDIENCE), 1_000))
+                .isCompleted();
     }
 
     private long sealVersion() {

@@ -12,5 +12,10 @@ public interface FeedPolicy {
     @CanIgnoreReturnValue
     String admitSubscriber(FeedCredential credential);
 
+    /** Completes when the subscriber may receive an announcement of {@code byteCount} bytes. */
+    default CompletableFuture<?> admitAnnouncement(FeedCredential credential, int byteCount) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     CompletableFuture<List<Payload>> readBatch(FeedCredential credential, Map<Integer, Long> firstVersions);
 }

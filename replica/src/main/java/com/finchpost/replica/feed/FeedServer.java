@@ -128,22 +128,29 @@ public final class FeedServer {
         AnnouncementQuery query = AnnouncementQuery.parseRequest(request);
         var key = new PollKey(policy.admitSubscriber(credential), Announcement.PATH);
         return awaitCondition(key, () -> query.isSatisfiedBy(announcement), Announcement.POLL_TIMEOUT_MILLIS)
-                .thenCompose(_ -> deliverAnnouncement(key));
+                .thenCompose(_ -> deliverAnnouncement(key, credential));
     }
 
     /** Delays a repeat until it is allowed or the announcement changes, and refuses one that a newer request replaces. */
-    private CompletableFuture<Response> deliverAnnouncement(PollKey key) {
+    private CompletableFuture<Response> deliverAnnouncement(PollKey key, FeedCredential credential) {
         Response current = announcementResponse;
         if (tryRecordDelivery(key, current)) {
-            return countResponse(current, announcementBytes).toFuture();
+            return sendAnnouncement(credential);
         }
         return awaitCondition(key, () -> !current.equals(announcementResponse), MIN_REPEAT_INTERVAL.toMillis())
-                .thenApply(_ -> {
+                .thenCompose(_ -> {
                     Response latest = announcementResponse;
                     return tryRecordDelivery(key, latest)
-                            ? countResponse(latest, announcementBytes)
-                            : Response.ofRetryAfter(429, 1, "the subscriber has just received this announcement");
+                            ? sendAnnouncement(credential)
+                            : Response.ofRetryAfter(429, 1, "the subscriber has just received this announcement")
+                                    .toFuture();
                 });
+    }
+
+    /** Returns the announcement that is current when the policy admits it. */
+    private CompletableFuture<Response> sendAnnouncement(FeedCredential credential) {
+        return policy.admitAnnouncement(credential, announcementResponse.getContentLength())
+                .thenApply(_ -> countResponse(announcementResponse, announcementBytes));
     }
 
     private boolean tryRecordDelivery(PollKey key, Response response) {
