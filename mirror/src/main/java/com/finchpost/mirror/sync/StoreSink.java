@@ -8,6 +8,7 @@ import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
@@ -36,6 +37,15 @@ public final class StoreSink implements VersionSink {
     public void resynchronize(VersionManifest manifest) throws IOException, InterruptedException {
         directory.replaceDirectory(store.resynchronize(manifest.header()));
         finishVersion(manifest);
+    }
+
+    @Override
+    public void resynchronizeToHeader(VersionHeader header) throws IOException, InterruptedException {
+        directory.replaceDirectory(store.resynchronize(header));
+        DirectoryEntry ownEntry = directory.getPeerTable().getOwnEntry();
+        if (ownEntry != null) {
+            ownership.updateShards(ownEntry.shardCount(), ownEntry);
+        }
     }
 
     @Override

@@ -60,6 +60,7 @@ public final class Synchronizer implements AutoCloseable {
     private final Mesh mesh;
     private final OriginLinks originLinks;
     private final GapResolver gapResolver;
+    private final SavedRootDetector savedRootDetector;
     private final PayloadDownloader downloader;
     private final VersionApplier applier;
     private final List<Thread> threads = new ArrayList<>();
@@ -94,6 +95,7 @@ public final class Synchronizer implements AutoCloseable {
         mesh = new Mesh(peers, this::subscribe, server.getMetrics());
         originLinks = new OriginLinks(peers, chain, overdueDetector, this::subscribe);
         gapResolver = new GapResolver(chain, sink.getSavedVersions(), runtime.getClock());
+        savedRootDetector = new SavedRootDetector(sink, trustStore);
         downloader = new PayloadDownloader(chain, executor, config.pushUpstreams(), server.getMetrics());
         Metrics.Histogram delays = server.getMetrics()
                 .registerHistogram(
@@ -236,6 +238,9 @@ public final class Synchronizer implements AutoCloseable {
         List<Upstream> upstreams = listUpstreams();
         upstreams.forEach(Upstream::renewPollBudget);
         gapResolver.resolveGaps(upstreams, feed.getRoot(), now);
+        VersionManifest head = chain.getHead();
+        applier.setTargetHeader(
+                savedRootDetector.findTargetHeader(upstreams, head == null ? null : head.header(), now));
         status = buildStatus(upstreams, overdueTopics);
     }
 

@@ -11,15 +11,18 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.feed.FeedLog;
+import com.finchpost.replica.feed.FeedServer;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Semaphore;
@@ -44,6 +47,12 @@ final class VersionApplier implements Runnable {
 
     private static final long RETRY_DELAY_MILLIS = 500;
 
+    /** After trailing the released root for this long, versions are published first and their deltas are stored late. */
+    private static final Duration MAX_LAG_DURATION = Duration.ofSeconds(20);
+
+    /** Bounds how long one commit of late deltas delays the next version. */
+    private static final int MAX_VERSIONS_PER_COMMIT = 8;
+
     private final Scheduler scheduler;
     private final FeedLog log;
     private final Supplier<ShardHistory> shardHistory;
@@ -56,6 +65,13 @@ final class VersionApplier implements Runnable {
     /** When the version after {@link #applied} was first seen, or null before that. */
     private @Nullable Long waitStartNanos;
 
+    /** When the log last had no released version that awaited its turn. */
+    private long caughtUpNanos;
+
+    /** The last version that was reached without its manifest. The log's earlier versions are ignored. */
+    private @Nullable VersionHeader minHeader;
+
+    private volatile @Nullable VersionHeader targetHeader;
     private volatile DeltaCursors cursors = DeltaCursors.EMPTY;
     private volatile @Nullable String lastFailure;
     private volatile boolean stopped;
@@ -73,6 +89,7 @@ final class VersionApplier implements Runnable {
         this.shardHistory = shardHistory;
         this.sink = sink;
         this.releasedRoot = releasedRoot;
+        caughtUpNanos = scheduler.getNowNanos();
     }
 
     /** Reports a change to the log or the released root. Thread-safe. */
@@ -93,6 +110,14 @@ final class VersionApplier implements Runnable {
         return lastFailure;
     }
 
+    /** Sets a verified version beyond the log, to resynchronise to without its manifest, or null for none. Thread-safe. */
+    void setTargetHeader(@Nullable VersionHeader header) {
+        if (!Objects.equals(header, targetHeader)) {
+            targetHeader = header;
+            signalChange();
+        }
+    }
+
     /** Ends {@link #run} even if the sink consumes the interrupt. Thread-safe. */
     void stop() {
         stopped = true;
@@ -104,10 +129,14 @@ final class VersionApplier implements Runnable {
         try {
             while (!stopped) {
                 try {
-                    if (advanceVersion()) {
+                    // The target precedes a resynchronisation from the log, but follows the log's deltas.
+                    if ((applied == null && tryResynchronizeToTarget())
+                            || advanceVersion()
+                            || tryResynchronizeToTarget()) {
                         lastFailure = null;
                     } else {
                         changes.acquire();
+                        caughtUpNanos = scheduler.getNowNanos();
                     }
                 } catch (IOException | VerificationException | RuntimeException e) {
                     if (lastFailure == null && !stopped) {
@@ -133,7 +162,8 @@ final class VersionApplier implements Runnable {
         if (applied == null || range.first() > applied.getVersion() + 1 || range.last() < applied.getVersion()) {
             return resynchronize(range);
         }
-        DeltaCursors lateCursors = advanceCursors(applied.getVersion(), range);
+        boolean defersDeltas = checkLagExpired(applied.getVersion(), range);
+        DeltaCursors lateCursors = defersDeltas ? cursors : advanceCursors(applied.getVersion(), range);
         if (!lateCursors.equals(cursors)) {
             sink.applyLateDeltas(takeDeltas(lateCursors, applied.getVersion()));
             return true;
@@ -143,7 +173,9 @@ final class VersionApplier implements Runnable {
             return false;
         }
         cursors = cursors.withShardCount(shardHistory.get().getShardCount(payload.version()));
-        long waitNanos = isDeltaImminent(payload.version(), range) ? computeDeltaWaitNanos(payload.version()) : 0;
+        long waitNanos = !defersDeltas && isDeltaImminent(payload.version(), range)
+                ? computeDeltaWaitNanos(payload.version())
+                : 0;
         if (waitNanos > 0) {
             var _ = changes.tryAcquire(waitNanos, NANOSECONDS);
             return true;
@@ -156,10 +188,33 @@ final class VersionApplier implements Runnable {
         sink.applyVersion(
                 manifest,
                 payload.verifyContent(manifest.summary()),
-                takeDeltas(advanceCursors(manifest.getVersion(), range), manifest.getVersion()));
+                takeDeltas(
+                        defersDeltas ? cursors : advanceCursors(manifest.getVersion(), range), manifest.getVersion()));
         finishVersion(manifest);
         appliedListener.accept(manifest.header());
 
+        return true;
+    }
+
+    /** Returns whether {@code appliedVersion} has trailed the log's released versions for {@link #MAX_LAG_DURATION}. */
+    private boolean checkLagExpired(long appliedVersion, VersionRange range) {
+        SignedRoot root = releasedRoot.get();
+        if (root == null || appliedVersion >= Math.min(root.getVersion(), range.last())) {
+            caughtUpNanos = scheduler.getNowNanos();
+        }
+        return scheduler.getNowNanos() - caughtUpNanos > MAX_LAG_DURATION.toNanos();
+    }
+
+    /** Returns false if there is no {@link #targetHeader}, or if it has been reached. */
+    private boolean tryResynchronizeToTarget() throws IOException, InterruptedException {
+        VersionHeader target = targetHeader;
+        VersionHeader current = applied == null ? minHeader : applied.header();
+        if (target == null || (current != null && FeedServer.VERSION_ORDER.compare(target, current) <= 0)) {
+            return false;
+        }
+        applied = null;
+        sink.resynchronizeToHeader(target);
+        minHeader = target;
         return true;
     }
 
@@ -172,6 +227,9 @@ final class VersionApplier implements Runnable {
             return false;
         }
         VersionManifest manifest = payload.decodeManifest();
+        if (minHeader != null && FeedServer.VERSION_ORDER.compare(manifest.header(), minHeader) < 0) {
+            return false;
+        }
         cursors = new DeltaCursors(
                 cursors.shardCount(), Maps.transformValues(cursors.nextVersions(), _ -> manifest.getVersion() + 1));
         sink.resynchronize(manifest);
@@ -231,8 +289,11 @@ final class VersionApplier implements Runnable {
     private DeltaCursors advanceCursors(long lastVersion, VersionRange manifests) {
         Map<Integer, Long> current = cursors.nextVersions();
         Map<Integer, Long> available = new HashMap<>();
-        current.forEach((shard, nextVersion) ->
-                available.put(shard, Math.min(findMissingVersion(shard, nextVersion, manifests), lastVersion + 1)));
+        current.forEach((shard, nextVersion) -> {
+            long endVersion =
+                    Math.min(lastVersion + 1, Math.max(nextVersion, manifests.first()) + MAX_VERSIONS_PER_COMMIT);
+            available.put(shard, Math.min(findMissingVersion(shard, nextVersion, manifests), endVersion));
+        });
         if (available.equals(current) || !sink.holdsCompleteVersion(Collections.min(current.values()) - 1)) {
             return new DeltaCursors(cursors.shardCount(), available);
         }

@@ -126,6 +126,11 @@ enum FeedFault {
                         .thenApplyAsync(response -> response, CompletableFuture.delayedExecutor(1, SECONDS));
     }
 
+    /** Announces the root alone, as a mirror does that restarted on its saved version. */
+    static HandlerDecorator hideAllTopics() {
+        return rewriteAnnouncements(real -> new Announcement(0, real.root(), Map.of()));
+    }
+
     static HandlerDecorator hideShard(int shard) {
         return rewriteAnnouncements(real -> new Announcement(
                 real.keyEpoch(), real.root(), Maps.filterKeys(real.ranges(), topic -> topic != Topics.ofShard(shard))));

@@ -13,6 +13,7 @@ import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.HttpServer;
@@ -20,6 +21,7 @@ import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.transport.AddressPolicy;
 import com.google.common.collect.Lists;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,6 +50,9 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     volatile boolean complete;
     volatile Runnable commitHook = () -> {};
     volatile Set<Integer> lateShards = Set.of();
+
+    /** The duration of each commit that has edits. */
+    volatile Duration editDelay = Duration.ZERO;
 
     private final List<Mutation> edits = new CopyOnWriteArrayList<>();
     private volatile SignedRoot root;
@@ -126,6 +131,12 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     }
 
     @Override
+    public void resynchronizeToHeader(VersionHeader header) {
+        resynchronizedVersions.add(header.version());
+        appliedVersion = header.version();
+    }
+
+    @Override
     public void applyVersion(VersionManifest manifest, byte[] encodedSummary, DeltaBatch deltas) {
         applyLateDeltas(deltas);
         shardCount = manifest.shardDeltas().size();
@@ -135,6 +146,9 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     @Override
     public void applyLateDeltas(DeltaBatch deltas) {
         commitHook.run();
+        if (deltas.mutations().iterator().hasNext()) {
+            Uninterruptibles.sleepUninterruptibly(editDelay);
+        }
         edits.addAll(Lists.newArrayList(deltas.mutations()));
         lateShards = deltas.lateShards().indexes();
     }

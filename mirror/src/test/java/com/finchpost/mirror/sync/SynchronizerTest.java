@@ -2,6 +2,8 @@ package com.finchpost.mirror.sync;
 
 import static com.finchpost.mirror.sync.RecordingMirror.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -353,6 +355,76 @@ class SynchronizerTest {
         }
 
         assertThat(stopwatch.elapsed()).isGreaterThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void refusedAnnouncementCancelsNoDownloadFromTheOrigin() throws IOException {
+        var refusal = new CompletableFuture<Boolean>();
+        var delayedExecutor = CompletableFuture.delayedExecutor(1, SECONDS);
+        network.originFault = (route, handler) -> request -> {
+            if (route.path().equals(PayloadQuery.PATH)) {
+                return handler.handle(request).thenCombineAsync(refusal, (response, _) -> response, delayedExecutor);
+            }
+            if (request.query().isEmpty()) {
+                return handler.handle(request);
+            }
+            return CompletableFuture.supplyAsync(
+                    () -> {
+                        refusal.complete(true);
+                        return Response.ofText(429, "exhausted");
+                    },
+                    CompletableFuture.delayedExecutor(600, MILLISECONDS));
+        };
+        RecordingMirror subject = network.addRelay();
+
+        await().atMost(TIMEOUT).until(() -> subject.appliedVersion > 0);
+    }
+
+    @Test
+    void stalledMirrorsMoveToARootWithoutPayloadsAndRejoinTheFeed() throws IOException {
+        RecordingMirror relay = network.addRelay();
+        RecordingMirror running = addFollower(relay);
+        running.followMirrors();
+        relay.fault = FeedFault.hideAllTopics();
+        await().atMost(TIMEOUT)
+                .until(() -> running.synchronizer.getStatus().upstreams().isEmpty());
+        awaitNewVersions(5, List.of(relay));
+        network.stopSealing();
+        long rootVersion = network.getVersion() - 1;
+        RecordingMirror started = network.addMirror();
+        List<RecordingMirror> subjects = List.of(running, started);
+
+        started.followMirrors(relay);
+        await().atMost(TIMEOUT).until(() -> started.appliedVersion == rootVersion);
+        running.followMirrors(started);
+        await().atMost(TIMEOUT).until(() -> running.appliedVersion == rootVersion);
+
+        for (int index = 0; index < 2; index++) {
+            network.sealVersion();
+        }
+        network.publishDirectory();
+        for (RecordingMirror subject : subjects) {
+            subject.awaitVersion(network.getVersion() - 1);
+            assertThat(subject.resynchronizedVersions).isSorted();
+        }
+    }
+
+    @Test
+    void slowStoreDelaysNoVersionForAMinuteAndLosesNoDelta() throws IOException {
+        RecordingMirror subject = network.addRelay();
+        subject.complete = true;
+        awaitNewVersions(1, List.of(subject));
+        network.stopSealing();
+        subject.editDelay = Duration.ofSeconds(1);
+        for (int index = 0; index < 80; index++) {
+            network.sealVersion();
+        }
+
+        await().atMost(TIMEOUT).until(() -> subject.appliedVersion >= network.getVersion() - 1);
+
+        subject.editDelay = Duration.ZERO;
+        subject.awaitVersion(network.getVersion() - 1);
+        subject.assertEditsAreExact();
     }
 
     private RecordingMirror missVersions(int versionCount) throws IOException {
