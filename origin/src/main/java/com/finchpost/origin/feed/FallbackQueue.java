@@ -160,8 +160,10 @@ final class FallbackQueue {
     }
 
     private void creditBudget(double totalBytes, double maxBudgetBytes) {
-        double byteCount = totalBytes - announcements.refillBudget(totalBytes / 2);
-        double repaidBytes = Math.min(debtBytes, Math.max(byteCount / 2, budgetBytes + byteCount - maxBudgetBytes));
+        // Announcements and the debt share one half, so that waiting payloads always get the other.
+        double byteCount = totalBytes - announcements.refillBudget(totalBytes / (debtBytes > 0 ? 4 : 2));
+        double repaidBytes =
+                Math.min(debtBytes, Math.max(byteCount - totalBytes / 2, budgetBytes + byteCount - maxBudgetBytes));
         debtBytes -= repaidBytes;
         budgetBytes = Math.min(budgetBytes + byteCount - repaidBytes, maxBudgetBytes);
     }
