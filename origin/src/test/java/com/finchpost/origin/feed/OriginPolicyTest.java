@@ -244,6 +244,26 @@ class OriginPolicyTest {
                 .isCompleted();
     }
 
+    @Test
+    void payloadsKeepHalfOfTheBudgetBesideAnnouncementsAndADebt() {
+        policy.setDirectory(FeedFixtures.setStatus(MIRRORS, DirectoryEntry.Status.OFFLINE, _ -> true), ORIGINS);
+        long largeVersion = sealVersion(5_000_000);
+        sealVersion();
+        requestFromAll(CREDENTIALS.subList(0, 20), largeVersion);
+        sentBytes.reset();
+
+        for (int index = 0; index < 20; index++) {
+            for (FeedCredential credential : CREDENTIALS) {
+                var _ = policy.admitAnnouncement(credential, 1_000);
+            }
+            requestFromAll(CREDENTIALS, sealVersion());
+        }
+
+        assertThat(sentBytes.doubleValue() / (20 * 10_000))
+                .as("copies, of a budget of 7")
+                .isGreaterThan(3.3);
+    }
+
     private long sealVersion() {
         return sealVersion(10_000);
     }
