@@ -23,8 +23,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -262,6 +264,28 @@ class OriginPolicyTest {
         assertThat(sentBytes.doubleValue() / (20 * 10_000))
                 .as("copies, of a budget of 7")
                 .isGreaterThan(3.3);
+    }
+
+    /** An expected failure: announcements to slot holders are not charged. */
+    @Test
+    void knownIssueSlotHoldersAnnouncementsExceedTheBudgetOfAnIdleStream() {
+        policy.setDirectory(
+                IntStream.range(0, MIRRORS.size())
+                        .mapToObj(index -> MIRRORS.get(index).withShards(List.of(index % 16)))
+                        .toList(),
+                ORIGINS);
+        sealVersion(1_100);
+        // Exhausts the burst allowance.
+        for (FeedCredential credential : CREDENTIALS) {
+            var _ = policy.admitAnnouncement(credential, 100_000);
+        }
+
+        long admittedCount = CREDENTIALS.stream()
+                .filter(credential -> policy.admitAnnouncement(credential, 420).state() == Future.State.SUCCESS)
+                .count();
+
+        assertThatThrownBy(() -> assertThat(admittedCount * 420.0).isLessThan(8.5 * 1_100))
+                .isInstanceOf(AssertionError.class);
     }
 
     private long sealVersion() {
