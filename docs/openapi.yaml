@@ -496,6 +496,18 @@ paths:
         '204': {description: Counted}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/fork-evidence:
+    get:
+      operationId: getForkEvidence
+      tags: [origin, mirror]
+      summary: Two signed roots or manifests that prove a forked history (monitoring.md)
+      responses:
+        '200':
+          description: The notes have different headers for one version, or are consecutive manifests whose hashes do not chain
+          content: {application/json: {schema: {$ref: '#/components/schemas/ForkEvidence'}}}
+        '204': {description: The node has no such notes}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/shards:
     get:
       operationId: getReadyShards
@@ -954,6 +966,13 @@ components:
       oneOf:
         - {$ref: '#/components/schemas/OriginStatus'}
         - {$ref: '#/components/schemas/MirrorStatus'}
+    ForkEvidence:
+      type: object
+      required: [format, first_note, second_note]
+      properties:
+        format: {const: 1}
+        first_note: {type: string}
+        second_note: {type: string}
     OriginStatus:
       type: object
       required: [id, role, ready, leader, version, signed_version, signing_age_millis, key_epoch, log]

@@ -1,11 +1,13 @@
 package com.finchpost.origin;
 
 import static com.finchpost.origin.OriginCluster.TIMEOUT;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.VerificationException;
@@ -17,7 +19,10 @@ import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.ForkEvidence;
 import com.finchpost.replica.enrolment.EnrolmentRequest;
 import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.replica.enrolment.MirrorStatement;
@@ -37,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +59,7 @@ class DirectoryTest {
     /** What the test's mirror does to the origin's answers that it relays. */
     private volatile Function<byte[], Response> mirrorBehavior = Response::ofBinary;
 
+    private volatile Supplier<Response> forkEvidenceResponse = Response::ofNoContent;
     private volatile boolean refusesConnections;
     private volatile String relayedNode = NODE;
 
@@ -90,6 +97,49 @@ class DirectoryTest {
 
             cluster.admin.executeCommand(new OperatorCommand.SetDelisted("mirror", false, 0));
             awaitStatus(cluster, Status.ONLINE);
+        }
+    }
+
+    @Test
+    void auditRaisesTheForkAlertOnlyForValidEvidence() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            enrolMirror(cluster, mirror);
+            String root = cluster.sendGet(NODE, "/v1/root").getBodyText();
+            VersionHeader header = SignedRoot.decode(root.getBytes(UTF_8)).header();
+            var conflicting = new VersionHeader(
+                    header.networkId(),
+                    header.keyEpoch(),
+                    header.version(),
+                    header.timestampMillis() + 1,
+                    header.bucketBits(),
+                    header.dataRoot(),
+                    header.directoryRoot());
+            Function<SigningKey, ForkEvidence> createEvidence = key -> ForkEvidence.of(
+                    root, SignedRoot.sign(conflicting, key).getEncoded().toUtf8());
+
+            for (Object invalid : List.of("text", ForkEvidence.of(root, root), createEvidence.apply(mirrorKey))) {
+                AtomicInteger requestCount = new AtomicInteger();
+                forkEvidenceResponse = () -> {
+                    requestCount.incrementAndGet();
+                    return Response.ofJson(200, Json.encode(invalid));
+                };
+                await().atMost(TIMEOUT).until(() -> requestCount.get() >= 3);
+            }
+            awaitStatus(cluster, Status.ONLINE);
+            assertThat(cluster.nodes.get(NODE).getStatus().fork()).isNull();
+
+            KeyEpoch epoch = RevocationTest.getMachine(cluster.nodes.get(NODE))
+                    .getControl()
+                    .keyEpochs()
+                    .getLast();
+            ForkEvidence evidence =
+                    createEvidence.apply(cluster.files.readClusterSecret().decryptOnlineKey(epoch));
+            forkEvidenceResponse = () -> Response.ofJson(200, Json.encode(evidence));
+            await().atMost(TIMEOUT)
+                    .untilAsserted(
+                            () -> assertThat(cluster.nodes.get(NODE).getStatus().fork())
+                                    .endsWith("version " + header.version()));
         }
     }
 
@@ -382,6 +432,8 @@ class DirectoryTest {
                                 request -> mirrorBehavior.apply(
                                         cluster.sendGet(relayedNode, "/v1/lookup?" + request.query())
                                                 .body())));
+        server.getRouter()
+                .get(ForkEvidence.PATH, TrafficClass.SYNC, Handler.ofImmediate(_ -> forkEvidenceResponse.get()));
         server.start();
         return server;
     }

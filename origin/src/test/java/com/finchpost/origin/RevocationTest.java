@@ -134,7 +134,7 @@ class RevocationTest {
         return Json.MAPPER.readTree(response.body()).get("id").stringValue();
     }
 
-    private static OriginStateMachine getMachine(OriginNode node) throws Exception {
+    static OriginStateMachine getMachine(OriginNode node) throws Exception {
         return ((ReplicatedState)
                         ReflectionSupport.tryToReadFieldValue(OriginNode.class.getDeclaredField("state"), node)
                                 .get())

@@ -125,7 +125,7 @@ public final class Replica implements AutoCloseable {
                 topTree.getRootHash(),
                 header.version(),
                 header.dataRoot());
-        forkDetector.recordHeader(header);
+        forkDetector.recordHeader(header, null);
 
         synchronized (this) {
             if (closed) {
@@ -213,7 +213,7 @@ public final class Replica implements AutoCloseable {
     public void activate(SignedRoot root) throws VerificationException {
         TrustHistory verifiedBy = trustHistory;
         verifiedBy.verifyRoot(root);
-        forkDetector.recordHeader(root.header());
+        forkDetector.recordHeader(root.header(), root.getEncoded());
 
         synchronized (this) {
             if (verifiedBy.roots().size() != trustHistory.roots().size()) {
@@ -242,12 +242,18 @@ public final class Replica implements AutoCloseable {
     public void checkForFork(SignedRoot unverifiedRoot) throws VerificationException {
         if (forkDetector.isConflicting(unverifiedRoot.header())) {
             trustHistory.verifyRoot(unverifiedRoot);
-            forkDetector.recordHeader(unverifiedRoot.header());
+            forkDetector.recordHeader(unverifiedRoot.header(), unverifiedRoot.getEncoded());
         }
+    }
+
+    /** Raises the fork alert if another node's {@code unverifiedEvidence} proves a fork, and throws otherwise. */
+    public synchronized void checkForFork(ForkEvidence unverifiedEvidence) throws VerificationException {
+        forkDetector.recordEvidence(unverifiedEvidence.verifyConflict(trustHistory), unverifiedEvidence);
     }
 
     /** Offers the authenticated manifest of a published version to a restore, unless a newer one is offered. */
     public synchronized void offerManifest(VersionManifest manifest) {
+        forkDetector.recordHeader(manifest.header(), manifest.getEncoded());
         VersionManifest offered = newestManifest;
         if (offered == null || VERSION_ORDER.compare(manifest.header(), offered.header()) >= 0) {
             newestManifest = manifest;

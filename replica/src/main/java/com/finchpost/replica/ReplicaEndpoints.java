@@ -104,6 +104,7 @@ public final class ReplicaEndpoints {
                         "finchpost_fork_detected",
                         "1 if this node has seen two different signed roots for one version.",
                         () -> replica.getForkDetector().getAlert() == null ? 0 : 1);
+        router.get(ForkEvidence.PATH, TrafficClass.SYNC, Handler.ofImmediate(_ -> serveForkEvidence(replica)));
 
         router.get(ReadPaths.TIME, TrafficClass.TIME, time);
         new RepairEndpoints(replica, runtime.getDiskExecutor(), server.getMetrics()).registerRoutes(router);
@@ -137,6 +138,11 @@ public final class ReplicaEndpoints {
                 MAX_PARAMETER_BYTES,
                 request ->
                         handler.handle(request.withQuery(request.getBodyText().strip())));
+    }
+
+    private static Response serveForkEvidence(Replica replica) {
+        ForkEvidence evidence = replica.getForkDetector().getEvidence();
+        return evidence == null ? Response.ofNoContent() : Response.ofJson(200, Json.encode(evidence));
     }
 
     private static Response serveRoot(Replica replica) {

@@ -14,6 +14,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.ForkEvidence;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.TrustHistory;
 import com.finchpost.server.HttpServer;
@@ -73,6 +74,7 @@ final class MirrorProbe {
                 sendNotice(transport, mirror);
                 identity = fetchIdentity(transport, mirror);
             }
+            checkForkEvidence(transport, mirror);
         } catch (TransportException e) {
             if (e.isLocal() || resolver.isResolverFailure(mirror.url()) || connectivity.isConnectivityLost()) {
                 throw e;
@@ -119,6 +121,20 @@ final class MirrorProbe {
             return id == null ? null : new NodeIdentity(id);
         } catch (TransportException _) {
             return null;
+        }
+    }
+
+    /** A mirror follows the new history within seconds, so its current root rarely shows a short fork. */
+    private void checkForkEvidence(HttpTransport transport, DirectoryEntry mirror) throws InterruptedException {
+        try {
+            HttpResponse response = transport.fetchResponse(HttpRequest.get(mirror.url() + ForkEvidence.PATH)
+                    .withTimeout(TIMEOUT)
+                    .withMaxResponseBytes(ForkEvidence.MAX_BYTES));
+            if (response.status() == 200) {
+                replica.checkForFork(Json.decode(response.body(), ForkEvidence.class));
+            }
+        } catch (TransportException | VerificationException | IllegalArgumentException _) {
+            // No effect on the audit's result: a recovery also invalidates an honest mirror's evidence.
         }
     }
 

@@ -7,7 +7,7 @@ import com.finchpost.protocol.note.SigningKey;
 
 /** The note that clients accept a version by. It is untrusted until {@code TrustRoot.verifyRoot} passes. */
 public record SignedRoot(VersionHeader header, SignedNote note) {
-    private static final String TYPE_LINE = "finchpost root 1";
+    public static final String TYPE_LINE = "finchpost root 1";
 
     public static SignedRoot sign(VersionHeader header, SigningKey onlineKey) {
         return new SignedRoot(header, SignedNote.sign(header.formatLines(TYPE_LINE), onlineKey));

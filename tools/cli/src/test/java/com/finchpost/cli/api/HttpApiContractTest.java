@@ -185,6 +185,9 @@ class HttpApiContractTest {
         for (ClusterNode node : cluster.getNodes()) {
             fetchText(node.id(), "/v1/status");
             fetchText(node.id(), "/v1/shards");
+            assertThat(sendRequest(HttpRequest.get(node.url() + "/v1/fork-evidence"))
+                            .status())
+                    .isEqualTo(204);
         }
         for (String path : Set.of("/v1/lookup", "/v1/directory", "/v1/section")) {
             Exchange exchange = findExchange("GET", path);
