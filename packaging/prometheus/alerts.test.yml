@@ -66,6 +66,25 @@ tests:
         eval_time: 4m
         exp_samples: [{value: 1}]
 
+  - name: signing has stopped once every origin node is down for 30 s
+    interval: 15s
+    input_series:
+      - {series: 'up{job="finchpost-origin", instance="a"}', values: 0x30}
+      - {series: 'up{job="finchpost-origin", instance="b"}', values: 1x4 0 1x4 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 75s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 150s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 195s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 7m
+        exp_samples: [{value: 1}]
+
   - name: an isolated node fires only its own alert
     interval: 15s
     input_series:
@@ -156,6 +175,29 @@ tests:
       - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
         eval_time: 4m
         exp_samples: [{value: 1}]
+
+  - name: a delisting keeps firing when a node without earlier samples appears
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_mirrors{instance="a", status="delisted"}', values: 0x8 1x300}
+      - {series: 'finchpost_origin_mirrors{instance="b", status="delisted"}', values: _x16 1x300}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 60m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 65m
+        exp_samples: []
+
+  - name: a node that restarts with an empty directory is no delisting
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_mirrors{instance="a", status="delisted"}', values: 1x8 0 1x8}
+      - {series: 'finchpost_origin_ready{instance="a"}', values: 1x8 0 1x8}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostMirrorDelisted"})
+        eval_time: 4m
+        exp_samples: []
 
   - name: a mirror without updates fires 210 s before its root expires
     interval: 15s

@@ -4,10 +4,12 @@ groups:
     interval: 15s
     rules:
       # A root lasts 300 s. The second condition covers a crash loop, in which each restart resets the signing age.
+      # The third covers the loss of every node, which ends the other series.
       - alert: FinchpostSigningStopped
         expr: >-
           min(finchpost_origin_signing_age_seconds) > 30
           or max(finchpost_origin_signed_version) <= max(finchpost_origin_signed_version offset 45s)
+          or max_over_time(max(up{job="finchpost-origin"})[30s:15s]) == 0
         labels: {severity: critical}
         annotations:
           summary: No origin node signs. Every lookup fails 5 minutes after the last signature.
@@ -47,8 +49,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: A shard has fewer than 3 online mirrors in this region.
+      # While no node is ready, the count can be that of an empty or outdated directory.
       - alert: FinchpostMirrorDelisted
-        expr: max(finchpost_origin_mirrors{status="delisted"}) > max(min_over_time(finchpost_origin_mirrors{status="delisted"}[1h]))
+        expr: >-
+          max(finchpost_origin_mirrors{status="delisted"})
+          > min_over_time((max(finchpost_origin_mirrors{status="delisted"}) unless max(finchpost_origin_ready) == 0)[1h:15s])
         labels: {severity: warning}
         annotations:
           summary: More mirrors are delisted than at some time in the last hour.
