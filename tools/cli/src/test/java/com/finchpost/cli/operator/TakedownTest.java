@@ -3,6 +3,7 @@ package com.finchpost.cli.operator;
 import static com.finchpost.cli.operator.OriginFixture.assertFails;
 import static com.finchpost.cli.operator.OriginFixture.formatEdit;
 import static com.finchpost.cli.operator.OriginFixture.formatRecord;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -361,20 +363,35 @@ class TakedownTest {
         assertThat(origin.runSuccessfully("export")).contains("11-01", "07-02");
     }
 
-    @Test
-    void documentedWorkerTransactionAppliesForEachCompany() throws Exception {
-        origin.startNetwork(formatReviews(17, 18) + formatRecord("other.test", "review/17", "text"), "--ascending-ids");
-        String example = Iterables.find(
-                Files.readAllLines(Path.of("../../docs/database.md")), line -> line.startsWith("{\"id\""));
+    @ParameterizedTest
+    @ValueSource(strings = {"other.test", "bücher.example"})
+    void documentedWorkerTransactionAppliesForEachCompany(String otherCompany) throws Exception {
+        origin.startNetwork(formatReviews(17, 18) + formatRecord(otherCompany, "review/17", "text"), "--ascending-ids");
 
         origin.runSuccessfully(
                 "write",
                 "--ascending-ids",
                 "--allow-missing",
-                origin.writeFile(example.replace("shop.example", COMPANY) + "\n"
-                        + example.replace("shop.example", "other.test")));
+                origin.writeFile(formatWorkerTransaction(COMPANY, "") + formatWorkerTransaction(otherCompany, "")));
 
         assertThat(origin.runSuccessfully("export")).doesNotContain("review/");
+    }
+
+    @Test
+    void documentedWorkerRepublishesAReviewAfterARefusedEventOfTheSameRevision() throws Exception {
+        origin.startNetwork(formatReviews(17, 18));
+        origin.runSuccessfully("review", "takedown", COMPANY, "17");
+        UnaryOperator<String> convertToPut = line -> line.replace("\"delete\"", "\"put\", \"value\": \"republished\"");
+
+        CommandResult lateEvent =
+                origin.runCommand("write", origin.writeFile(convertToPut.apply(formatWorkerTransaction(COMPANY, ""))));
+        assertThat(lateEvent.exitCode()).isOne();
+        origin.runSuccessfully(
+                "write",
+                "--allow-reused-id",
+                origin.writeFile(convertToPut.apply(formatWorkerTransaction(COMPANY, "--allow-reused-id"))));
+
+        assertThat(origin.runSuccessfully("export")).contains("republished");
     }
 
     @ParameterizedTest
@@ -467,6 +484,20 @@ class TakedownTest {
         String output = process.inputReader().readAllAsString();
         assertThat(process.waitFor()).as(output).isOne();
         return output;
+    }
+
+    /** Returns the input that the example of docs/database.md gives to {@code write}. */
+    private String formatWorkerTransaction(String company, String reuseFlag) throws Exception {
+        String page = Files.readString(Path.of("../../docs/database.md"));
+        int startIndex = page.indexOf("company=shop.example");
+        String script = page.substring(startIndex, page.indexOf("```", startIndex))
+                .replace("shop.example", company)
+                .replace("reuse_flag=", "reuse_flag=" + reuseFlag);
+        Process shell = new ProcessBuilder(
+                        "sh",
+                        origin.writeFile("finchpost() { cat; }\n" + script).toString())
+                .start();
+        return new String(shell.getInputStream().readAllBytes(), UTF_8);
     }
 
     private static String readManualPage(String fileName) throws IOException {
