@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.admin.AdminApi;
+import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.Credential;
@@ -15,11 +16,19 @@ import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.replica.enrolment.EnrolmentRequest;
+import com.finchpost.replica.enrolment.MirrorStatement;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.google.common.collect.Maps;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,6 +79,54 @@ class RevocationTest {
                         .as(request.url())
                         .isEqualTo(401);
             }
+        }
+    }
+
+    @Test
+    void laggingFollowerDoesNotRefuseANewTokenOrInvitation() throws Exception {
+        try (OriginCluster cluster = OriginCluster.start(directory, 3)) {
+            String leaderUrl = cluster.nodes.get(cluster.findNode(true)).getUrl();
+            OriginNode follower = cluster.nodes.get(cluster.findNode(false));
+            SigningKey key = SigningKey.generate("mirror");
+            var statement = new MirrorStatement(
+                    "mirror", key.getVerifierKey().toString(), leaderUrl + "/mirror", "europe", 8L << 30, 40, 1, null);
+            var write = new WriteRequest(List.of(Transaction.of(Operation.ofPut(OriginCluster.COMPANY, "score", "4"))
+                    .withId("first")));
+            String token;
+            List<HttpRequest> requests;
+            List<CompletableFuture<HttpResponse>> responses;
+
+            try (AdminClient admin = new AdminClient(
+                    new AdminConfig(AdminConfig.FORMAT, List.of(leaderUrl), cluster.adminConfig.token(), null))) {
+                synchronized (getMachine(follower)) {
+                    token = admin.createCredential("new", Credential.Role.OPERATOR)
+                            .token();
+                    String invitation = admin.createInvitation(
+                                    "volunteer", 1, Instant.now().plusSeconds(600))
+                            .secret();
+                    requests = List.of(
+                            HttpRequest.get(follower.getUrl() + "/v1/admin/overview"),
+                            HttpRequest.post(follower.getUrl() + WriteRequest.PATH, Json.encode(write)),
+                            HttpRequest.post(
+                                    follower.getUrl() + EnrolmentRequest.PATH,
+                                    EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, key, invitation)
+                                            .encode()));
+                    responses = requests.stream()
+                            .map(request ->
+                                    cluster.transport.send(request.withHeader("authorization", "Bearer " + token)
+                                            .withTimeout(TIMEOUT)))
+                            .toList();
+                    Thread.sleep(500);
+                }
+            }
+
+            assertThat(responses)
+                    .extracting(response -> response.join().status())
+                    .isSubsetOf(200, 503);
+            assertThat(requests)
+                    .extracting(request ->
+                            sendUntilAvailable(cluster, request, token).status())
+                    .containsOnly(200);
         }
     }
 

@@ -8,17 +8,24 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Maps method and path to handlers. Thread-safe: routes may be added while the server runs. */
 public final class Router {
     /** A route, its decorated handler, and the still percent-encoded values of its {@code {name}} segments. */
-    public record Match(
-            Route route, Consumer<Request> headCheck, Handler handler, Map<String, String> pathParameters) {}
+    public record Match(Route route, HeadCheck headCheck, Handler handler, Map<String, String> pathParameters) {}
+
+    /** Runs on the event loop before a body is read, so that a client without a credential cannot occupy memory. */
+    @FunctionalInterface
+    public interface HeadCheck {
+        /** Returns null to accept the body. Otherwise throws an {@link HttpException}, or returns the pending refusal. */
+        @Nullable
+        CompletableFuture<Response> findRefusal(Request request);
+    }
 
     private static final Splitter SEGMENTS = Splitter.on('/');
 
@@ -49,15 +56,11 @@ public final class Router {
 
     @CanIgnoreReturnValue
     public Router add(Route route, Handler handler) {
-        return add(route, _ -> {}, handler);
+        return add(route, _ -> null, handler);
     }
 
-    /**
-     * Adds a route whose {@code headCheck} runs on the event loop before a body is read. It refuses the request by throwing
-     * an {@link HttpException}, so that a client without a credential cannot occupy memory.
-     */
     @CanIgnoreReturnValue
-    public synchronized Router add(Route route, Consumer<Request> headCheck, Handler handler) {
+    public synchronized Router add(Route route, HeadCheck headCheck, Handler handler) {
         checkArgument(route.path().startsWith("/"), "path %s does not start with a slash", route.path());
         checkArgument(
                 getRoutes().stream()

@@ -68,10 +68,10 @@ public final class EnrolmentEndpoint {
         } catch (VerificationException e) {
             throw new HttpException(400, e.getMessage());
         }
-        ControlState control = state.requireControl();
         long nowMillis = time.requireMillis();
         String invitationHash = body.invitationSecret() == null ? null : Tokens.hashToken(body.invitationSecret());
-        String operator = authorizeMirror(control, statement, control.findInvitation(invitationHash, nowMillis));
+        String operator = authorizeMirror(statement, invitationHash, nowMillis);
+        ControlState control = state.requireControl();
         checkUrl(() -> AdvertisedUrl.checkSyntax(statement.url()));
         if (statement.contact() != null && state.machine().getLogFormat() == LogFormat.INITIAL) {
             throw new HttpException(409, "contact needs release 0.5.0 on every origin node; omit it until then");
@@ -135,18 +135,25 @@ public final class EnrolmentEndpoint {
     }
 
     /** Returns the mirror's operator. */
-    private static String authorizeMirror(
-            ControlState control, MirrorStatement statement, Optional<InvitationRecord> invitation) {
-        MirrorRecord existing = control.mirrors().get(statement.id());
-        if (existing != null && existing.entry().key().equals(statement.key())) {
-            return existing.entry().operator();
+    private String authorizeMirror(MirrorStatement statement, @Nullable String invitationHash, long nowMillis) {
+        if (findOperator(statement, invitationHash, nowMillis).isEmpty()) {
+            // This node may not have applied the invitation or the first enrolment yet.
+            state.awaitSharedBarrier();
         }
-        return invitation
-                .map(InvitationRecord::operator)
+        return findOperator(statement, invitationHash, nowMillis)
                 .orElseThrow(
                         () -> new HttpException(
                                 403,
                                 "the mirror's key is not enrolled, and the invitation is missing, exhausted, expired or revoked"));
+    }
+
+    private Optional<String> findOperator(MirrorStatement statement, @Nullable String invitationHash, long nowMillis) {
+        ControlState control = state.requireControl();
+        MirrorRecord existing = control.mirrors().get(statement.id());
+        if (existing != null && existing.entry().key().equals(statement.key())) {
+            return Optional.of(existing.entry().operator());
+        }
+        return control.findInvitation(invitationHash, nowMillis).map(InvitationRecord::operator);
     }
 
     private static void checkUrl(Runnable check) {

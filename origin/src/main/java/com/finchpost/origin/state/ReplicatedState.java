@@ -12,14 +12,20 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
+import com.finchpost.server.Response;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 
 /** What request handlers and background tasks use: this node's copy of the state, and the log that changes it. */
-public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
+public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, SharedBarrier sharedBarrier) {
+    public ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
+        this(machine, log, new SharedBarrier(log));
+    }
+
     /** Throws status 503 while the state may be older than what this node once served, or may have diverged. */
     public ControlState requireControl() {
         if (!log.isCaughtUp()) {
@@ -37,6 +43,14 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
             log.awaitCommittedEntries();
         } catch (IOException e) {
             throw new HttpException(503, "this origin node may be behind: " + e.getMessage());
+        }
+    }
+
+    /** Like {@link #awaitCurrentState}, for unauthenticated requests, which share a bounded number of log entries. */
+    public void awaitSharedBarrier() {
+        requireQuorum();
+        if (!sharedBarrier.requestBarrier().join()) {
+            throw new HttpException(503, "this origin node may be behind");
         }
     }
 
@@ -67,12 +81,38 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log) {
 
     /**
      * Waits until the state has every acknowledged write and revocation, and checks the request's credential. The wait
-     * appends a log entry, so an earlier check keeps anonymous requests from causing one.
+     * appends a log entry, so an earlier check keeps anonymous requests from causing one each.
      */
     public Credential authenticateAfterBarrier(Request request, Credential.Role required) throws InterruptedException {
+        if (hasUnknownToken(request)) {
+            awaitSharedBarrier();
+        }
         authenticate(request, required);
         awaitCurrentState();
         return authenticate(request, required);
+    }
+
+    /**
+     * Checks the credential without blocking, and returns null if it is valid. For an unknown token, returns status 401
+     * once a barrier has confirmed that, and otherwise status 503, because this node may have lacked a new credential.
+     */
+    public @Nullable CompletableFuture<Response> findRefusal(Request request, Credential.Role required) {
+        if (hasUnknownToken(request)) {
+            return sharedBarrier.requestBarrier().thenApply(isCurrent -> {
+                throw isCurrent && hasUnknownToken(request)
+                        ? new HttpException(401, Authenticator.REVOKED_MESSAGE)
+                        : new HttpException(503, "this origin node was behind; repeat the request");
+            });
+        }
+        authenticate(request, required);
+        return null;
+    }
+
+    private boolean hasUnknownToken(Request request) {
+        requireQuorum();
+        return requireControl()
+                .findCredential(Authenticator.requireTokenHash(request))
+                .isEmpty();
     }
 
     /** Can miss a recent revocation, so it suffices only if the request's log entry names the credential. */

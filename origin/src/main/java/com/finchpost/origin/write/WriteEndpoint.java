@@ -74,7 +74,7 @@ public final class WriteEndpoint {
     public void registerRoutes(Router router) {
         router.add(
                 new Route("POST", WriteRequest.PATH, TrafficClass.WRITE, WriteRequest.MAX_BODY_BYTES),
-                request -> state.authenticate(request, Credential.Role.MODERATOR),
+                request -> state.findRefusal(request, Credential.Role.MODERATOR),
                 this::handleWrite);
     }
 

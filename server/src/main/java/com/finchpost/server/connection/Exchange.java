@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.server.BodyStream;
+import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
@@ -146,7 +147,11 @@ final class Exchange {
 
     private void startUpload(Router.Match match, Request request, MemoryBudget.Account account, long contentLength) {
         try {
-            match.headCheck().accept(request);
+            CompletableFuture<Response> refusal = match.headCheck().findRefusal(request);
+            if (refusal != null) {
+                callHandler(match, _ -> refusal, request);
+                return;
+            }
         } catch (RuntimeException e) {
             sendResponse(dispatcher.createErrorResponse(match.route(), e));
             return;
@@ -313,10 +318,14 @@ final class Exchange {
     }
 
     private void callHandler(Router.Match match, Request request) {
+        callHandler(match, match.handler(), request);
+    }
+
+    private void callHandler(Router.Match match, Handler handler, Request request) {
         state = State.HANDLING;
         CompletableFuture<Response> future;
         try {
-            future = match.handler().handle(request);
+            future = handler.handle(request);
         } catch (Exception e) {
             future = CompletableFuture.failedFuture(e);
         }
