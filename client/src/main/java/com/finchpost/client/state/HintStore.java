@@ -22,6 +22,7 @@ public final class HintStore {
     // Guarded by this. At most one queued write per key, so that a busy client cannot outrun its disk.
     private final LinkedHashMap<String, Object> queuedValues = new LinkedHashMap<>();
     private @Nullable Thread writer;
+    private boolean isClosed;
 
     /** With a null {@code stateFile}, nothing is stored. */
     public HintStore(@Nullable StateFile stateFile) {
@@ -41,7 +42,7 @@ public final class HintStore {
 
     /** Does not block. */
     public synchronized void saveHint(String key, Object value) {
-        if (stateFile != null) {
+        if (stateFile != null && !isClosed) {
             queuedValues.put(key, value);
             if (writer == null) {
                 StateFile file = stateFile;
@@ -50,9 +51,11 @@ public final class HintStore {
         }
     }
 
+    /** Ignores later hints, which interrupted background tasks would otherwise write after the client has closed. */
     public void waitForWrites(Duration timeout) {
         Thread thread;
         synchronized (this) {
+            isClosed = true;
             thread = writer;
         }
         if (thread != null) {
