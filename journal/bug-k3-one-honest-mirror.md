@@ -17,4 +17,5 @@ allow a pass in 33 minutes at best. The scan already continued across searches a
 `outage_scan_width` bounds it: 21 per lookup in the first 20 s, where release 0.5.0 made 7, and 14 later (simulated).
 
 **Tests.** `SimulatedPolicyTest.overlappingLookupsWithDeadlinesFindTheOnlyHonestMirrorWithinOnePass` and `SingleSearchTest.scanReaches1400SilentMirrorsWithin45Seconds` fail without the fix.
-`browserContinuesItsScanAcrossSearchesAndKeepsTheResult` passes either way.
+`browserContinuesItsScanAcrossSearchesAndKeepsTheResult` cancels the lookup that reaches the honest mirror, and fails unless that attempt is repeated.
+`browserReaches1400SilentMirrorsInOneSearch` is an expected failure.

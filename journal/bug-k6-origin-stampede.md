@@ -31,9 +31,9 @@ Release 0.5.0 was not run beside these, and the run with 160 mirrors that showed
 **Dropped** (simulated): a shorter preference for the origin (1.05 to 1.42 connects per lookup far above capacity; limit 1), and asking it 1 or 2 s later
 (69 to 78% at the origin there; limit 70%). Narrower or later hedges, hedges on open connections and free replacements gained nothing.
 
-**Open.** A browser cannot see or cancel a handshake; three rules that react to refusals left its share at 35%. `browsersOfOverloadedRegionsSpareTheOrigin` is an expected failure.
-After the roots have expired, a lookup that follows a failed one still makes 487 handshakes (simulated), because [it must find a mirror that has caught up](client-policy.md#expired-roots).
+**Browsers** needed [a second fix](bug-k6-browser-stampede.md), as did [the scan after the roots have expired](bug-expired-roots-handshake-storm.md).
 
 **Cost.** One or two more policy events per attempt. A race whose nearest mirrors are silent ends in another region: with half of the mirrors silent, 2.1% of the lookups are answered in one (simulated).
 
 **Test.** `OriginLoadTest`, whose scenarios and seeds are the column "Before".
+`OverloadedFleetTest` runs 3 origin nodes and 4 mirrors with uplinks of 0.5 Mbit/s under 150 lookups/s. While all seven shed lookups, writes are acknowledged and every mirror gets their versions. It needed no fix.

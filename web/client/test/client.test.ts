@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { describe, it, type TestContext } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import { LookupError, MemoryStateStore } from '../src/index.js';
+import { BROWSER_PARAMETERS } from '../src/policy/policy-parameters.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import {
@@ -294,6 +295,23 @@ it('a burst of lookups runs 32 searches at a time, and a waiting one can be abor
   assert.equal(searchCount, 32);
 });
 
+it('with the parameters of a browser, hedges start at most 4 downloads of a slow answer', async (context) => {
+  const fleet = new FakeFleet(40);
+  const client = await fleet.openClient({ parameters: BROWSER_PARAMETERS });
+  context.after(() => client.close());
+  const downloaded = waitUntil(() => fleet.listRequests('/v1/lookup').length >= 4).then(() =>
+    setTimeout(1200, undefined),
+  );
+  fleet.intercept = ({ path }) => {
+    // The status of a preflight does not matter.
+    if (path === '/v1/root')
+      return setTimeout(10 * fleet.requests.length, new Response(null, { status: 503 }));
+    return path === '/v1/lookup' ? downloaded : undefined;
+  };
+  await client.lookupCompanies(['shop.example']);
+  assert.equal(fleet.listRequests('/v1/lookup').length, 4);
+});
+
 async function assertLookupBesideRefusals(
   context: TestContext,
   refusedCount: number,
@@ -318,11 +336,8 @@ async function assertLookupBesideRefusals(
 it('searches that nodes refuse do not block another lookup', (context) =>
   assertLookupBesideRefusals(context, 40, 20_000));
 
-it(
-  'a burst of 1,000 refused searches does not delay another lookup',
-  { todo: 'refused searches release at most 64 permits a second' },
-  (context) => assertLookupBesideRefusals(context, 1000, 3000),
-);
+it('a burst of 1,000 refused searches does not delay another lookup', (context) =>
+  assertLookupBesideRefusals(context, 1000, 3000));
 
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {

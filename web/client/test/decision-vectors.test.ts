@@ -5,7 +5,11 @@ import { it } from 'node:test';
 import { NodeDirectory, type NodeEntry } from '../src/policy/node-directory.js';
 import type { PolicyAction } from '../src/policy/policy-action.js';
 import type { PolicyEvent } from '../src/policy/policy-event.js';
-import { DEFAULT_PARAMETERS, type PolicyParameters } from '../src/policy/policy-parameters.js';
+import {
+  BROWSER_PARAMETERS,
+  DEFAULT_PARAMETERS,
+  type PolicyParameters,
+} from '../src/policy/policy-parameters.js';
 import { SelectionPolicy } from '../src/policy/selection-policy.js';
 
 interface Vector {
@@ -46,6 +50,13 @@ function formatAction(action: PolicyAction): string {
 
 it('has the default parameters of the Java policy', () => {
   assert.deepEqual(vectors[0]?.parameters, DEFAULT_PARAMETERS);
+});
+
+it('has the parameters of the simulated browsers', () => {
+  assert.deepEqual(
+    vectors.find(({ name }) => name === 'a browser')?.parameters,
+    BROWSER_PARAMETERS,
+  );
 });
 
 for (const { name, parameters, nodes: lines, region, steps } of vectors) {

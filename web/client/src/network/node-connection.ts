@@ -102,6 +102,13 @@ export class NodeConnection {
     }
   }
 
+  /** Resolves once the node has responded to a small request, with any status. */
+  async sendPreflight(): Promise<void> {
+    await this.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH).catch((error: unknown) => {
+      if (!(error instanceof TransportError && error.status)) throw error;
+    });
+  }
+
   /** Extends `trust` as far as `keyEpoch`. Offline signatures bound the number of pages. */
   async fetchTrustChain(trust: CandidateTrust, keyEpoch: bigint): Promise<CandidateTrust> {
     const after = trust.verifier.trustRoot.keyEpoch;

@@ -30,7 +30,10 @@ export class HedgeSchedule {
       this.#raceRegions(search);
       if (roundIndex === FIRST_ROUND) {
         // The many handshakes of a race delay each other.
-        delayMillis = latency.getColdDelayMillis() + latency.getHandshakeMillis();
+        delayMillis = Math.max(
+          latency.getColdDelayMillis() + latency.getHandshakeMillis(),
+          this.context.parameters.raceHedgeMillis,
+        );
       }
     } else if (roundIndex === FIRST_ROUND) {
       delayMillis = this.#startFirstRound(search, region);
@@ -104,7 +107,9 @@ export class HedgeSchedule {
     const { directory, parameters } = this.context;
     this.#racingSearch ??= search;
     const regions =
-      search.responderRegion === undefined ? directory.regions : [search.responderRegion];
+      search.responderRegion === undefined
+        ? this.context.random.drawSample(directory.regions, parameters.raceRegionCount)
+        : [search.responderRegion];
     for (let count = 0; count < parameters.raceWidth; count++) {
       for (const region of regions) {
         const mirror = this.selector.selectInside(search, region);
@@ -115,14 +120,18 @@ export class HedgeSchedule {
 
   /** A wide round finds a working mirror behind silent ones sooner, but it would add to an overload. */
   #widenSearch(search: Search, region: string | undefined, isFailoverRound: boolean): void {
-    const { raceWidth, failoverWidth, laterWidth } = this.context.parameters;
+    const { raceWidth, failoverWidth, laterWidth, overloadWidth } = this.context.parameters;
     // A mirror that has answered recently is probably only slow.
     const awaitsKnownMirror = search
       .listAttempts()
       .some(({ node, wasConnected }) => wasConnected && !this.context.directory.isOrigin(node));
     let nearbyCount = isFailoverRound && !awaitsKnownMirror ? raceWidth : 1;
     let distantCount = isFailoverRound ? failoverWidth : laterWidth;
-    if (search.suspectsOverload) nearbyCount = distantCount = 1;
+    if (search.suspectsOverload) {
+      // With an odd overloadWidth, the remaining attempt alternates between nearby and distant mirrors.
+      nearbyCount = Math.floor((overloadWidth + (search.roundCount % 2)) / 2);
+      distantCount = overloadWidth - nearbyCount;
+    }
     for (let count = 0; count < nearbyCount + distantCount; count++) {
       const mirror =
         count < nearbyCount

@@ -24,7 +24,21 @@ export class OriginSchedule {
     );
   }
 
+  /**
+   * A browser cannot tell a shed handshake from a blocked one. A client whose last answer came from
+   * the origin is exempt, so a network that blocks every mirror causes this delay only once.
+   */
+  postponeAfterRefusal(search: Search): void {
+    const { latency, parameters } = this.context;
+    if (search.hasAskedOrigin || latency.usesOrigin()) return;
+    search.originDueMillis = Math.max(
+      search.originDueMillis,
+      search.startMillis + parameters.overloadOriginMillis - search.earlierFailedMillis,
+    );
+  }
+
   askOrigin(search: Search): void {
+    search.hasAskedOrigin = true;
     const { context } = this;
     search.originDueMillis = context.nowMillis + context.parameters.originIntervalMillis;
     const [origin] = this.#listOrigins()

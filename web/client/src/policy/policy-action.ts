@@ -1,16 +1,23 @@
 import type { NodeEntry } from './node-directory.js';
 
 /** An action of one search. */
-export type SearchAction = { readonly searchId: number } & (
-  | { readonly type: 'StartAttempt'; readonly node: NodeEntry; readonly timeoutMillis: number }
-  | { readonly type: 'CancelAttempt'; readonly node: NodeEntry }
-  /** Replaces the search's timer. */
-  | { readonly type: 'SetTimer'; readonly dueMillis: number }
-  /** The nodes that a time search may ask gave no proof in time. Its pending attempts continue. */
-  | { readonly type: 'ReportNoSigner' }
-  /** The search has ended without an accepted response. */
-  | { readonly type: 'FailSearch' }
-);
+export type SearchAction = { readonly searchId: number } &
+  /** With `needsPreflight`, a small request comes first, and its response is reported as `Connected`. */
+  (
+    | {
+        readonly type: 'StartAttempt';
+        readonly node: NodeEntry;
+        readonly timeoutMillis: number;
+        readonly needsPreflight: boolean;
+      }
+    | { readonly type: 'CancelAttempt'; readonly node: NodeEntry }
+    /** Replaces the search's timer. */
+    | { readonly type: 'SetTimer'; readonly dueMillis: number }
+    /** The nodes that a time search may ask gave no proof in time. Its pending attempts continue. */
+    | { readonly type: 'ReportNoSigner' }
+    /** The search has ended without an accepted response. */
+    | { readonly type: 'FailSearch' }
+  );
 
 /** An output of the selection policy. */
 export type PolicyAction =

@@ -19,6 +19,11 @@ export class PolicyContext {
   readonly penalties: ExpiryTable;
   /** Oldest first. */
   readonly searchesById = new Map<number, Search>();
+  // Thousands of refused lookups can be waiting for their timers, so a common event must not visit them all.
+  readonly lookups = new Set<Search>();
+  readonly timeSearches = new Set<Search>();
+  /** Includes every lookup with a pending attempt. */
+  readonly #activeLookups = new Set<Search>();
   readonly actions: PolicyAction[] = [];
 
   constructor(
@@ -94,13 +99,30 @@ export class PolicyContext {
       .filter(({ region }) => region === this.latency.getSearchRegion());
   }
 
-  listLookups(): Search[] {
-    return [...this.searchesById.values()].filter(({ isLookup }) => isLookup);
+  addSearch(search: Search): void {
+    this.searchesById.set(search.id, search);
+    (search.isLookup ? this.lookups : this.timeSearches).add(search);
+  }
+
+  removeSearch(search: Search): void {
+    this.searchesById.delete(search.id);
+    (search.isLookup ? this.lookups : this.timeSearches).delete(search);
+    this.#activeLookups.delete(search);
+  }
+
+  /** The lookups with a pending attempt, oldest first. */
+  listActiveLookups(): Search[] {
+    for (const search of this.#activeLookups) {
+      if (search.attemptsByUrl.size === 0) this.#activeLookups.delete(search);
+    }
+    return [...this.#activeLookups].sort((left, right) => left.id - right.id);
   }
 
   /** The nodes that lookups are waiting for. */
   listLookupNodes(): NodeEntry[] {
-    return this.listLookups().flatMap((search) => search.listAttempts().map(({ node }) => node));
+    return this.listActiveLookups().flatMap((search) =>
+      search.listAttempts().map(({ node }) => node),
+    );
   }
 
   /** Starts an attempt without consulting the budget. */
@@ -115,6 +137,13 @@ export class PolicyContext {
     } else if (!this.isConnected(node)) {
       search.joinedUrls.add(node.url);
     }
+    const needsPreflight =
+      search.isLookup &&
+      !this.isConnected(node) &&
+      parameters.preflightThreshold > 0 &&
+      search.attemptsByUrl.size >= parameters.preflightThreshold;
+    if (needsPreflight) search.preflightUrls.add(node.url);
+    else search.preflightUrls.delete(node.url);
     search.attemptsByUrl.set(node.url, {
       node,
       startMillis: nowMillis,
@@ -124,7 +153,14 @@ export class PolicyContext {
     if (this.isConnected(node)) search.connectedUrls.add(node.url);
     else search.connectedUrls.delete(node.url);
     search.attemptCount++;
-    this.actions.push({ type: 'StartAttempt', searchId: search.id, node, timeoutMillis });
+    if (search.isLookup) this.#activeLookups.add(search);
+    this.actions.push({
+      type: 'StartAttempt',
+      searchId: search.id,
+      node,
+      timeoutMillis,
+      needsPreflight,
+    });
   }
 
   /** A cancelled node counts as untried. */

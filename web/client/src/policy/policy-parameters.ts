@@ -8,12 +8,15 @@ export const DEFAULT_PARAMETERS = {
   hedgeMarginMillis: 15,
   tailProbeCount: 0,
   minHedgeMillis: 50,
+  raceHedgeMillis: 0,
   laterHedgeMillis: 500,
   maxDelayMillis: 4000,
   raceWidth: 2,
+  raceRegionCount: 256,
   coldWidth: 2,
   failoverWidth: 3,
   laterWidth: 8,
+  overloadWidth: 2,
   budgetTokens: 64,
   connectionTokens: 4,
   refillMillis: 1000,
@@ -24,6 +27,7 @@ export const DEFAULT_PARAMETERS = {
   attemptTimeoutMillis: 5000,
   repeatTimeoutMillis: 20_000,
   congestionNodeCount: 3,
+  preflightThreshold: 0,
   backoffDivisor: 8,
   repeatDivisor: 4,
   scanDelayMillis: 10_000,
@@ -31,6 +35,7 @@ export const DEFAULT_PARAMETERS = {
   unreachableSearchMillis: 15_000,
   busySearchMillis: 60_000,
   originHedgeCount: 3,
+  overloadOriginMillis: 0,
   originIntervalMillis: 1000,
   originPreferenceMillis: 30_000,
   timeMirrorCount: 4,
@@ -40,7 +45,9 @@ export const DEFAULT_PARAMETERS = {
   penaltyMillis: 300_000,
   demotionMillis: 86_400_000,
   nearbyMillis: 55,
+  probeWidth: 256,
   probeIntervalMillis: 1000,
+  overloadProbeMillis: 0,
   maxProbeIntervalMillis: 1_800_000,
   suspectAgeMillis: 10_000,
   maxLagMillis: 5000,
@@ -48,12 +55,25 @@ export const DEFAULT_PARAMETERS = {
 
 export type PolicyParameters = Readonly<typeof DEFAULT_PARAMETERS>;
 
-/** A browser shares its sockets with every page, and closes none when a request ends. */
+/**
+ * A browser shares its sockets with every page, and closes none when a request ends. It also
+ * completes the handshake and the download of a cancelled attempt.
+ */
 export const BROWSER_PARAMETERS: PolicyParameters = {
   ...DEFAULT_PARAMETERS,
-  tailProbeCount: 1,
+  raceHedgeMillis: 1000,
+  raceWidth: 1,
+  raceRegionCount: 4,
+  failoverWidth: 2,
+  laterWidth: 2,
+  overloadWidth: 1,
+  budgetTokens: 96,
   maxConnectionStarts: 32,
   endedConnectionMillis: 5000,
   maxSilentConnections: 96,
   silentConnectionMillis: 135_000,
+  preflightThreshold: 2,
+  overloadOriginMillis: 8000,
+  probeWidth: 1,
+  overloadProbeMillis: 30_000,
 };

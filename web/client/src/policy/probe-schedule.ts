@@ -46,6 +46,9 @@ export class ProbeSchedule {
       this.dueMillis = nowMillis + delayMillis;
       this.probedRegions.clear();
     }
+    if (suspectsOverload && !latency.usesOrigin()) {
+      this.dueMillis = Math.max(this.dueMillis, nowMillis + parameters.overloadProbeMillis);
+    }
     if (rootAgeMillis < this.#suspectAgeMillis) {
       this.#wasProbeAsOld = false;
     } else if (nowMillis >= this.#lagDueMillis && !latency.usesOrigin()) {
@@ -128,10 +131,16 @@ export class ProbeSchedule {
     }
     const isNearby = latency.getRoundTripMillis() <= parameters.nearbyMillis;
     if (latency.isHomeConfigured || isNearby || this.#defersRegionProbes()) return [];
-    // Once some regions have answered, the last probe of each other one has failed.
-    const mirrors = directory.regions
-      .filter((region) => region !== latency.currentRegion && !this.probedRegions.has(region))
-      .flatMap((region) => (this.probedRegions.size > 0 ? [region, region] : [region]))
+    const regions = directory.regions.filter(
+      (region) => region !== latency.currentRegion && !this.probedRegions.has(region),
+    );
+    // Each answer widens the next round, so the width doubles unless mirrors shed the probes.
+    const width = parameters.probeWidth + this.probedRegions.size;
+    // Once some regions have answered, the last probe of each other one has failed, unless width excluded it.
+    const isRepeat = this.probedRegions.size > 0 && 2 * regions.length <= width;
+    const mirrors = this.context.random
+      .drawSample(regions, width)
+      .flatMap((region) => (isRepeat ? [region, region] : [region]))
       .flatMap((region) => this.#selectIn(region));
     return [...new Set(mirrors)];
   }

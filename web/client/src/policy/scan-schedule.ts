@@ -12,6 +12,8 @@ export class ScanSchedule {
   #roundWidth = 1;
   /** Whether other lookups were pending when a scanning one last ended without an answer. */
   #hadOverlappingLookups = false;
+  /** The mirrors taken from the scan's position since the last answer. */
+  #scannedCount = 0;
 
   constructor(
     private readonly context: PolicyContext,
@@ -20,13 +22,16 @@ export class ScanSchedule {
 
   /** The newest lookup takes over the scan, because the deadline of the oldest would soon cancel its attempts. */
   tryAcquireScan(search: Search): boolean {
-    const candidates = this.context
-      .listLookups()
-      .filter((other) => !other.isPaused() && this.#isDue(other));
-    if (!candidates.some((other) => other === this.#scanningSearch)) {
-      this.#scanningSearch = candidates.at(-1);
+    if (this.#canScan(search) && !(this.#scanningSearch && this.#canScan(this.#scanningSearch))) {
+      this.#scanningSearch = [...this.context.lookups]
+        .filter((other) => this.#canScan(other))
+        .at(-1);
     }
     return search === this.#scanningSearch;
+  }
+
+  #canScan(search: Search): boolean {
+    return !search.isPaused() && this.#isDue(search) && this.context.lookups.has(search);
   }
 
   /** A scan needs no tokens, because one honest mirror must suffice. */
@@ -34,11 +39,10 @@ export class ScanSchedule {
     const { context } = this;
     search.scanWidth = Math.min(2 * search.scanWidth, context.parameters.maxConnectionStarts);
     this.#roundWidth = Math.min(2 * this.#roundWidth, this.#computeMaxWidth(search));
-    for (
-      let count = 0;
-      count < this.#roundWidth && context.budget.allowsScanConnection();
-      count++
-    ) {
+    const width = this.#isRepeatedOutageScan(search)
+      ? Math.min(this.#roundWidth, context.lookups.size)
+      : this.#roundWidth;
+    for (let count = 0; count < width && context.budget.allowsScanConnection(); count++) {
       const mirror = this.#selectMirror(search);
       if (!mirror) return;
       context.startAttempt(search, mirror);
@@ -61,16 +65,17 @@ export class ScanSchedule {
       if (isTemporary(failure) && failureCount === 1) this.#requeueMirror(search, node);
     }
     if (search === this.#scanningSearch) {
-      this.#hadOverlappingLookups = this.context.listLookups().length > 1;
+      this.#hadOverlappingLookups = this.context.lookups.size > 1;
     }
   }
 
   recordAnswer(): void {
-    if (this.context.listLookups().some((search) => this.#isDue(search))) return;
+    for (const search of this.context.lookups) if (this.#isDue(search)) return;
     this.#retryUrls.clear();
     this.#scanningSearch = undefined;
     this.#roundWidth = 1;
     this.#hadOverlappingLookups = false;
+    this.#scannedCount = 0;
   }
 
   #isDue({ earlierFailedMillis, startMillis }: Search): boolean {
@@ -92,6 +97,19 @@ export class ScanSchedule {
     return hasTakenOver ? parameters.outageScanWidth : search.scanWidth;
   }
 
+  /**
+   * A whole pass has found no acceptable answer, so no honest mirror was hidden then. Further passes advance by one mirror per
+   * round and pending lookup, unless a caller waits for longer than `scanDelayMillis`.
+   */
+  #isRepeatedOutageScan(search: Search): boolean {
+    const { directory, nowMillis, parameters } = this.context;
+    return (
+      search.hasVerifiedAnswer &&
+      this.#scannedCount >= directory.mirrors.length &&
+      nowMillis - search.startMillis < parameters.scanDelayMillis
+    );
+  }
+
   #requeueMirror(search: Search, { url }: NodeEntry): void {
     if (search.scannedUrls.delete(url)) this.#retryUrls.add(url);
   }
@@ -103,7 +121,10 @@ export class ScanSchedule {
       if (mirror && search.isCandidate(mirror, this.context.nowMillis)) return mirror;
     }
     const mirror = this.selector.selectScanned(search);
-    if (mirror) search.scannedUrls.add(mirror.url);
+    if (mirror) {
+      search.scannedUrls.add(mirror.url);
+      this.#scannedCount++;
+    }
     return mirror;
   }
 }

@@ -26,6 +26,8 @@ export class Search {
   readonly failuresByUrl = new Map<string, FailedNode>();
   /** The nodes whose last attempt has, or had, an established connection. */
   readonly connectedUrls = new Set<string>();
+  /** The nodes whose last attempt began with a preflight. Its response adds the node to `connectedUrls`. */
+  readonly preflightUrls = new Set<string>();
   /** The nodes whose connection another request was already opening when this search asked them. */
   readonly joinedUrls = new Set<string>();
   /** The mirrors that this search has taken from the scan's position. */
@@ -47,6 +49,8 @@ export class Search {
   /** A node was busy or closed the connection, so more connections may be what the network lacks capacity for. */
   suspectsOverload = false;
   hasPostponedOrigin = false;
+  hasAskedOrigin = false;
+  hasLimitedDownloads = false;
   /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
   responderRegion: string | undefined;
   /** Of a time search: when an answer began to wait for it. */

@@ -49,7 +49,7 @@ export class SelectionPolicy {
     this.#selector = new MirrorSelector(context);
     this.#scan = new ScanSchedule(context, this.#selector);
     this.#hedges = new HedgeSchedule(context, this.#selector, this.#scan);
-    this.#congestion = new CongestionControl(context);
+    this.#congestion = new CongestionControl(context, this.#scan);
     this.#origins = new OriginSchedule(context);
     this.#time = new TimeSchedule(context, this.#selector, this.#origins);
     this.#probes = new ProbeSchedule(context, this.#selector);
@@ -144,9 +144,9 @@ export class SelectionPolicy {
   }
 
   #startLookup(searchId: number): void {
-    const { nowMillis, searchesById } = this.#context;
+    const { nowMillis } = this.#context;
     const search = new Search(searchId, true, nowMillis);
-    searchesById.set(searchId, search);
+    this.#context.addSearch(search);
     search.earlierFailedMillis = this.#failedMillis;
     search.hedgeDueMillis = nowMillis;
     search.originDueMillis = nowMillis + this.#origins.computeDelayMillis();
@@ -155,7 +155,7 @@ export class SelectionPolicy {
 
   #startTimeSearch(searchId: number): void {
     const search = new Search(searchId, false, this.#context.nowMillis);
-    this.#context.searchesById.set(searchId, search);
+    this.#context.addSearch(search);
     for (const node of this.#context.listLookupNodes()) this.#time.followLookup(search, node);
   }
 
@@ -250,6 +250,7 @@ export class SelectionPolicy {
       latency.recordConnectTime(node.region, nowMillis - attempt.startMillis);
     }
     search.connectedUrls.add(node.url);
+    this.#congestion.limitDownloads(search, node);
   }
 
   /**
@@ -294,8 +295,9 @@ export class SelectionPolicy {
     const context = this.#context;
     const { node, wasConnected } = winner;
     const responseMillis = Math.min(winner.verifiedMillis, context.nowMillis) - winner.startMillis;
+    const requestCount = search.preflightUrls.has(node.url) ? 2 : 1;
     const sampleMillis = Math.floor(
-      responseMillis / (wasConnected ? 1 : HANDSHAKE_ROUND_TRIPS + 1),
+      responseMillis / (wasConnected ? 1 : HANDSHAKE_ROUND_TRIPS + requestCount),
     );
     const region = context.directory.isOrigin(node) ? ORIGIN_REGION : node.region;
     const hasChangedRegion = region !== context.latency.currentRegion;
@@ -326,7 +328,7 @@ export class SelectionPolicy {
     const mayDependOnQuery =
       isTemporary(failure) || (isUnreachable && !hasTimedOut && search.connectedUrls.has(node.url));
     if (search.isLookup && !mayDependOnQuery && hasFinallyFailed(search, node)) {
-      for (const other of this.#context.listLookups()) other.sharedFailureUrls.add(node.url);
+      for (const other of this.#context.lookups) other.sharedFailureUrls.add(node.url);
     }
     if (suspectsCongestion) this.#congestion.startExclusiveAttempt(search, node);
   }
@@ -366,7 +368,10 @@ export class SelectionPolicy {
       search.hasPostponedOrigin = true;
       search.originDueMillis += parameters.laterHedgeMillis;
     }
-    search.suspectsOverload ||= isUnreachable || failure.kind === 'busy';
+    if (isUnreachable || failure.kind === 'busy') {
+      search.suspectsOverload = true;
+      this.#origins.postponeAfterRefusal(search);
+    }
     if (search.attemptsByUrl.size > 0) return;
     search.hedgeDueMillis = nowMillis;
     if (!directory.mirrors.some((mirror) => search.isUntried(mirror))) {
@@ -430,15 +435,15 @@ export class SelectionPolicy {
 
   #endSearch(search: Search): void {
     this.#context.cancelAttempts(search, () => true);
-    this.#context.searchesById.delete(search.id);
+    this.#context.removeSearch(search);
   }
 
   /** Lets each time search follow the lookup attempts of the present event. */
   #followLookups(): void {
     for (const action of [...this.#context.actions]) {
       if (action.type !== 'StartAttempt') continue;
-      for (const search of this.#context.searchesById.values()) {
-        if (!search.isLookup && search.id !== action.searchId) {
+      for (const search of this.#context.timeSearches) {
+        if (search.id !== action.searchId) {
           this.#time.followLookup(search, action.node);
         }
       }
@@ -447,8 +452,8 @@ export class SelectionPolicy {
 
   /** No lookup has had an answer, which shows only that the device may be offline. */
   #endUnneededTimeSearches(): void {
-    if (this.#context.listLookups().length > 0) return;
-    for (const search of this.#context.searchesById.values()) {
+    if (this.#context.lookups.size > 0) return;
+    for (const search of this.#context.timeSearches) {
       if (!search.isAwaited() && search.attemptsByUrl.size === 0) this.#failSearch(search);
     }
   }

@@ -83,7 +83,7 @@ export class TimeSchedule {
 
   /** Returns until when a time search that an answer awaits may still wait, or 0 if there is none. */
   computeWaitEndMillis(): number {
-    const awaited = [...this.context.searchesById.values()].filter(
+    const awaited = [...this.context.timeSearches].filter(
       (search) => search.isAwaited() && !search.hasReportedNoSigner,
     );
     return Math.max(0, ...awaited.map((search) => this.#computeTimeoutMillis(search)));

@@ -12,8 +12,8 @@ import { classifyFailure, isAttemptError } from './attempt-error.js';
 
 /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
 const SAVE_INTERVAL_MS = 10_000;
-/** Limits the rate at which refusals admit further searches, because a refusal can also mean overload. */
-const MIN_STALL_MS = 500;
+/** Refused searches hold no permit, so this spacing of their timers bounds their work instead. */
+const REFUSED_TIMER_SPACING_MS = 10;
 
 /** One request to one node. */
 export interface Attempt {
@@ -67,8 +67,7 @@ interface RunningSearch {
   /** The pending attempts whose authentic answer awaits acceptance. */
   readonly verifiedAttempts: Set<Attempt>;
   readonly onStalled: (() => void) | undefined;
-  readonly stallDueMs: number;
-  wasRefused: boolean;
+  readonly createdMs: number;
   timer?: ReturnType<typeof setTimeout>;
 }
 
@@ -76,6 +75,7 @@ interface RunningSearch {
 export class Searcher {
   readonly #policy: SelectionPolicy;
   readonly #searchesById = new Map<number, RunningSearch>();
+  readonly #refusedSearchIds = new Set<number>();
   /** Makes the monotonic clock comparable with the times that other workers have stored. */
   readonly #wallOffsetMs: number;
   #savedPreferredUrls = '';
@@ -172,8 +172,7 @@ export class Searcher {
         failuresByUrl: new Map(),
         verifiedAttempts: new Set(),
         onStalled,
-        stallDueMs: this.#readMs() + MIN_STALL_MS,
-        wasRefused: false,
+        createdMs: this.#readMs(),
         resolve,
         reject,
       });
@@ -190,13 +189,23 @@ export class Searcher {
     this.#endSearch(search);
   }
 
-  #reportIfStalled({ wasRefused, stallDueMs, verifiedAttempts, onStalled }: RunningSearch): void {
-    if (wasRefused && this.#readMs() >= stallDueMs && verifiedAttempts.size === 0) onStalled?.();
+  #reportIfStalled({ id, verifiedAttempts, onStalled }: RunningSearch): void {
+    if (this.#refusedSearchIds.has(id) && verifiedAttempts.size === 0) onStalled?.();
+  }
+
+  /** The search's age bounds the delay, so a lookup that one mirror has refused by chance soon asks another. */
+  #computeMinTimerMs({ id, createdMs }: RunningSearch): number {
+    if (!this.#refusedSearchIds.has(id)) return 0;
+    return Math.min(
+      this.#refusedSearchIds.size * REFUSED_TIMER_SPACING_MS,
+      this.#readMs() - createdMs,
+    );
   }
 
   #endSearch(search: RunningSearch): void {
     clearTimeout(search.timer);
     this.#searchesById.delete(search.id);
+    this.#refusedSearchIds.delete(search.id);
     search.controller.abort();
   }
 
@@ -214,7 +223,7 @@ export class Searcher {
     if (!search) return;
     switch (action.type) {
       case 'StartAttempt':
-        this.#runAttempt(search, action.node, action.timeoutMillis).catch((error: unknown) =>
+        this.#runAttempt(search, action).catch((error: unknown) =>
           this.#cancelSearch(searchId, error),
         );
         break;
@@ -224,10 +233,13 @@ export class Searcher {
         break;
       case 'SetTimer':
         clearTimeout(search.timer);
-        search.timer = setTimeout(() => {
-          this.#reportIfStalled(search);
-          this.#dispatchEvent({ type: 'TimerFired', searchId });
-        }, action.dueMillis - this.#readMs());
+        search.timer = setTimeout(
+          () => {
+            this.#reportIfStalled(search);
+            this.#dispatchEvent({ type: 'TimerFired', searchId });
+          },
+          Math.max(action.dueMillis - this.#readMs(), this.#computeMinTimerMs(search)),
+        );
         break;
       case 'ReportNoSigner':
         search.resolve(undefined);
@@ -239,16 +251,22 @@ export class Searcher {
   }
 
   /** The outcome of a cancelled attempt is dropped. */
-  async #runAttempt(search: RunningSearch, node: NodeEntry, timeoutMs: number): Promise<void> {
+  async #runAttempt(
+    search: RunningSearch,
+    { node, timeoutMillis, needsPreflight }: Extract<SearchAction, { type: 'StartAttempt' }>,
+  ): Promise<void> {
     const { id: searchId, attemptsByUrl } = search;
     const controller = new AbortController();
     const { signal } = controller;
     attemptsByUrl.set(node.url, controller);
+    const { fetch, parameters } = this.options;
+    const reportProgress = (type: 'Connected' | 'ResponseStarted') => {
+      if (search.isLookup && !signal.aborted) this.#dispatchEvent({ type, searchId, node });
+    };
+    const timeoutMs = needsPreflight ? parameters.repeatTimeoutMillis : timeoutMillis;
     const attempt: Attempt = {
       node,
-      connection: new NodeConnection(this.options.fetch, node.url, timeoutMs, signal, (type) => {
-        if (search.isLookup && !signal.aborted) this.#dispatchEvent({ type, searchId, node });
-      }),
+      connection: new NodeConnection(fetch, node.url, timeoutMs, signal, reportProgress),
       searchSignal: search.controller.signal,
       reportVerified: () => {
         signal.throwIfAborted();
@@ -258,6 +276,11 @@ export class Searcher {
     };
     let accepted;
     try {
+      if (needsPreflight) {
+        await new NodeConnection(fetch, node.url, timeoutMillis, signal).sendPreflight();
+        signal.throwIfAborted();
+        reportProgress('Connected');
+      }
       accepted = await search.task(attempt);
     } catch (error) {
       if (signal.aborted) return;
@@ -271,7 +294,9 @@ export class Searcher {
       this.options.onAttemptFailure?.(failure);
       attemptsByUrl.delete(node.url);
       const policyFailure = classifyFailure(error);
-      search.wasRefused ||= isTemporary(policyFailure);
+      if (search.isLookup && isTemporary(policyFailure) && this.#searchesById.has(searchId)) {
+        this.#refusedSearchIds.add(searchId);
+      }
       this.#reportIfStalled(search);
       this.#dispatchEvent({ type: 'Failed', searchId, node, failure: policyFailure });
       return;

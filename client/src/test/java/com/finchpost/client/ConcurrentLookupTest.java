@@ -45,6 +45,18 @@ class ConcurrentLookupTest {
     }
 
     @Test
+    void burstOfRefusedSearchesIsNotLimitedTo64PerSecond() throws IOException {
+        FakeNetwork.Node mirror = network.addMirrors("near", 1).getFirst();
+        try (FinchpostClient client = network.configureClient().build()) {
+            assertThat(client.lookupCompany(COMPANY, 0)).succeedsWithin(TIMEOUT);
+            network.origin.behavior = FakeNetwork.REFUSING;
+            mirror.behavior = FakeNetwork.BUSY;
+            int lookupCount = startLookups(client, 2500).size();
+            await().atMost(TIMEOUT).until(() -> countQueries() > lookupCount);
+        }
+    }
+
+    @Test
     void closeFailsWaitingLookups() throws IOException {
         network.origin.behavior = FakeNetwork.SILENT;
         List<CompletableFuture<CompanyPage>> lookups;
@@ -75,7 +87,11 @@ class ConcurrentLookupTest {
     }
 
     private static List<CompletableFuture<CompanyPage>> startLookups(FinchpostClient client) {
-        return IntStream.range(0, 200)
+        return startLookups(client, 200);
+    }
+
+    private static List<CompletableFuture<CompanyPage>> startLookups(FinchpostClient client, int lookupCount) {
+        return IntStream.range(0, lookupCount)
                 .mapToObj(index -> client.lookupCompany("shop-" + index + ".example", 0))
                 .toList();
     }

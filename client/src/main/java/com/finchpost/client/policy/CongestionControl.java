@@ -1,6 +1,7 @@
 package com.finchpost.client.policy;
 
 import com.finchpost.protocol.directory.NodeAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,16 +12,21 @@ import org.jspecify.annotations.Nullable;
 final class CongestionControl {
     private static final int COOLDOWN_FACTOR = 2;
 
+    /** With 1, a single stalling mirror could suspend the hedges. */
+    private static final int MAX_DOWNLOAD_COUNT = 2;
+
     private record ExclusiveAttempt(Search search, NodeAddress node, long startMillis) {}
 
     private final PolicyContext context;
     private final PolicyParameters parameters;
+    private final ScanSchedule scan;
     private @Nullable ExclusiveAttempt exclusive;
     private long endMillis;
     private long cooldownEndMillis;
 
-    CongestionControl(PolicyContext context) {
+    CongestionControl(PolicyContext context, ScanSchedule scan) {
         this.context = context;
+        this.scan = scan;
         parameters = context.parameters;
     }
 
@@ -33,18 +39,54 @@ final class CongestionControl {
         if (exclusive != null || context.nowMillis < cooldownEndMillis || !search.isLookup) {
             return false;
         }
-        long nodeCount = context.listLookups().stream()
-                .flatMap(other -> other.attemptsByUrl.keySet().stream().filter(other.connectedUrls::contains))
+        // An attempt that has only just started cannot have starved this one.
+        List<Search.Attempt> competitors = context.listActiveLookups().stream()
+                .flatMap(other -> other.attemptsByUrl.values().stream()
+                        .filter(attempt ->
+                                other.connectedUrls.contains(attempt.node().url())))
+                .filter(attempt -> context.nowMillis - attempt.startMillis() >= 2L * parameters.laterHedgeMillis())
+                .toList();
+        long nodeCount = competitors.stream()
+                .map(attempt -> attempt.node().url())
                 .distinct()
                 .count();
-        return search.connectedUrls.contains(node.url()) && nodeCount >= parameters.congestionNodeCount();
+        // Connections that were merely assumed open also time out together when their mirrors are lost.
+        return !competitors.stream().allMatch(Search.Attempt::wasConnected)
+                && search.connectedUrls.contains(node.url())
+                && nodeCount >= parameters.congestionNodeCount();
     }
 
     void startExclusiveAttempt(Search search, NodeAddress node) {
+        grantExclusivity(search, node);
+        context.startAttempt(search, node);
+    }
+
+    /**
+     * A browser cannot stop a download, so it cancels the other preflights once {@link #MAX_DOWNLOAD_COUNT} have responses.
+     * A search does so only once, or fast liars could keep cancelling an honest mirror's preflight.
+     */
+    void limitDownloads(Search search, NodeAddress node) {
+        long downloadCount = search.preflightUrls.stream()
+                .filter(url -> search.attemptsByUrl.containsKey(url) && search.connectedUrls.contains(url))
+                .count();
+        if (downloadCount < MAX_DOWNLOAD_COUNT || search.hasLimitedDownloads || context.nowMillis < cooldownEndMillis) {
+            return;
+        }
+        search.hasLimitedDownloads = true;
+        scan.requeueRecentAttempts(search);
+        context.cancelAttempts(
+                search,
+                attempt -> search.preflightUrls.contains(attempt.node().url())
+                        && !search.connectedUrls.contains(attempt.node().url()));
+        if (exclusive == null) {
+            grantExclusivity(search, node);
+        }
+    }
+
+    private void grantExclusivity(Search search, NodeAddress node) {
         exclusive = new ExclusiveAttempt(search, node, context.nowMillis);
         // The other attempts need one timeout to end, and the response gets another to start.
         endMillis = context.nowMillis + 2L * parameters.attemptTimeoutMillis();
-        context.startAttempt(search, node);
     }
 
     void recordResponseStart(Search search, NodeAddress node) {

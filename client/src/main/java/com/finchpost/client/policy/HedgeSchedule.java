@@ -39,7 +39,8 @@ final class HedgeSchedule {
             raceRegions(search);
             if (roundIndex == FIRST_ROUND) {
                 // The many handshakes of a race delay each other.
-                delayMillis = latency.getColdDelayMillis() + latency.getHandshakeMillis();
+                delayMillis = Math.max(
+                        latency.getColdDelayMillis() + latency.getHandshakeMillis(), parameters.raceHedgeMillis());
             }
         } else if (roundIndex == FIRST_ROUND) {
             delayMillis = startFirstRound(search, region);
@@ -120,8 +121,9 @@ final class HedgeSchedule {
         if (racingSearch == null) {
             racingSearch = search;
         }
-        List<String> regions =
-                search.responderRegion == null ? context.directory.getRegions() : List.of(search.responderRegion);
+        List<String> regions = search.responderRegion == null
+                ? context.random.drawSample(context.directory.getRegions(), parameters.raceRegionCount())
+                : List.of(search.responderRegion);
         for (int count = 0; count < parameters.raceWidth(); count++) {
             for (String region : regions) {
                 tryStartAttempt(search, selector.selectInside(search, region, _ -> true), search.equals(racingSearch));
@@ -137,8 +139,9 @@ final class HedgeSchedule {
         int nearbyCount = isFailoverRound && !awaitsKnownMirror ? parameters.raceWidth() : 1;
         int distantCount = isFailoverRound ? parameters.failoverWidth() : parameters.laterWidth();
         if (search.suspectsOverload) {
-            nearbyCount = 1;
-            distantCount = 1;
+            // With an odd overloadWidth, the remaining attempt alternates between nearby and distant mirrors.
+            nearbyCount = (parameters.overloadWidth() + search.roundCount % 2) / 2;
+            distantCount = parameters.overloadWidth() - nearbyCount;
         }
         for (int count = 0; count < nearbyCount + distantCount; count++) {
             NodeAddress mirror = count < nearbyCount

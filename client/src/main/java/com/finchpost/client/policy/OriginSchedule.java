@@ -35,7 +35,20 @@ final class OriginSchedule {
                 parameters.maxDelayMillis());
     }
 
+    /**
+     * A browser cannot tell a shed handshake from a blocked one. A client whose last answer came from the origin is exempt,
+     * so a network that blocks every mirror causes this delay only once.
+     */
+    void postponeAfterRefusal(Search search) {
+        if (!search.hasAskedOrigin && !context.latency.usesOrigin()) {
+            search.originDueMillis = Math.max(
+                    search.originDueMillis,
+                    search.startMillis + parameters.overloadOriginMillis() - search.earlierFailedMillis);
+        }
+    }
+
     void askOrigin(Search search) {
+        search.hasAskedOrigin = true;
         search.originDueMillis = context.nowMillis + parameters.originIntervalMillis();
         NodeAddress origin = listOrigins().stream()
                 .filter(node -> !search.isPending(node)

@@ -9,7 +9,13 @@ public sealed interface PolicyAction {
         int searchId();
     }
 
-    record StartAttempt(int searchId, NodeAddress node, long timeoutMillis) implements SearchAction {}
+    /**
+     * Starts a request.
+     *
+     * @param needsPreflight a browser first sends a small request, and reports its response as {@link PolicyEvent.Connected}
+     */
+    record StartAttempt(int searchId, NodeAddress node, long timeoutMillis, boolean needsPreflight)
+            implements SearchAction {}
 
     record CancelAttempt(int searchId, NodeAddress node) implements SearchAction {}
 

@@ -5,9 +5,12 @@ import com.finchpost.client.policy.PolicyAction.StartAttempt;
 import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,13 @@ final class PolicyContext {
 
     /** Oldest first. */
     final Map<Integer, Search> searchesById = new LinkedHashMap<>();
+
+    // Thousands of refused lookups can be waiting for their timers, so a common event must not visit them all.
+    final Set<Search> lookups = new LinkedHashSet<>();
+    final Set<Search> timeSearches = new LinkedHashSet<>();
+
+    /** Includes every lookup with a pending attempt. */
+    private final Set<Search> activeLookups = new LinkedHashSet<>();
 
     final List<PolicyAction> actions = new ArrayList<>();
     NodeDirectory directory;
@@ -123,13 +133,28 @@ final class PolicyContext {
         return mirrors;
     }
 
-    List<Search> listLookups() {
-        return searchesById.values().stream().filter(search -> search.isLookup).toList();
+    void addSearch(Search search) {
+        searchesById.put(search.id, search);
+        (search.isLookup ? lookups : timeSearches).add(search);
+    }
+
+    void removeSearch(Search search) {
+        searchesById.remove(search.id);
+        (search.isLookup ? lookups : timeSearches).remove(search);
+        activeLookups.remove(search);
+    }
+
+    /** Returns the lookups with a pending attempt, oldest first. */
+    List<Search> listActiveLookups() {
+        activeLookups.removeIf(search -> search.attemptsByUrl.isEmpty());
+        return activeLookups.stream()
+                .sorted(Comparator.comparingInt(search -> search.id))
+                .toList();
     }
 
     /** Returns the nodes that lookups are waiting for. */
     List<NodeAddress> listLookupNodes() {
-        return listLookups().stream()
+        return listActiveLookups().stream()
                 .flatMap(search -> search.attemptsByUrl.values().stream())
                 .map(Attempt::node)
                 .distinct()
@@ -146,6 +171,15 @@ final class PolicyContext {
         } else if (!isConnected(node)) {
             search.joinedUrls.add(node.url());
         }
+        boolean needsPreflight = search.isLookup
+                && !isConnected(node)
+                && parameters.preflightThreshold() > 0
+                && search.attemptsByUrl.size() >= parameters.preflightThreshold();
+        if (needsPreflight) {
+            search.preflightUrls.add(node.url());
+        } else {
+            search.preflightUrls.remove(node.url());
+        }
         search.attemptsByUrl.put(node.url(), new Attempt(node, nowMillis, isConnected(node), Search.NEVER));
         if (isConnected(node)) {
             search.connectedUrls.add(node.url());
@@ -153,7 +187,10 @@ final class PolicyContext {
             search.connectedUrls.remove(node.url());
         }
         search.attemptCount++;
-        actions.add(new StartAttempt(search.id, node, timeoutMillis));
+        if (search.isLookup) {
+            activeLookups.add(search);
+        }
+        actions.add(new StartAttempt(search.id, node, timeoutMillis, needsPreflight));
     }
 
     /** A cancelled node counts as untried. */

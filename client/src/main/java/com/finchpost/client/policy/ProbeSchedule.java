@@ -58,6 +58,9 @@ final class ProbeSchedule {
             dueMillis = context.nowMillis + delayMillis;
             probedRegions.clear();
         }
+        if (suspectsOverload && !latency.usesOrigin()) {
+            dueMillis = Math.max(dueMillis, context.nowMillis + parameters.overloadProbeMillis());
+        }
         if (rootAgeMillis < suspectAgeMillis) {
             wasProbeAsOld = false;
         } else if (context.nowMillis >= lagDueMillis && !latency.usesOrigin()) {
@@ -139,13 +142,16 @@ final class ProbeSchedule {
         if (!latency.isHomeConfigured
                 && !defersRegionProbes()
                 && latency.getRoundTripMillis() > parameters.nearbyMillis()) {
-            for (String region : context.directory.getRegions()) {
-                if (!region.equals(latency.currentRegion) && !probedRegions.contains(region)) {
+            List<String> regions = new ArrayList<>(context.directory.getRegions());
+            regions.removeIf(region -> region.equals(latency.currentRegion) || probedRegions.contains(region));
+            // Each answer widens the next round, so the width doubles unless mirrors shed the probes.
+            int width = parameters.probeWidth() + probedRegions.size();
+            // Once some regions have answered, the last probe of each other one has failed, unless width excluded it.
+            boolean isRepeat = !probedRegions.isEmpty() && 2 * regions.size() <= width;
+            for (String region : context.random.drawSample(regions, width)) {
+                mirrors.addAll(listPresent(selectIn(region)));
+                if (isRepeat) {
                     mirrors.addAll(listPresent(selectIn(region)));
-                    if (!probedRegions.isEmpty()) {
-                        // The last probe of this region has failed.
-                        mirrors.addAll(listPresent(selectIn(region)));
-                    }
                 }
             }
         }

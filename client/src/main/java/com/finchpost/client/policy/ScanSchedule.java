@@ -4,7 +4,6 @@ import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.client.policy.Search.FailedNode;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +22,9 @@ final class ScanSchedule {
     /** Whether other lookups were pending when a scanning one last ended without an answer. */
     private boolean hadOverlappingLookups;
 
+    /** The mirrors taken from the scan's position since the last answer. */
+    private long scannedCount;
+
     ScanSchedule(PolicyContext context, MirrorSelector selector) {
         this.context = context;
         this.selector = selector;
@@ -35,20 +37,23 @@ final class ScanSchedule {
 
     /** The newest lookup takes over the scan, because the deadline of the oldest would soon cancel its attempts. */
     boolean tryAcquireScan(Search search) {
-        List<Search> candidates = context.listLookups().stream()
-                .filter(other -> !other.isPaused() && isDue(other))
-                .toList();
-        if (candidates.stream().noneMatch(other -> other.equals(scanningSearch))) {
-            scanningSearch = candidates.isEmpty() ? null : candidates.getLast();
+        if (canScan(search) && (scanningSearch == null || !canScan(scanningSearch))) {
+            scanningSearch =
+                    context.lookups.stream().filter(this::canScan).toList().getLast();
         }
         return search.equals(scanningSearch);
+    }
+
+    private boolean canScan(Search search) {
+        return !search.isPaused() && isDue(search) && context.lookups.contains(search);
     }
 
     /** A scan needs no tokens, because one honest mirror must suffice. */
     void startRound(Search search) {
         search.scanWidth = Math.min(2 * search.scanWidth, parameters.maxConnectionStarts());
         roundWidth = Math.min(2 * roundWidth, computeMaxWidth(search));
-        for (int count = 0; count < roundWidth && context.budget.allowsScanConnection(); count++) {
+        int width = isRepeatedOutageScan(search) ? Math.min(roundWidth, context.lookups.size()) : roundWidth;
+        for (int count = 0; count < width && context.budget.allowsScanConnection(); count++) {
             NodeAddress mirror = selectMirror(search);
             if (mirror == null) {
                 return;
@@ -76,16 +81,17 @@ final class ScanSchedule {
             }
         }
         if (search.equals(scanningSearch)) {
-            hadOverlappingLookups = context.listLookups().size() > 1;
+            hadOverlappingLookups = context.lookups.size() > 1;
         }
     }
 
     void recordAnswer() {
-        if (context.listLookups().stream().noneMatch(this::isDue)) {
+        if (context.lookups.stream().noneMatch(this::isDue)) {
             retryUrls.clear();
             scanningSearch = null;
             roundWidth = 1;
             hadOverlappingLookups = false;
+            scannedCount = 0;
         }
     }
 
@@ -100,6 +106,16 @@ final class ScanSchedule {
         boolean hasTakenOver =
                 hadOverlappingLookups && context.nowMillis - search.startMillis < parameters.scanDelayMillis();
         return hasTakenOver ? parameters.outageScanWidth() : search.scanWidth;
+    }
+
+    /**
+     * A whole pass has found no acceptable answer, so no honest mirror was hidden then. Further passes advance by one mirror per
+     * round and pending lookup, unless a caller waits for longer than {@code scanDelayMillis}.
+     */
+    private boolean isRepeatedOutageScan(Search search) {
+        return search.hasVerifiedAnswer
+                && scannedCount >= context.directory.getMirrors().size()
+                && context.nowMillis - search.startMillis < parameters.scanDelayMillis();
     }
 
     private void requeueMirror(Search search, NodeAddress mirror) {
@@ -118,6 +134,7 @@ final class ScanSchedule {
         NodeAddress mirror = selector.selectScanned(search);
         if (mirror != null) {
             search.scannedUrls.add(mirror.url());
+            scannedCount++;
         }
         return mirror;
     }

@@ -29,6 +29,9 @@ final class Search {
     /** The nodes whose last attempt has, or had, an established connection. */
     final Set<String> connectedUrls = new HashSet<>();
 
+    /** The nodes whose last attempt began with a preflight. Its response adds the node to {@link #connectedUrls}. */
+    final Set<String> preflightUrls = new HashSet<>();
+
     /** The nodes whose connection another request was already opening when this search asked them. */
     final Set<String> joinedUrls = new HashSet<>();
 
@@ -61,6 +64,8 @@ final class Search {
     boolean suspectsOverload;
 
     boolean hasPostponedOrigin;
+    boolean hasAskedOrigin;
+    boolean hasLimitedDownloads;
 
     /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
     @Nullable

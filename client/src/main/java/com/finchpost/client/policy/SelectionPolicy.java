@@ -55,7 +55,7 @@ public final class SelectionPolicy {
         selector = new MirrorSelector(context);
         scan = new ScanSchedule(context, selector);
         hedges = new HedgeSchedule(context, selector, scan);
-        congestion = new CongestionControl(context);
+        congestion = new CongestionControl(context, scan);
         origins = new OriginSchedule(context);
         time = new TimeSchedule(context, selector, origins);
         probes = new ProbeSchedule(context, selector);
@@ -151,7 +151,7 @@ public final class SelectionPolicy {
 
     private void startLookup(int searchId) {
         Search search = new Search(searchId, true, context.nowMillis);
-        context.searchesById.put(searchId, search);
+        context.addSearch(search);
         search.earlierFailedMillis = failedMillis;
         search.hedgeDueMillis = context.nowMillis;
         search.originDueMillis = context.nowMillis + origins.computeDelayMillis();
@@ -160,7 +160,7 @@ public final class SelectionPolicy {
 
     private void startTimeSearch(int searchId) {
         Search search = new Search(searchId, false, context.nowMillis);
-        context.searchesById.put(searchId, search);
+        context.addSearch(search);
         context.listLookupNodes().forEach(node -> time.followLookup(search, node));
     }
 
@@ -253,6 +253,7 @@ public final class SelectionPolicy {
             latency.recordConnectTime(node.region(), context.nowMillis - attempt.startMillis());
         }
         search.connectedUrls.add(node.url());
+        congestion.limitDownloads(search, node);
     }
 
     /**
@@ -301,7 +302,9 @@ public final class SelectionPolicy {
     private void recordWinner(Search search, Attempt winner, long rootAgeMillis) {
         NodeAddress node = winner.node();
         long responseMillis = Math.min(winner.verifiedMillis(), context.nowMillis) - winner.startMillis();
-        long sampleMillis = responseMillis / (winner.wasConnected() ? 1 : LatencyEstimator.HANDSHAKE_ROUND_TRIPS + 1);
+        int requestCount = search.preflightUrls.contains(node.url()) ? 2 : 1;
+        long sampleMillis =
+                responseMillis / (winner.wasConnected() ? 1 : LatencyEstimator.HANDSHAKE_ROUND_TRIPS + requestCount);
         String region = context.directory.isOrigin(node) ? LatencyEstimator.ORIGIN_REGION : node.region();
         boolean hasChangedRegion = !region.equals(latency.currentRegion);
         if (context.directory.isOrigin(node)) {
@@ -334,7 +337,7 @@ public final class SelectionPolicy {
         boolean mayDependOnQuery =
                 failure.isTemporary() || (isUnreachable && !hasTimedOut && search.connectedUrls.contains(node.url()));
         if (search.isLookup && !mayDependOnQuery && hasFinallyFailed(search, node)) {
-            context.listLookups().forEach(other -> other.sharedFailureUrls.add(node.url()));
+            context.lookups.forEach(other -> other.sharedFailureUrls.add(node.url()));
         }
         if (suspectsCongestion) {
             congestion.startExclusiveAttempt(search, node);
@@ -376,7 +379,10 @@ public final class SelectionPolicy {
             search.hasPostponedOrigin = true;
             search.originDueMillis += parameters.laterHedgeMillis();
         }
-        search.suspectsOverload |= isUnreachable || failure.kind() == Failure.Kind.BUSY;
+        if (isUnreachable || failure.kind() == Failure.Kind.BUSY) {
+            search.suspectsOverload = true;
+            origins.postponeAfterRefusal(search);
+        }
         if (search.attemptsByUrl.isEmpty()) {
             search.hedgeDueMillis = nowMillis;
             if (context.directory.getMirrors().stream().noneMatch(search::isUntried)) {
@@ -439,15 +445,15 @@ public final class SelectionPolicy {
 
     private void endSearch(Search search) {
         context.cancelAttempts(search, _ -> true);
-        context.searchesById.remove(search.id);
+        context.removeSearch(search);
     }
 
     /** Lets each time search follow the lookup attempts of the present event. */
     private void followLookups() {
         for (PolicyAction action : List.copyOf(context.actions)) {
-            if (action instanceof StartAttempt(int searchId, NodeAddress node, long _)) {
-                for (Search search : context.searchesById.values()) {
-                    if (!search.isLookup && search.id != searchId) {
+            if (action instanceof StartAttempt(int searchId, NodeAddress node, long _, boolean _)) {
+                for (Search search : context.timeSearches) {
+                    if (search.id != searchId) {
                         time.followLookup(search, node);
                     }
                 }
@@ -457,8 +463,8 @@ public final class SelectionPolicy {
 
     /** No lookup has had an answer, which shows only that the device may be offline. */
     private void endUnneededTimeSearches() {
-        if (context.searchesById.values().stream().noneMatch(search -> search.isLookup)) {
-            for (Search search : List.copyOf(context.searchesById.values())) {
+        if (context.lookups.isEmpty()) {
+            for (Search search : List.copyOf(context.timeSearches)) {
                 if (!search.isAwaited() && search.attemptsByUrl.isEmpty()) {
                     failSearch(search);
                 }

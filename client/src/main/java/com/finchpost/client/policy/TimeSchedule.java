@@ -106,7 +106,7 @@ final class TimeSchedule {
 
     /** Returns until when a time search that an answer awaits may still wait, or 0 if there is none. */
     long computeWaitEndMillis() {
-        return context.searchesById.values().stream()
+        return context.timeSearches.stream()
                 .filter(search -> search.isAwaited() && !search.hasReportedNoSigner)
                 .mapToLong(this::computeTimeoutMillis)
                 .max()

@@ -29,8 +29,8 @@ public final class Searcher {
     /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
     private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
-    /** Limits the rate at which refusals admit further searches, because a refusal can also mean overload. */
-    private static final long MIN_STALL_MILLIS = 500;
+    /** Refused searches hold no permit, so this spacing of their timers bounds their work instead. */
+    private static final long REFUSED_TIMER_SPACING_MILLIS = 10;
 
     private final SelectionPolicy policy;
     private final DeviceClock clock;
@@ -46,6 +46,7 @@ public final class Searcher {
     private List<String> savedPreferredUrls = List.of();
     private long nextSaveMillis;
     private int searchCount;
+    private int refusedSearchCount;
     private boolean closed;
 
     /** {@code stateWriter} and {@code listener} must not block. */
@@ -173,7 +174,7 @@ public final class Searcher {
         private final Purpose purpose;
         private final SearchTask<R> task;
         private final Runnable onStalled;
-        private final long stallDueMillis = readMillis() + MIN_STALL_MILLIS;
+        private final long createdMillis = readMillis();
         private final Map<String, RunningAttempt> attemptsByUrl = new HashMap<>();
         private final FailureSummary failures = new FailureSummary();
         private final Semaphore wakeUps = new Semaphore(0);
@@ -236,9 +237,15 @@ public final class Searcher {
             }
         }
 
+        /** The search's age bounds the delay, so a lookup that one mirror has refused by chance soon asks another. */
+        private long computeMinTimerMillis() {
+            return wasRefused
+                    ? Math.min(refusedSearchCount * REFUSED_TIMER_SPACING_MILLIS, readMillis() - createdMillis)
+                    : 0;
+        }
+
         private void reportIfStalled() {
             if (wasRefused
-                    && readMillis() >= stallDueMillis
                     && attemptsByUrl.values().stream().allMatch(attempt -> attempt.responseMillis == Long.MAX_VALUE)) {
                 onStalled.run();
             }
@@ -246,7 +253,9 @@ public final class Searcher {
 
         private void endSearch() {
             hasEnded = true;
-            searchesById.remove(id);
+            if (searchesById.remove(id) != null && wasRefused) {
+                refusedSearchCount--;
+            }
             wakeUps.release();
             if (purpose == Purpose.LOOKUP) {
                 saveState(result == null);
@@ -255,7 +264,7 @@ public final class Searcher {
 
         private void executeAction(PolicyAction.SearchAction action) {
             switch (action) {
-                case PolicyAction.StartAttempt(int _, NodeAddress node, long timeoutMillis) -> {
+                case PolicyAction.StartAttempt(int _, NodeAddress node, long timeoutMillis, boolean _) -> {
                     var attempt = new RunningAttempt(node, Duration.ofMillis(timeoutMillis));
                     attemptsByUrl.put(node.url(), attempt);
                     notifyListener(() -> listener.onAttemptStarted(purpose, node));
@@ -268,7 +277,7 @@ public final class Searcher {
                     }
                 }
                 case PolicyAction.SetTimer(int _, long dueMillis) -> {
-                    timerMillis = dueMillis;
+                    timerMillis = Math.max(dueMillis, readMillis() + computeMinTimerMillis());
                     wakeUps.release();
                 }
                 case PolicyAction.ReportNoSigner _ -> {
@@ -367,7 +376,12 @@ public final class Searcher {
 
             private void recordFailure(AttemptException failure) {
                 failures.addFailure(node, failure);
-                wasRefused |= failure.getFailure().isTemporary();
+                if (!wasRefused
+                        && purpose == Purpose.LOOKUP
+                        && failure.getFailure().isTemporary()) {
+                    wasRefused = true;
+                    refusedSearchCount++;
+                }
                 reportIfStalled();
                 notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));

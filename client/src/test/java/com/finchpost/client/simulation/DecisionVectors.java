@@ -113,6 +113,11 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.fleet.setOrigins(Behavior.STALLING);
             run.runLookups(1, 2, 120_000);
         }));
+        vectors.add(recordVector("a browser", null, SimulatedFleet.BROWSER_VALUES, DecisionVectors::runBrowserFaults));
+        Map<String, Integer> partialRace = new HashMap<>(SimulatedFleet.BROWSER_VALUES);
+        partialRace.put("race_region_count", 2);
+        vectors.add(
+                recordVector("a browser that races two regions", null, partialRace, DecisionVectors::runBrowserFaults));
         Map<String, Integer> narrowScan = Map.of("scan_delay_millis", 2000, "outage_scan_width", 3);
         vectors.add(recordVector("overlapping lookups take over a scan", "r0", narrowScan, run -> {
             run.fleet.setMirrors(_ -> true, Behavior.SILENT);
@@ -174,6 +179,22 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
         scenario.accept(run);
         run.recordState();
         return new Vector(name, fleet.parameters, run.nodes, region, run.steps);
+    }
+
+    private void runBrowserFaults() {
+        fleet.hasBrowsers = true;
+        fleet.downlink = new SimulatedDownlink(fleet.time, 256, 90_000);
+        fleet.downlink.completesAbortedTransfers = true;
+        runLookups(3, 1, 30_000);
+        fleet.downlink = null;
+        fleet.setMirrors(index -> index == 0, Behavior.SILENT);
+        runLookups(4, 1, 6000);
+        fleet.setMirrors(_ -> true, Behavior.REFUSING);
+        runLookups(3, 1, 6000);
+        fleet.setMirrors(index -> index == 1, Behavior.HONEST);
+        runLookups(3, 1, 31_000);
+        fleet.setMirrors(_ -> true, Behavior.HONEST);
+        runLookups(8, 1, 31_000);
     }
 
     /** Each lookup's deadline is the start of the next. */

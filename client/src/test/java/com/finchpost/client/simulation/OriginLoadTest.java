@@ -1,10 +1,8 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -13,11 +11,22 @@ class OriginLoadTest {
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
-            value = {"peak, 4 regions lost | 0.05", "peak, every 2nd lost | 0.05", "cpu 4 ms | 0.006"})
-    void originShareStaysBelowTheLimit(String scenarioName, double maxShare) {
+            value = {
+                "peak, 4 regions lost | 0.05 | false",
+                "peak, every 2nd lost | 0.05 | false",
+                "cpu 4 ms | 0.006 | false",
+                "peak, 4 regions lost | 0.05 | true",
+                "peak, every 2nd lost | 0.05 | true",
+                "cpu 4 ms | 0.006 | true"
+            })
+    void originShareStaysBelowTheLimit(String scenarioName, double maxShare, boolean hasBrowsers) {
         Scenario scenario = findScenario(scenarioName);
         for (int seed = 1; seed <= 3; seed++) {
-            SimulatedPopulation clients = scenario.run().apply(new SimulatedFleet(PolicyParameters.DEFAULT, seed));
+            var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
+            if (hasBrowsers) {
+                fleet.useBrowsers();
+            }
+            SimulatedPopulation clients = scenario.run().apply(fleet);
             assertThat(clients.computeOriginShare()).as("seed %s", seed).isLessThan(maxShare);
             assertThat(clients.computeFailedShare()).as("seed %s", seed).isZero();
             clients.measureTraffic(10_000);
@@ -25,15 +34,6 @@ class OriginLoadTest {
                     .as("seed %s, next 10 s", seed)
                     .isLessThan(maxShare);
         }
-    }
-
-    /** Expected to fail: journal/bug-k6-origin-stampede.md. */
-    @Test
-    void browsersOfOverloadedRegionsSpareTheOrigin() {
-        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
-        fleet.hasBrowsers = true;
-        double originShare = findScenario("cpu 4 ms").run().apply(fleet).computeOriginShare();
-        assertThatThrownBy(() -> assertThat(originShare).isLessThan(0.006)).isInstanceOf(AssertionError.class);
     }
 
     private static Scenario findScenario(String name) {

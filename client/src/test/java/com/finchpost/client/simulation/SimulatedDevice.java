@@ -96,6 +96,14 @@ final class SimulatedDevice {
         time.scheduleAction(deadlineMillis, () -> endSearch(searchId, new PolicyEvent.Cancelled(searchId), null));
     }
 
+    void cancelLookups() {
+        for (int searchId : List.copyOf(searchesById.keySet())) {
+            if (searchId != timeSearchId) {
+                endSearch(searchId, new PolicyEvent.Cancelled(searchId), null);
+            }
+        }
+    }
+
     boolean hasPendingTimeRequest() {
         RunningSearch search = searchesById.get(timeSearchId);
         return search != null && search.requests.values().stream().anyMatch(request -> !request.isDone);
@@ -138,8 +146,12 @@ final class SimulatedDevice {
 
     private void executeAction(PolicyAction action) {
         switch (action) {
-            case PolicyAction.StartAttempt(int searchId, NodeAddress node, long timeoutMillis) ->
-                startAttempt(searchId, fleet.getNode(node), timeoutMillis);
+            case PolicyAction.StartAttempt(
+                    int searchId,
+                    NodeAddress node,
+                    long timeoutMillis,
+                    boolean needsPreflight) ->
+                startAttempt(searchId, fleet.getNode(node), timeoutMillis, needsPreflight);
             case PolicyAction.CancelAttempt(int searchId, NodeAddress node) ->
                 searchesById.get(searchId).requests.remove(node).cancelRequest();
             case PolicyAction.SetTimer(int searchId, long dueMillis) -> {
@@ -163,7 +175,7 @@ final class SimulatedDevice {
         }
     }
 
-    private void startAttempt(int searchId, SimulatedNode node, long timeoutMillis) {
+    private void startAttempt(int searchId, SimulatedNode node, long timeoutMillis, boolean needsPreflight) {
         RunningSearch search = searchesById.get(searchId);
         fleet.originRequestCount += node.isOrigin ? 1 : 0;
         fleet.timeRequestCount += search.route == Route.TIME ? 1 : 0;
@@ -190,8 +202,22 @@ final class SimulatedDevice {
             }
         }
         request.carriesNonce = !knowsTime;
-        search.requests.put(node.address, request);
-        sendRequest(node, request, timeoutMillis);
+        Request firstRequest = needsPreflight ? createPreflight(searchId, node, request) : request;
+        search.requests.put(node.address, firstRequest);
+        sendRequest(node, firstRequest, timeoutMillis);
+    }
+
+    /** Any HTTP response to the preflight is followed by {@code lookup}. */
+    private Request createPreflight(int searchId, SimulatedNode node, Request lookup) {
+        return new Request(Route.PROBE, failure -> {
+            if (failure != null && failure.kind() == Failure.Kind.UNREACHABLE) {
+                lookup.completeRequest(failure);
+                return;
+            }
+            searchesById.get(searchId).requests.put(node.address, lookup);
+            dispatchEvent(new PolicyEvent.Connected(searchId, node.address));
+            sendRequest(node, lookup, fleet.parameters.repeatTimeoutMillis());
+        });
     }
 
     private void verifyAnswer(int searchId, SimulatedNode node) {

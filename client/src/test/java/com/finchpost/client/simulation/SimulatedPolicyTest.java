@@ -11,6 +11,7 @@ import com.finchpost.client.policy.SelectionPolicy;
 import com.finchpost.client.simulation.SimulatedNode.Behavior;
 import com.finchpost.client.simulation.SimulatedNode.Costs;
 import com.finchpost.client.simulation.SimulatedPopulation.ClientClass;
+import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -195,6 +196,42 @@ class SimulatedPolicyTest {
         }
     }
 
+    /** With silent mirrors, 3 s need a timeout below that. The default of 5 s is what {@link #slowMirrorsTimeProofIsAwaited} needs. */
+    @ParameterizedTest
+    @CsvSource({", 0, 5000", "r0, 0, 5000", "r0, 0.2, 1200"})
+    void startingClientInAnOriginOutageNeedsThreeSeconds(String region, double silentShare, int attemptTimeoutMillis) {
+        fleet.parameters = fleet.parameters.withValues(Map.of("attempt_timeout_millis", attemptTimeoutMillis));
+        fleet.silentShare = silentShare;
+        fleet.faultyShare = silentShare / 2;
+        fleet.addNodes(175);
+        for (int count = 0; count < 90; count++) {
+            fleet.stopOrigin();
+            assertThat(runLookup(createDevice(region), 3_000)).isNotNull();
+        }
+    }
+
+    @Test
+    void slowMirrorsTimeProofIsAwaited() {
+        NodeDirectory directory = fleet.addNodes(175).directory;
+        NodeAddress slowMirror = directory.getMirrors().getFirst();
+        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, 1, 0);
+        policy.handleEvent(new PolicyEvent.TimeSearchStarted(1), 0);
+        List<PolicyAction> actions =
+                new ArrayList<>(policy.handleEvent(new PolicyEvent.ProofAwaited(1, slowMirror), 0));
+        actions.addAll(policy.handleEvent(new PolicyEvent.TimerFired(1), 600));
+        for (int index = 0; index < actions.size(); index++) {
+            if (actions.get(index) instanceof PolicyAction.StartAttempt start
+                    && !start.node().equals(slowMirror)) {
+                actions.addAll(policy.handleEvent(
+                        new PolicyEvent.Failed(1, start.node(), Failure.of(Failure.Kind.BUSY)), 600));
+            }
+        }
+        actions.addAll(policy.handleEvent(new PolicyEvent.TimerFired(1), 4_999));
+        var noSigner = new PolicyAction.ReportNoSigner(1);
+        assertThat(actions).doesNotContain(noSigner);
+        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 5_000)).contains(noSigner);
+    }
+
     @ParameterizedTest
     @CsvSource({"r0, 0.2", ", 0"})
     void startingClientInAnOriginOutageNeedsThreeSecondsUnlessATimeRequestIsUnanswered(
@@ -338,9 +375,9 @@ class SimulatedPolicyTest {
     @ParameterizedTest
     @CsvSource({"SILENT", "BUSY", "FORGING"})
     void browserStartsAtMost32ConnectionsInFiveSeconds(Behavior behavior) {
-        fleet.parameters =
-                fleet.parameters.withValues(Map.of("max_connection_starts", 32, "ended_connection_millis", 5000));
-        fleet.hasBrowsers = true;
+        fleet.useBrowsers();
+        // With the default silent_connection_millis, max_silent_connections would pause the scan.
+        fleet.parameters = fleet.parameters.withValues(Map.of("silent_connection_millis", 0));
         fleet.addNodes(175).setMirrors(_ -> true, behavior);
         fleet.setOrigins(Behavior.SILENT);
         createDevice(null).startLookup(90_000, _ -> {});
@@ -355,12 +392,7 @@ class SimulatedPolicyTest {
 
     @Test
     void browserLeavesMostOfItsSocketsToOtherPagesWhileMirrorsAreSilent() {
-        fleet.parameters = fleet.parameters.withValues(Map.of(
-                "max_connection_starts", 32,
-                "ended_connection_millis", 5000,
-                "max_silent_connections", 96,
-                "silent_connection_millis", 135_000));
-        fleet.hasBrowsers = true;
+        fleet.useBrowsers();
         fleet.addNodes(175).setMirrors(_ -> true, Behavior.SILENT);
         fleet.setOrigins(Behavior.SILENT);
         createDevice(null).startLookup(600_000, _ -> {});

@@ -8,6 +8,7 @@ import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.client.simulation.SimulatedNode.Behavior;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -110,16 +111,56 @@ class SingleSearchTest {
         assertThat(device.askedNodes).containsAll(fleet.mirrors);
     }
 
+    @ParameterizedTest
+    @CsvSource({"r0, 256, 90000", ", 256, 90000", "r0, 64, 14000", ", 64, 14000"})
+    void browserLookupSucceedsOnASlowDownlink(String region, int kilobitsPerSecond, int answerBytes) {
+        startSlowBrowser(region, kilobitsPerSecond, answerBytes);
+
+        for (int count = 0; count < 5; count++) {
+            assertThat(runLookup(20_000)).as("lookup %s", count).isNotNull();
+        }
+    }
+
     /** Expected to fail: journal/bug-slow-link-hedging-collapse.md. */
     @Test
-    void browserLookupSucceedsOnASlowDownlink() {
-        fleet.hasBrowsers = true;
-        fleet.downlink = new SimulatedDownlink(fleet.time, 256, 90_000);
-        fleet.downlink.completesAbortedTransfers = true;
-        startFleet(175, Behavior.HONEST, Behavior.HONEST);
+    void browserLookupSucceedsIfOneDownloadTakesOverFiveSeconds() {
+        startSlowBrowser("r0", 64, 90_000);
 
         SimulatedNode winner = runLookup(60_000);
         assertThatThrownBy(() -> assertThat(winner).isNotNull()).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void lostMirrorsWithOpenConnectionsDoNotSuspendTheHedges() {
+        startFleet(175, Behavior.HONEST, Behavior.HONEST);
+        for (int count = 0; count < 3; count++) {
+            runLookup(5_000).behavior = Behavior.BUSY;
+        }
+        fleet.setMirrors(_ -> true, Behavior.SILENT);
+        fleet.setOrigins(Behavior.REFUSING);
+        fleet.time.scheduleAction(5_500, () -> fleet.setOrigins(Behavior.HONEST));
+
+        assertThat(runLookup(10_000)).isIn(fleet.origins);
+    }
+
+    @Test
+    void browserWhoseMirrorsAreBlockedPostponesTheOriginOnlyOnce() {
+        fleet.useBrowsers();
+        startFleet(175, Behavior.REFUSING, Behavior.HONEST);
+
+        assertThat(runLookup(9_000)).isIn(fleet.origins);
+        fleet.time.advanceTime(3_600_000);
+        device.restartDevice();
+        assertThat(runLookup(3_500)).isIn(fleet.origins);
+    }
+
+    @Test
+    void browserWithShortDeadlinesReachesTheOriginWhileMirrorsAreBlocked() {
+        fleet.useBrowsers();
+        startFleet(175, Behavior.REFUSING, Behavior.HONEST);
+
+        runLookup(5_000);
+        assertThat(runLookup(5_000)).isIn(fleet.origins);
     }
 
     @Test
@@ -133,21 +174,39 @@ class SingleSearchTest {
     @ParameterizedTest
     @CsvSource({"0", "700", "1399"})
     void browserContinuesItsScanAcrossSearchesAndKeepsTheResult(int honestIndex) {
-        fleet.hasBrowsers = true;
-        fleet.parameters = fleet.parameters.withValues(Map.of(
-                "max_connection_starts", 32,
-                "ended_connection_millis", 5000,
-                "max_silent_connections", 96,
-                "silent_connection_millis", 135_000));
+        fleet.useBrowsers();
         startFleet(175, Behavior.SILENT, Behavior.SILENT);
         SimulatedNode honest = fleet.mirrors.get(honestIndex);
         honest.behavior = Behavior.HONEST;
+        List<SimulatedNode> winners = new ArrayList<>();
+        device.askedNodes = new ArrayList<>();
 
-        while (runLookup(60_000) == null) {
-            assertThat(fleet.time.nowMillis).isLessThan(45 * 60_000);
+        // The user leaves the page just after the scan has reached the honest mirror.
+        for (int elapsedMillis = 0; !device.askedNodes.contains(honest); elapsedMillis += 50) {
+            assertThat(elapsedMillis).isLessThan(45 * 60_000);
+            if (elapsedMillis % 60_000 == 0) {
+                device.startLookup(60_000, winners::add);
+            }
+            fleet.time.advanceTime(50);
         }
+        device.cancelLookups();
+        assertThat(winners).containsOnlyNulls();
+
+        // A socket is free after at most 135 s, and the next pass would reach that mirror after 33 minutes.
+        assertThat(runLookup(140_000)).isEqualTo(honest);
         device.restartDevice();
         assertThat(runLookup(1_000)).isEqualTo(honest);
+    }
+
+    /** Expected to fail: journal/bug-k3-one-honest-mirror.md. */
+    @Test
+    void browserReaches1400SilentMirrorsInOneSearch() {
+        fleet.useBrowsers();
+        startFleet(175, Behavior.SILENT, Behavior.SILENT);
+
+        assertThat(runLookup(60_000)).isNull();
+        assertThatThrownBy(() -> assertThat(device.askedNodes).containsAll(fleet.mirrors))
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
@@ -166,6 +225,32 @@ class SingleSearchTest {
     }
 
     @Test
+    void consecutiveLookupsLimitTheirConnectionsAfterOnePassOverExpiredRoots() {
+        startFleet(175, Behavior.FROZEN, Behavior.REFUSING);
+        fleet.time.advanceTime(310_000);
+        Set<SimulatedNode> askedNodes = new HashSet<>();
+        for (int count = 0; count < 5; count++) {
+            assertThat(runLookup(10_000)).isNull();
+            askedNodes.addAll(device.askedNodes);
+        }
+        assertThat(askedNodes).containsAll(fleet.mirrors);
+
+        // A mirror that has just been asked is at the end of the next pass.
+        SimulatedNode honest = device.askedNodes.reversed().stream()
+                .filter(node -> !node.isOrigin)
+                .skip(2)
+                .findFirst()
+                .orElseThrow();
+        honest.behavior = Behavior.HONEST;
+        fleet.resetCounters();
+        int lookupCount = 1;
+        while (runLookup(10_000) == null) {
+            assertThat(++lookupCount).isLessThan(70);
+        }
+        assertThat(fleet.connectCount / lookupCount).isLessThan(50);
+    }
+
+    @Test
     void exhaustedLookupDoesNotFailAConcurrentOneWithAnotherQuery() {
         startFleet(175, Behavior.BUSY, Behavior.REFUSING);
         List<SimulatedNode> winners = new ArrayList<>();
@@ -176,6 +261,14 @@ class SingleSearchTest {
         fleet.time.advanceTime(199_000);
 
         assertThat(winners).containsExactlyInAnyOrder(null, fleet.mirrors.getLast());
+    }
+
+    private void startSlowBrowser(String region, int kilobitsPerSecond, int answerBytes) {
+        fleet.useBrowsers();
+        fleet.downlink = new SimulatedDownlink(fleet.time, kilobitsPerSecond, answerBytes);
+        fleet.downlink.completesAbortedTransfers = true;
+        fleet.addNodes(175).setMirrors(_ -> true, Behavior.HONEST);
+        device = new SimulatedDevice(fleet, 0, region, SimulatedDevice.Recorder.NONE);
     }
 
     private void startFleet(int mirrorsPerRegion, Behavior mirrorBehavior, Behavior originBehavior) {
