@@ -3,7 +3,7 @@ import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync } from 'node:fs';
-import { mkdir, readFile, utimes, writeFile } from 'node:fs/promises';
+import { mkdir, readFile, rename, utimes, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { it } from 'node:test';
 import { openDB } from 'idb';
@@ -74,6 +74,22 @@ it('FileStateStore keeps an update made while another process was stopped before
   const [exitCode] = (await once(child, 'exit')) as [number];
   assert.deepEqual([await new FileStateStore(path).readValue('floor'), exitCode], ['10', 0]);
 });
+
+for (const completedStepCount of [0, 1]) {
+  it(`FileStateStore keeps an update made while release 0.4.0 was paused, completedStepCount=${completedStepCount}`, async () => {
+    const path = join(createTemporaryDirectory(), 'state.json');
+    const oldText = JSON.stringify({ format: 1, values: { floor: '3' } });
+    await writeFile(path, oldText);
+    const legacySteps = [
+      () => writeFile(`${path}.tmp`, oldText),
+      () => rename(`${path}.tmp`, path),
+    ];
+    for (const runStep of legacySteps.splice(0, completedStepCount)) await runStep();
+    await new FileStateStore(path).updateValue('floor', () => '10');
+    for (const runStep of legacySteps) await runStep().catch(() => undefined);
+    assert.equal(await new FileStateStore(path).readValue('floor'), '10');
+  });
+}
 
 it('IndexedDbStateStore updates with strict durability', async (context) => {
   const { mock } = context.mock.method(IDBObjectStore.prototype, 'put');

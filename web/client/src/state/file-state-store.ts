@@ -1,5 +1,15 @@
 import { createHash, randomUUID } from 'node:crypto';
-import { mkdir, open, readdir, readFile, readlink, realpath, rename, rm } from 'node:fs/promises';
+import {
+  mkdir,
+  open,
+  readdir,
+  readFile,
+  readlink,
+  realpath,
+  rename,
+  rm,
+  unlink,
+} from 'node:fs/promises';
 import { basename, dirname, isAbsolute, join, sep } from 'node:path';
 import { acquireAdvisoryLock } from './advisory-lock.js';
 import { KeyedMutex } from './keyed-mutex.js';
@@ -70,6 +80,7 @@ export class FileStateStore implements StateStore {
     const path = await this.#resolvePath();
     const directory = `${path}.pending`;
     await mkdir(directory, { recursive: true });
+    await fenceLegacyWriters(path);
     const ownName = randomUUID();
     const pendingPath = join(directory, ownName);
     // Written only through this handle, so that a deleted file does not come back.
@@ -126,6 +137,17 @@ export class FileStateStore implements StateStore {
     }
     return values;
   }
+}
+
+/**
+ * Release 0.4.0 writes `FILE.tmp` and renames it over `FILE` without comparing, so a paused process
+ * would undo later updates. A directory of that name makes both of its steps fail.
+ */
+async function fenceLegacyWriters(path: string): Promise<void> {
+  const temporaryPath = `${path}.tmp`;
+  // Fails if the path is missing or already a directory. `mkdir` reports any other cause.
+  await unlink(temporaryPath).catch(() => undefined);
+  await mkdir(temporaryPath, { recursive: true });
 }
 
 function computeChecksum(values: Record<string, string>): string {
