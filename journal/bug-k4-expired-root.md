@@ -16,7 +16,14 @@ are equal, so any client decides alike on both. The first must accept, because o
 expired root. `minTimeSource` set to `proof` refuses on both.
 
 **Cost.** While the origin is silent, a new client waits about 6 s instead of 1.2 s, and again after each 300 s. With five origin nodes it
-starts up to 10 time requests instead of 6. `SimulatedPolicyTest` now bounds those to mirrors, at the earlier 5.
+starts up to 10 time requests instead of 6.
+
+**The earlier limit of 6 requests cannot be kept.** It allowed 5 mirrors and one origin node. No client may accept an expired root while an
+origin node can sign, and any one of them can be the last that does, for example in holdover after the others have restarted. No response of
+another node shows that. So a client must ask all N before the fallback, which leaves 6 - N requests for mirrors: one with five origin nodes.
+A client that reaches no origin node sees the same failures, and needs a mirror to relay its nonce. With one request, the mirror that replays
+the expired root could force the fallback alone, where 0.5.0 asked four more. Thus 5 + N is the lowest count that fixes this bug and accepts
+nothing that 0.5.0 rejected. `SimulatedPolicyTest` and `start-during-outage` allow exactly that.
 
 **Tests.** `TimeFallbackTest.slowOriginNodeIsAwaitedBeforeTheFallback` and `bootClockRevealsAClockStepBetweenProcesses`,
 `time-fallback.test.ts`.

@@ -91,22 +91,89 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     assert.equal(await lookupKeyEpoch(0), 2n);
   });
 
-  for (const hasSigner of [true, false]) {
-    it(`close awaits the recovery from a slow origin, hasSigner=${hasSigner}`, async () => {
+  for (const [hasSigner, delayMs] of [
+    [true, 2000],
+    [false, 2000],
+    [true, 4000],
+  ] as const) {
+    it(`the next process adopts the recovery, hasSigner=${hasSigner}, origin delayMs=${delayMs}`, async () => {
       const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);
       const { intercept: serveForged } = fleet;
+      let chainResponseCount = 0;
       fleet.intercept = (request) => {
-        if (['/v1/root', '/v1/trust'].includes(request.path)) return sleep(2000, undefined);
-        const isBusy = request.nodeId === 'origin' || (request.path === '/v1/time' && !hasSigner);
+        if (request.path === '/v1/root') return sleep(delayMs, undefined);
+        if (request.path === '/v1/trust')
+          return sleep(delayMs).then(() => void chainResponseCount++);
+        const isBusy =
+          request.nodeId === 'origin'
+            ? fleet.listRequests('/v1/root').length === 0
+            : request.path === '/v1/time' && !hasSigner;
         return isBusy ? new Response(null, { status: 429 }) : serveForged(request);
       };
       recoverKey();
       await lookupKeyEpoch(0);
-      fleet.intercept = serveForged;
-      assert.equal(fleet.listRequests('/v1/trust').length, 1);
+      if (delayMs > 3000) assert.equal(chainResponseCount, 0, 'close waited for the trust chain');
       assert.equal(await lookupKeyEpoch(0), 2n);
     });
   }
+
+  for (const mirrorCount of [100, 1400]) {
+    const todo =
+      mirrorCount > 100 &&
+      'the interval grows with the mirror count, to bound the load on the origin';
+    it(
+      `the origin reveals the recovery after 5 minutes, mirrorCount=${mirrorCount}`,
+      { todo },
+      async () => {
+        const { recoverKey, lookupKeyEpoch } = createDevice(mirrorCount);
+        await lookupKeyEpoch(0);
+        recoverKey();
+        await lookupKeyEpoch(6);
+        assert.equal(await lookupKeyEpoch(6), 2n);
+      },
+    );
+  }
+
+  it(
+    'the lookup that starts a check rejects that key',
+    { todo: 'the check follows the lookup' },
+    async () => {
+      const { recoverKey, lookupKeyEpoch } = createDevice(1);
+      await lookupKeyEpoch(0);
+      recoverKey();
+      assert.equal(await lookupKeyEpoch(61), 2n);
+    },
+  );
+
+  it('another mirror reveals the recovery after 5 minutes, without a request to the origin', async () => {
+    const { fleet, recoverKey, lookupKeyEpoch } = createDevice(200);
+    await lookupKeyEpoch(0);
+    const { intercept: serveForged } = fleet;
+    fleet.intercept = (request) =>
+      ['/v1/root', '/v1/trust'].includes(request.path) ? undefined : serveForged(request);
+    recoverKey();
+    await lookupKeyEpoch(6);
+    assert.ok(
+      fleet.listRequests('/v1/root').filter(({ nodeId }) => nodeId === 'origin').length <= 1,
+    );
+    assert.equal(await lookupKeyEpoch(6), 2n);
+  });
+
+  it('a silent origin delays no lookup after a resumed check was cancelled', async () => {
+    const fleet = new FakeFleet(1);
+    const store = new MemoryStateStore();
+    fleet.intercept = ({ path }) => (path === '/v1/root' ? sleep(4900, undefined) : undefined);
+    await fleet.lookupOnce({ store });
+    const client = await fleet.openClient({ store });
+    const lookup = client.lookupCompanies(['shop.example'], { signal: AbortSignal.timeout(50) });
+    await assert.rejects(lookup, { name: 'TimeoutError' });
+    await client.close();
+    await fleet.lookupOnce({ store });
+    assert.equal(
+      fleet.listRequests('/v1/root').filter(({ nodeId }) => nodeId === 'origin').length,
+      2,
+    );
+  });
 
   it('checks that reach no origin node back off', async () => {
     const { fleet, lookupKeyEpoch } = createDevice(1);

@@ -6,9 +6,14 @@ import type { ReadingCodec, StoredReading } from './stored-reading.js';
 
 /** Not the key of release 0.5.0, whose clients record a mirror's root as a success. */
 const STATE_KEY = 'key-epoch-timer';
-const CHECK_INTERVAL_MS = HOUR_MS;
-const RETRY_INTERVAL_MS = 300_000;
+const MIRROR_STATE_KEY = 'key-epoch-mirror-timer';
+const MIN_INTERVAL_MS = 300_000;
+const MAX_INTERVAL_MS = HOUR_MS;
+/** The number of clients grows with the number of mirrors, so this keeps the origin's request rate constant. */
+const ORIGIN_INTERVAL_MS_PER_MIRROR = 3000;
 const HEDGE_DELAY_MS = 1000;
+/** Covers `HEDGE_DELAY_MS`, and 5 s each for the root and the trust chain. */
+const CHECK_TIMEOUT_MS = 11_000;
 
 interface Check<Reading> {
   readonly checkedAt: Reading;
@@ -17,16 +22,20 @@ interface Check<Reading> {
   /** The time until the next check. */
   readonly intervalMs: number;
   readonly hasSucceeded: boolean;
+  /** Whether a request to an origin node was still pending. */
+  readonly isUnfinished: boolean;
 }
 
 /**
- * Asks an origin node and a second mirror for their key epoch, on a stored timer. They come from the
+ * Asks an origin node and a second mirror for their key epoch, each on a stored timer. They come from the
  * configuration, because whoever has stolen the online key also signs the directory and the time.
  * Only an origin node's root completes a check, because the thief can run any number of mirrors.
  */
 export class KeyEpochMonitor {
   #lastCheck: Check<ClockReading> | undefined;
+  #lastMirrorCheck: Check<ClockReading> | undefined;
   #runningCheck: Promise<void> | undefined;
+  #resumedCheck: Promise<void> | undefined;
 
   /** @param adoptKeyEpoch stores the key epoch of `node`'s root, or throws if that is not authentic */
   constructor(
@@ -39,18 +48,33 @@ export class KeyEpochMonitor {
   ) {}
 
   async loadState(): Promise<void> {
-    const stored = await this.hints.loadHint<Check<StoredReading>>(STATE_KEY);
-    this.#lastCheck = stored && {
-      ...stored,
-      checkedAt: this.readings.restoreReading(stored.checkedAt),
-    };
+    [this.#lastCheck, this.#lastMirrorCheck] = await Promise.all(
+      [STATE_KEY, MIRROR_STATE_KEY].map(async (key) => {
+        const stored = await this.hints.loadHint<Check<StoredReading>>(key);
+        return stored && { ...stored, checkedAt: this.readings.restoreReading(stored.checkedAt) };
+      }),
+    );
   }
 
   /** Starts a check if one is due. `source` has just answered a lookup, and is not asked. */
   checkIfDue(source: NodeAddress): void {
-    const last = this.#lastCheck;
-    if (last && isRecent(last, this.readings.clock(), this.readProvenTime())) return;
-    this.#runningCheck ??= this.#runCheck(source).finally(() => (this.#runningCheck = undefined));
+    const includesOrigin = this.#isDue(this.#lastCheck);
+    if (includesOrigin || this.#isDue(this.#lastMirrorCheck))
+      this.#startCheck(source, includesOrigin);
+  }
+
+  /**
+   * Repeats a check that the previous process left unfinished, and returns it while it runs. Lookups
+   * await it, or processes that exit before a slow origin node responds would never adopt a recovery.
+   */
+  resumeCheck(): Promise<void> | undefined {
+    if (this.#lastCheck?.isUnfinished && !this.#runningCheck) {
+      this.#startCheck(undefined, true);
+      this.#resumedCheck = this.awaitCheck(CHECK_TIMEOUT_MS).finally(
+        () => (this.#resumedCheck = undefined),
+      );
+    }
+    return this.#resumedCheck;
   }
 
   /** Lets a short-lived process complete its check. */
@@ -58,26 +82,47 @@ export class KeyEpochMonitor {
     await awaitWithTimeout(this.#runningCheck, timeoutMs);
   }
 
-  async #runCheck(source: NodeAddress): Promise<void> {
-    if (this.config.origins.some(({ url }) => url === source.url)) {
+  #isDue(last: Check<ClockReading> | undefined): boolean {
+    return !last || !isRecent(last, this.readings.clock(), this.readProvenTime());
+  }
+
+  /** `source` is undefined for a resumed check. */
+  #startCheck(source: NodeAddress | undefined, includesOrigin: boolean): void {
+    this.#runningCheck ??= this.#runCheck(source, includesOrigin).finally(
+      () => (this.#runningCheck = undefined),
+    );
+  }
+
+  async #runCheck(source: NodeAddress | undefined, includesOrigin: boolean): Promise<void> {
+    this.#lastMirrorCheck = this.#saveCheck(MIRROR_STATE_KEY, MIN_INTERVAL_MS, true);
+    if (this.config.origins.some(({ url }) => url === source?.url)) {
       this.#recordCheck(true);
       return;
     }
+    // A mirror reveals the recovery between the origin's checks, or if no honest origin node is reachable.
+    const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source?.url));
+    const mirrorOutcomes = [this.#askNodes(mirrors.slice(0, 1))];
+    const askSecondMirror = () => mirrorOutcomes.push(this.#askNodes(mirrors.slice(1, 2)));
+    const awaitMirror = () => awaitWithTimeout(awaitSuccess(mirrorOutcomes), HEDGE_DELAY_MS);
+    // A check is resumed only once, so that a silent origin cannot delay the first lookup of every process.
+    if (includesOrigin) await this.#askOrigins(source !== undefined, askSecondMirror);
+    else if (!(await awaitMirror())) askSecondMirror();
+    await awaitMirror();
+  }
+
+  async #askOrigins(isResumable: boolean, onHedge: () => void): Promise<void> {
     const origins = shuffleNodes(this.config.origins);
-    // A mirror reveals the recovery if no origin node is reachable, or if the thief controls the one that is asked.
-    const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source.url));
-    let mirrorOutcome = this.#askNodes(mirrors.slice(0, 1));
-    const originOutcome = this.#askNodes(origins.slice(0, 1));
-    const hasSucceeded = (await awaitWithTimeout(originOutcome, HEDGE_DELAY_MS)) ?? false;
-    if (this.closeSignal.aborted) return;
+    const firstOutcome = this.#askNodes(origins.slice(0, 1));
+    const hasSucceeded = (await awaitWithTimeout(firstOutcome, HEDGE_DELAY_MS)) ?? false;
     // A failure is recorded now, so that a process that exits before the timeouts also backs off.
-    this.#recordCheck(hasSucceeded);
-    if (!hasSucceeded) {
-      mirrorOutcome = awaitSuccess([mirrorOutcome, this.#askNodes(mirrors.slice(1, 2))]);
-      if (await awaitSuccess([originOutcome, this.#askNodes(origins.slice(1))]))
-        this.#recordCheck(true);
+    const { intervalMs } = this.#recordCheck(hasSucceeded, isResumable && !hasSucceeded);
+    if (hasSucceeded) return;
+    onHedge();
+    if (await awaitSuccess([firstOutcome, this.#askNodes(origins.slice(1))])) {
+      this.#recordCheck(true);
+    } else {
+      this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, false);
     }
-    await awaitWithTimeout(mirrorOutcome, HEDGE_DELAY_MS);
   }
 
   /** Resolves with whether one of `nodes` served an authentic root. */
@@ -86,24 +131,29 @@ export class KeyEpochMonitor {
   }
 
   /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-  #recordCheck(hasSucceeded: boolean): void {
+  #recordCheck(hasSucceeded: boolean, isUnfinished = false): Check<ClockReading> {
     const last = this.#lastCheck;
-    const retryMs = Math.max(
-      RETRY_INTERVAL_MS,
-      !last || last.hasSucceeded ? 0 : 2 * last.intervalMs,
-    );
-    const intervalMs = hasSucceeded ? CHECK_INTERVAL_MS : Math.min(retryMs, CHECK_INTERVAL_MS);
-    const now = this.readings.clock();
-    this.#lastCheck = {
-      checkedAt: now,
-      timestamp: this.readProvenTime(),
-      intervalMs,
-      hasSucceeded,
-    };
-    this.hints.saveHint(STATE_KEY, {
-      ...this.#lastCheck,
-      checkedAt: this.readings.encodeReading(now),
-    });
+    const retryMs = !last || last.hasSucceeded ? 0 : 2 * last.intervalMs;
+    const unclampedMs = hasSucceeded
+      ? ORIGIN_INTERVAL_MS_PER_MIRROR * this.config.mirrors.length
+      : retryMs;
+    const intervalMs = Math.min(Math.max(unclampedMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS);
+    return (this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, hasSucceeded, isUnfinished));
+  }
+
+  #saveCheck(
+    key: string,
+    intervalMs: number,
+    hasSucceeded: boolean,
+    isUnfinished = false,
+  ): Check<ClockReading> {
+    const checkedAt = this.readings.clock();
+    const outcome = { timestamp: this.readProvenTime(), intervalMs, hasSucceeded, isUnfinished };
+    // After `closeSignal`, cancellation causes the outcome.
+    if (!this.closeSignal.aborted) {
+      this.hints.saveHint(key, { ...outcome, checkedAt: this.readings.encodeReading(checkedAt) });
+    }
+    return { ...outcome, checkedAt };
   }
 }
 
@@ -121,7 +171,7 @@ function isRecent(
   const differenceMs = Math.abs(nowTimestamp - timestamp - elapsedMs);
   return (
     now.wallMs >= checkedAt.wallMs &&
-    elapsedMs + differenceMs < Math.min(intervalMs, CHECK_INTERVAL_MS)
+    elapsedMs + differenceMs < Math.min(intervalMs, MAX_INTERVAL_MS)
   );
 }
 

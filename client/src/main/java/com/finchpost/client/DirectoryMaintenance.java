@@ -101,11 +101,13 @@ final class DirectoryMaintenance {
 
     /** Waits for the tasks that a short-lived process would otherwise never complete. */
     void awaitTasks(Duration refreshTimeout) {
-        long deadlineNanos = System.nanoTime() + PROBE_DRAIN_TIMEOUT.toNanos();
+        long startNanos = System.nanoTime();
+        long deadlineNanos = startNanos + PROBE_DRAIN_TIMEOUT.toNanos();
         for (CountDownLatch ended : probeEndings) {
             var _ = Uninterruptibles.awaitUninterruptibly(ended, Duration.ofNanos(deadlineNanos - System.nanoTime()));
         }
-        var _ = Uninterruptibles.awaitUninterruptibly(refreshEnded, refreshTimeout);
+        var _ = Uninterruptibles.awaitUninterruptibly(
+                refreshEnded, refreshTimeout.minusNanos(System.nanoTime() - startNanos));
     }
 
     private void probeMirror(NodeAddress mirror) {

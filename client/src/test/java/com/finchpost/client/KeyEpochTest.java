@@ -2,6 +2,7 @@ package com.finchpost.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyEpochTest {
@@ -81,20 +83,64 @@ class KeyEpochTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void closeAwaitsTheRecoveryFromASlowOrigin(boolean hasSigner) throws IOException {
+    @CsvSource({"true, 2", "false, 2", "true, 4"})
+    void nextProcessAdoptsTheRecoveryFromASlowOrigin(boolean hasSigner, int delaySeconds) throws IOException {
         ClientBuilder builder = configureClientOfForgers(1);
         recoverAfter(Duration.ZERO);
         network.mirrors.getFirst().behavior = (path, response) ->
                 (path.equals("/v1/time") && !hasSigner ? FakeNetwork.BUSY : FakeNetwork.HONEST).respond(path, response);
         network.origin.behavior = (path, response) -> path.equals("/v1/root") || path.equals("/v1/trust")
-                ? CompletableFuture.supplyAsync(() -> response, CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS))
-                : FakeNetwork.BUSY.respond(path, response);
+                ? CompletableFuture.supplyAsync(
+                        () -> response, CompletableFuture.delayedExecutor(delaySeconds, TimeUnit.SECONDS))
+                : (network.listAskedNodes("/v1/root").isEmpty() ? FakeNetwork.BUSY : FakeNetwork.HONEST)
+                        .respond(path, response);
+
+        Stopwatch closeStopwatch;
+        try (FinchpostClient client = builder.build()) {
+            var _ = client.lookupCompany("shop.example", 0).join();
+            closeStopwatch = Stopwatch.createStarted();
+        }
+
+        // The limit of 3 s, and a margin for the fsync of the state file.
+        assertThat(closeStopwatch.elapsed()).isLessThan(Duration.ofSeconds(6));
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @Test
+    void originOfASmallNetworkRevealsTheRecoveryAfterFiveMinutes() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(100);
+        lookupVersion(builder);
+        recoverAfter(Duration.ofSeconds(301));
 
         lookupVersion(builder);
 
-        network.origin.behavior = FakeNetwork.HONEST;
-        assertThat(network.listAskedNodes("/v1/trust")).contains(network.origin);
+        assertThat(lookupVersion(builder)).isEqualTo(2);
+    }
+
+    @Test
+    void anotherMirrorRevealsTheRecoveryAfterFiveMinutes() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(200);
+        lookupVersion(builder);
+        recoverAfter(Duration.ofSeconds(301));
+        for (var mirror : network.mirrors) {
+            // Every mirror serves the recovery once the lookup has its forged response.
+            mirror.behavior = (path, response) -> {
+                if (path.equals("/v1/lookup")) {
+                    network.mirrors.forEach(other -> other.servedNetwork = network);
+                }
+                return (path.equals("/v1/directory") ? FakeNetwork.BUSY : FakeNetwork.HONEST).respond(path, response);
+            };
+        }
+
+        lookupVersion(builder);
+
+        assertThat(network.listAskedNodes("/v1/root"))
+                .filteredOn(network.origin::equals)
+                .hasSizeLessThan(2);
+        for (var mirror : network.mirrors) {
+            mirror.behavior = FakeNetwork.HONEST;
+            mirror.servedNetwork = forgedNetwork;
+        }
         assertThat(lookupVersion(builder)).isEqualTo(2);
     }
 

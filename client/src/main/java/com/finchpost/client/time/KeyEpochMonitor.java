@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -31,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks an origin node and a second mirror for their key epoch, on a stored timer. They come from the configuration,
+ * Asks an origin node and a second mirror for their key epoch, each on a stored timer. They come from the configuration,
  * because whoever has stolen the online key also signs the directory and the time. Only an origin node's root completes a
  * check, because the thief can run any number of mirrors. Thread-safe.
  */
@@ -41,18 +42,32 @@ public final class KeyEpochMonitor {
     /** Not the key of release 0.5.0, whose processes record a mirror's root as a success. */
     private static final String KEY = "key-epoch-timer";
 
+    private static final String MIRROR_KEY = "key-epoch-mirror-timer";
     private static final int FORMAT = 1;
-    private static final long CHECK_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
-    private static final long RETRY_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
+    private static final long MIN_INTERVAL_MILLIS = Duration.ofMinutes(5).toMillis();
+    private static final long MAX_INTERVAL_MILLIS = Duration.ofHours(1).toMillis();
+
+    /** The number of clients grows with the number of mirrors, so this keeps the origin's request rate constant. */
+    private static final long ORIGIN_INTERVAL_MILLIS_PER_MIRROR = 3_000;
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration HEDGE_DELAY = Duration.ofSeconds(1);
 
     /** Covers a hedged request for the root, and the request for the trust chain that follows it. */
     private static final Duration CHECK_TIMEOUT = HEDGE_DELAY.plus(REQUEST_TIMEOUT.multipliedBy(2));
 
-    /** {@code timestampMillis} is the proven time at the check, and {@code intervalMillis} the time until the next. */
+    /**
+     * @param timestampMillis the proven time at the check
+     * @param intervalMillis the time until the next check
+     * @param isUnfinished whether a request to an origin node was still pending
+     */
     record StoredCheck(
-            int format, StoredReading checkedAt, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
+            int format,
+            StoredReading checkedAt,
+            long timestampMillis,
+            long intervalMillis,
+            boolean hasSucceeded,
+            boolean isUnfinished) {
         StoredCheck {
             ConfigFormat.checkFormat(format, FORMAT);
         }
@@ -67,7 +82,7 @@ public final class KeyEpochMonitor {
             long elapsedMillis = now.measureMillisSince(checkedAt);
             long differenceMillis = Math.abs(nowTimestampMillis - timestampMillis - elapsedMillis);
             return now.wallMillis() >= checkedAt.wallMillis()
-                    && differenceMillis < Math.min(intervalMillis, CHECK_INTERVAL_MILLIS) - elapsedMillis;
+                    && differenceMillis < Math.min(intervalMillis, MAX_INTERVAL_MILLIS) - elapsedMillis;
         }
     }
 
@@ -79,7 +94,13 @@ public final class KeyEpochMonitor {
     private final Executor executor;
     private final Supplier<RandomGenerator> random;
     private volatile @Nullable Check lastCheck;
+    private volatile @Nullable Check lastMirrorCheck;
+    private volatile boolean isClosed;
     private volatile CountDownLatch checkEnded = new CountDownLatch(0);
+
+    // Guarded by this.
+    private boolean needsResumption;
+    private CountDownLatch resumedCheckEnded = new CountDownLatch(0);
 
     public KeyEpochMonitor(
             ClientConfig config,
@@ -96,26 +117,58 @@ public final class KeyEpochMonitor {
         this.clock = clock;
         this.executor = executor;
         this.random = random;
-        lastCheck = hints.loadHint(KEY, StoredCheck.class)
-                .map(stored -> new Check(
-                        stored.checkedAt().restoreReading(clock),
-                        stored.timestampMillis(),
-                        stored.intervalMillis(),
-                        stored.hasSucceeded()))
+        Optional<StoredCheck> stored = hints.loadHint(KEY, StoredCheck.class);
+        needsResumption = stored.filter(StoredCheck::isUnfinished).isPresent();
+        lastCheck = stored.map(this::restoreCheck).orElse(null);
+        lastMirrorCheck = hints.loadHint(MIRROR_KEY, StoredCheck.class)
+                .map(this::restoreCheck)
                 .orElse(null);
     }
 
     /** Starts a check if one is due. {@code source} has just answered a lookup, and is not asked. Does not block. */
     public synchronized void checkIfDue(NodeAddress source, LongSupplier provenTimeMillis) {
-        Check last = lastCheck;
-        if (checkEnded.getCount() > 0
-                || (last != null && last.isRecent(ClockReading.of(clock), provenTimeMillis.getAsLong()))) {
+        if (checkEnded.getCount() > 0) {
             return;
         }
+        boolean includesOrigin = isDue(lastCheck, provenTimeMillis);
+        if (includesOrigin || isDue(lastMirrorCheck, provenTimeMillis)) {
+            startCheck(source, provenTimeMillis, includesOrigin);
+        }
+    }
+
+    /**
+     * Repeats and awaits a check that the previous process left unfinished. Otherwise, processes that exit before a slow
+     * origin node responds would never adopt a recovery.
+     */
+    public void awaitResumedCheck(LongSupplier provenTimeMillis) throws InterruptedException {
+        CountDownLatch ended;
+        synchronized (this) {
+            if (needsResumption) {
+                needsResumption = false;
+                startCheck(null, provenTimeMillis, true);
+                resumedCheckEnded = checkEnded;
+            }
+            ended = resumedCheckEnded;
+        }
+        var _ = ended.await(CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
+    /** Lets a closing client complete its check. Later outcomes are not stored, because cancellation causes them. */
+    public void awaitCheck(Duration timeout) {
+        var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, timeout);
+        isClosed = true;
+    }
+
+    private boolean isDue(@Nullable Check last, LongSupplier provenTimeMillis) {
+        return last == null || !last.isRecent(ClockReading.of(clock), provenTimeMillis.getAsLong());
+    }
+
+    /** {@code source} is null for a resumed check. */
+    private void startCheck(@Nullable NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin) {
         CountDownLatch ended = new CountDownLatch(1);
         executor.execute(() -> {
             try {
-                runCheck(source, provenTimeMillis);
+                runCheck(source, provenTimeMillis, includesOrigin);
             } catch (InterruptedException | RejectedExecutionException e) {
                 LOGGER.debug("The key-epoch check ended without an outcome", e);
             } finally {
@@ -125,55 +178,85 @@ public final class KeyEpochMonitor {
         checkEnded = ended;
     }
 
-    /** Lets a short-lived process complete its check. */
-    public void awaitCheck() {
-        var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, CHECK_TIMEOUT);
-    }
-
-    private void runCheck(NodeAddress source, LongSupplier provenTimeMillis) throws InterruptedException {
-        if (config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
-            recordCheck(true, provenTimeMillis.getAsLong());
+    private void runCheck(@Nullable NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin)
+            throws InterruptedException {
+        lastMirrorCheck = saveCheck(MIRROR_KEY, provenTimeMillis.getAsLong(), MIN_INTERVAL_MILLIS, true, false);
+        if (source != null
+                && config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
+            recordCheck(true, false, provenTimeMillis.getAsLong());
             return;
         }
-        List<NodeAddress> origins = new ArrayList<>(config.origins());
-        Collections.shuffle(origins, random.get());
         List<NodeAddress> mirrors = selectMirrors(source);
         List<CompletableFuture<Boolean>> mirrorRequests =
                 startRequests(mirrors.stream().limit(1));
-        List<CompletableFuture<Boolean>> originRequests =
-                startRequests(origins.stream().limit(1));
-        if (awaitSuccess(originRequests, HEDGE_DELAY)) {
-            recordCheck(true, provenTimeMillis.getAsLong());
-        } else {
-            // Recorded now, so that a process that exits before the timeouts also backs off.
-            recordCheck(false, provenTimeMillis.getAsLong());
-            mirrorRequests.addAll(startRequests(mirrors.stream().skip(1).limit(1)));
-            originRequests.addAll(startRequests(origins.stream().skip(1)));
-            if (awaitSuccess(originRequests, CHECK_TIMEOUT)) {
-                recordCheck(true, provenTimeMillis.getAsLong());
-            }
+        Runnable askSecondMirror = () ->
+                mirrorRequests.addAll(startRequests(mirrors.stream().skip(1).limit(1)));
+        if (includesOrigin) {
+            // A check is resumed only once, so that a silent origin cannot delay the first lookup of every process.
+            askOrigins(provenTimeMillis, source != null, askSecondMirror);
+        } else if (!awaitSuccess(mirrorRequests, HEDGE_DELAY)) {
+            askSecondMirror.run();
         }
         var _ = awaitSuccess(mirrorRequests, HEDGE_DELAY);
     }
 
-    /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-    private void recordCheck(boolean hasSucceeded, long timestampMillis) {
-        Check last = lastCheck;
-        long retryMillis = last == null || last.hasSucceeded() ? 0 : 2 * last.intervalMillis();
-        long intervalMillis = hasSucceeded
-                ? CHECK_INTERVAL_MILLIS
-                : Math.clamp(retryMillis, RETRY_INTERVAL_MILLIS, CHECK_INTERVAL_MILLIS);
-        ClockReading now = ClockReading.of(clock);
-        lastCheck = new Check(now, timestampMillis, intervalMillis, hasSucceeded);
-        hints.saveHint(
-                KEY,
-                new StoredCheck(FORMAT, StoredReading.of(now, clock), timestampMillis, intervalMillis, hasSucceeded));
+    private void askOrigins(LongSupplier provenTimeMillis, boolean isResumable, Runnable onHedge)
+            throws InterruptedException {
+        List<NodeAddress> origins = new ArrayList<>(config.origins());
+        Collections.shuffle(origins, random.get());
+        List<CompletableFuture<Boolean>> requests =
+                startRequests(origins.stream().limit(1));
+        if (!awaitSuccess(requests, HEDGE_DELAY)) {
+            // Recorded now, so that a process that exits before the timeouts also backs off.
+            Check failure = recordCheck(false, isResumable, provenTimeMillis.getAsLong());
+            onHedge.run();
+            requests.addAll(startRequests(origins.stream().skip(1)));
+            if (!awaitSuccess(requests, CHECK_TIMEOUT)) {
+                lastCheck = saveCheck(KEY, provenTimeMillis.getAsLong(), failure.intervalMillis(), false, false);
+                return;
+            }
+        }
+        recordCheck(true, false, provenTimeMillis.getAsLong());
     }
 
-    /** A mirror reveals the recovery if no origin node is reachable, or if the thief controls the one that is asked. */
-    private List<NodeAddress> selectMirrors(NodeAddress source) {
+    /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
+    private Check recordCheck(boolean hasSucceeded, boolean isUnfinished, long timestampMillis) {
+        Check last = lastCheck;
+        long retryMillis = last == null || last.hasSucceeded() ? 0 : 2 * last.intervalMillis();
+        long intervalMillis = Math.clamp(
+                hasSucceeded
+                        ? ORIGIN_INTERVAL_MILLIS_PER_MIRROR * config.mirrors().size()
+                        : retryMillis,
+                MIN_INTERVAL_MILLIS,
+                MAX_INTERVAL_MILLIS);
+        Check check = saveCheck(KEY, timestampMillis, intervalMillis, hasSucceeded, isUnfinished);
+        lastCheck = check;
+        return check;
+    }
+
+    private Check saveCheck(
+            String key, long timestampMillis, long intervalMillis, boolean hasSucceeded, boolean isUnfinished) {
+        ClockReading now = ClockReading.of(clock);
+        if (!isClosed) {
+            StoredReading reading = StoredReading.of(now, clock);
+            hints.saveHint(
+                    key, new StoredCheck(FORMAT, reading, timestampMillis, intervalMillis, hasSucceeded, isUnfinished));
+        }
+        return new Check(now, timestampMillis, intervalMillis, hasSucceeded);
+    }
+
+    private Check restoreCheck(StoredCheck stored) {
+        return new Check(
+                stored.checkedAt().restoreReading(clock),
+                stored.timestampMillis(),
+                stored.intervalMillis(),
+                stored.hasSucceeded());
+    }
+
+    /** A mirror reveals the recovery between the origin's checks, or if no honest origin node is reachable. */
+    private List<NodeAddress> selectMirrors(@Nullable NodeAddress source) {
         List<NodeAddress> others = new ArrayList<>(config.mirrors());
-        others.removeIf(node -> node.url().equals(source.url()));
+        others.removeIf(node -> source != null && node.url().equals(source.url()));
         Collections.shuffle(others, random.get());
         if (lastCheck == null) {
             // A new client has just raced random mirrors, and the losers need no further handshake.

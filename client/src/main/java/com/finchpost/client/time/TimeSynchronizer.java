@@ -99,6 +99,11 @@ public final class TimeSynchronizer {
         return bound.estimateNowMillis() - root.header().timestampMillis();
     }
 
+    /** Returns the best available guess of the present. Never use it to accept an answer. */
+    public long estimateNowMillis() {
+        return bound.estimateNowMillis();
+    }
+
     /**
      * Calls {@link NodeFetcher#fetchAnswer}, and keeps what {@link #awaitClock} needs to know about the response. A lookup
      * that will need a proof carries the nonce, so that the node relays it before the time request arrives.
