@@ -1,10 +1,12 @@
 import assert from 'node:assert/strict';
-import { createSocket, Socket } from 'node:dgram';
+import { createSocket } from 'node:dgram';
 import dns from 'node:dns';
 import { once } from 'node:events';
 import fs from 'node:fs/promises';
 import { syncBuiltinESMExports } from 'node:module';
+import { Socket } from 'node:net';
 import { it, type TestContext } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { resolveHost } from '../src/network/host-resolver.js';
 import { createNodeFetch } from '../src/node.js';
 import { FakeFleet } from './support/fake-fleet.js';
@@ -102,51 +104,82 @@ it('a name that DNS resolves to a private address is refused', async (context) =
   );
 });
 
-/** Resolves `node.example` with mock routes. Every name but `recordName` gives SERVFAIL. */
-async function resolveWithRoutes(
+/** Gives `recordName` the A record 127.0.0.1 and `ipv6Addresses`. `queryOther` answers all other names. */
+function mockRecords(
   context: TestContext,
-  routedAddresses: string[],
-  recordName = 'node.example',
+  recordName: string,
+  ipv6Addresses: string[],
   resolverConfig = '',
-): Promise<string[]> {
+  queryOther = (): Promise<never> =>
+    Promise.reject(Object.assign(new Error('SERVFAIL'), { code: 'ESERVFAIL' })),
+): void {
   const createQuery = (addresses: string[]) => (name: string) =>
-    name === recordName
-      ? Promise.resolve(addresses)
-      : Promise.reject(Object.assign(new Error(`SERVFAIL for ${name}`), { code: 'ESERVFAIL' }));
+    name === recordName ? Promise.resolve(addresses) : queryOther();
   const { prototype } = dns.promises.Resolver;
   context.mock.method(prototype, 'resolve4', createQuery(['127.0.0.1']));
-  context.mock.method(prototype, 'resolve6', createQuery(['fd00::1', 'fd00::2']));
-  context.mock.method(
-    Socket.prototype,
-    'connect',
-    function (this: Socket, _port: number, address: string) {
-      const event = routedAddresses.includes(address) ? 'connect' : 'error';
-      setImmediate(() => this.emit(event, new Error('ENETUNREACH')));
-    },
-  );
+  context.mock.method(prototype, 'resolve6', createQuery(ipv6Addresses));
   context.mock.method(fs, 'readFile', () => Promise.resolve(resolverConfig));
   syncBuiltinESMExports();
-  const addresses = await resolveHost('node.example', new AbortController().signal);
-  return addresses.map(({ address }) => address);
 }
 
-for (const expected of [
-  ['fd00::1', 'fd00::2'],
-  ['127.0.0.1'],
-  ['fd00::1', 'fd00::2', '127.0.0.1'],
-]) {
-  it(`returns exactly the addresses with a route: ${expected.join(', ')}`, async (context) => {
-    assert.deepEqual(await resolveWithRoutes(context, expected), expected);
-  });
-}
+type NativeConnect = (this: object, request: object, address: string, port: number) => number;
 
-for (const dotCount of [1, 5]) {
-  it(`applies the search list with ndots:${dotCount} despite SERVFAIL`, async (context) => {
-    const config = `search other.test corp.test\noptions ndots:${dotCount}\n`;
-    const expected = ['127.0.0.1'];
-    assert.deepEqual(
-      await resolveWithRoutes(context, expected, 'node.example.corp.test', config),
-      expected,
+/** Delays each TCP connection to `slowAddress` by 600 ms, below Node's own selection of addresses. */
+function delayConnections(context: TestContext, slowAddress: string, port: number): void {
+  const socket = new Socket().connect(port, '127.0.0.1') as Socket & { _handle: object };
+  const prototype = Object.getPrototypeOf(socket._handle) as Record<
+    'connect' | 'connect6',
+    NativeConnect
+  >;
+  socket.destroy();
+  for (const name of ['connect', 'connect6'] as const) {
+    const connect = prototype[name];
+    context.mock.method(
+      prototype,
+      name,
+      function (this: object, ...args: Parameters<NativeConnect>) {
+        if (args[1] !== slowAddress) return connect.apply(this, args);
+        setTimeout(() => connect.apply(this, args), 600);
+        return 0;
+      },
     );
+  }
+}
+
+// Of these loopback addresses, only 127.0.0.1 accepts connections.
+for (const [slowAddress, ipv6Addresses] of [
+  ['127.0.0.1', ['::ffff:127.0.0.2', '::ffff:127.0.0.3']],
+  ['::ffff:127.0.0.2', ['::ffff:127.0.0.2']],
+] as const) {
+  it(`connects despite refusing AAAA records, slowAddress=${slowAddress}`, async (context) => {
+    const server = await startServer((_request, response) => response.end());
+    const fetch = createNodeFetch({ ...new FakeFleet().config, allow_private_addresses: true });
+    context.after(() => {
+      fetch.closeConnections?.();
+      server.close();
+    });
+    mockRecords(context, 'node.example', [...ipv6Addresses]);
+    delayConnections(context, slowAddress, server.port);
+    assert.equal((await fetch(`http://node.example:${server.port}`, {})).status, 200);
   });
+}
+
+for (const [dotCount, recordName] of [
+  [1, 'node.example.corp.test'],
+  [5, 'node.example.corp.test'],
+  [5, 'node.example'],
+] as const) {
+  for (const failure of ['SERVFAIL', 'a timeout']) {
+    it(`finds ${recordName} with ndots:${dotCount} despite ${failure}`, async (context) => {
+      const config = `search other.test corp.test\noptions ndots:${dotCount}\n`;
+      const timeOut = () =>
+        sleep(3000).then(() =>
+          Promise.reject(Object.assign(new Error('timeout'), { code: 'ETIMEOUT' })),
+        );
+      mockRecords(context, recordName, [], config, failure === 'SERVFAIL' ? undefined : timeOut);
+      assert.deepEqual(await resolveHost('node.example', new AbortController().signal), [
+        { address: '127.0.0.1', family: 4 },
+      ]);
+    });
+  }
 }

@@ -1,20 +1,19 @@
-import { createSocket } from 'node:dgram';
 import type { LookupAddress } from 'node:dns';
 import { lookup, Resolver } from 'node:dns/promises';
-import { once } from 'node:events';
 import { readFile } from 'node:fs/promises';
 import { isIP } from 'node:net';
 import { KeyedMutex } from '../state/keyed-mutex.js';
 import { awaitWithTimeout } from '../wait.js';
 import { isPrivateUrl } from './address-policy.js';
+import { raceAttempts } from './staggered-race.js';
 
 const RESOLVER_OPTIONS = { timeout: 2000, tries: 3 };
 /** Some networks drop the queries of one address family. */
 const SECOND_FAMILY_TIMEOUT_MS = 500;
 /** After these, the system's resolver would block on the same name server. */
 const SERVER_FAILURE_CODES = ['ETIMEOUT', 'ESERVFAIL', 'ECANCELLED'];
-/** Any port selects a route. */
-const ROUTE_CHECK_PORT = 443;
+/** A name of the search list has precedence over the next one for this time. */
+const NEXT_NAME_DELAY_MS = 1000;
 
 const systemMutex = new KeyedMutex<'getaddrinfo'>();
 
@@ -28,25 +27,7 @@ export async function resolveHost(hostname: string, signal: AbortSignal): Promis
     addresses = await querySearchList(hostname, signal);
   }
   if (addresses.length === 0) addresses = await querySystemResolver(hostname, signal);
-  // A socket allows only the last address more than 250 ms, so that one must have a route.
-  const routeChecks = await Promise.all(addresses.map(hasRoute));
-  return addresses
-    .filter((_, index) => routeChecks[index] || !routeChecks.includes(true))
-    .map((address) => ({ address, family: isIP(address) }));
-}
-
-/** Connecting a UDP socket selects a route, and sends no packet. */
-async function hasRoute(address: string): Promise<boolean> {
-  const socket = createSocket(isIP(address) === 6 ? 'udp6' : 'udp4');
-  try {
-    socket.connect(ROUTE_CHECK_PORT, address);
-    await once(socket, 'connect');
-    return true;
-  } catch {
-    return false;
-  } finally {
-    socket.close();
-  }
+  return addresses.map((address) => ({ address, family: isIP(address) }));
 }
 
 /** Applies `search` and `ndots` of resolv.conf, which `Resolver` ignores. */
@@ -60,18 +41,17 @@ async function listQueryNames(hostname: string): Promise<string[]> {
 }
 
 async function querySearchList(hostname: string, signal: AbortSignal): Promise<string[]> {
-  let serverFailure: Error | undefined;
-  for (const name of await listQueryNames(hostname)) {
-    try {
-      const addresses = await queryNameServers(name, signal);
-      if (addresses.length > 0) return addresses;
-    } catch (error) {
-      if ((error as NodeJS.ErrnoException).code !== 'ESERVFAIL') throw error;
-      serverFailure ??= error as Error;
-    }
+  const names = await listQueryNames(hostname);
+  try {
+    return await raceAttempts(names, NEXT_NAME_DELAY_MS, signal, queryNameServers);
+  } catch (error) {
+    if (!(error instanceof AggregateError)) throw error;
+    const failure = (error.errors as AggregateError[])
+      .flatMap(({ errors }) => errors as NodeJS.ErrnoException[])
+      .find(({ code = '' }) => SERVER_FAILURE_CODES.includes(code));
+    if (failure) throw failure;
+    return [];
   }
-  if (serverFailure) throw serverFailure;
-  return [];
 }
 
 async function searchHostsFile(hostname: string): Promise<string[]> {
@@ -83,13 +63,19 @@ async function searchHostsFile(hostname: string): Promise<string[]> {
   });
 }
 
+/** @throws AggregateError with the error of each address family */
 async function queryNameServers(hostname: string, signal: AbortSignal): Promise<string[]> {
-  signal.throwIfAborted();
   const resolver = new Resolver(RESOLVER_OPTIONS);
   const cancelQueries = () => resolver.cancel();
   signal.addEventListener('abort', cancelQueries);
   try {
-    const queries = [resolver.resolve4(hostname), resolver.resolve6(hostname)];
+    const queries = [resolver.resolve4(hostname), resolver.resolve6(hostname)].map(
+      async (query) => {
+        const addresses = await query;
+        if (addresses.length === 0) throw new Error(`the answer for ${hostname} has no address`);
+        return addresses;
+      },
+    );
     await Promise.any(queries);
     const [ipv4 = [], ipv6 = []] = await Promise.all(
       queries.map((query) =>
@@ -100,13 +86,6 @@ async function queryNameServers(hostname: string, signal: AbortSignal): Promise<
       ),
     );
     return [...ipv6, ...ipv4];
-  } catch (error) {
-    if (!(error instanceof AggregateError)) throw error;
-    const failure = (error.errors as NodeJS.ErrnoException[]).find(({ code = '' }) =>
-      SERVER_FAILURE_CODES.includes(code),
-    );
-    if (failure) throw failure;
-    return [];
   } finally {
     signal.removeEventListener('abort', cancelQueries);
     cancelQueries();

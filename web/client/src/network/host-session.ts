@@ -22,6 +22,12 @@ const MAX_SILENCE_MS = 4000;
 /** Bytes outside response bodies. Node keeps some of them, such as ORIGIN frames, on the heap. */
 const MAX_OVERHEAD_BYTES = 1 << 18;
 
+/** Calls `onConnected` when the TCP connection is established, and resolves after any TLS handshake. */
+export type HostConnector = (
+  target: buildConnector.Options,
+  onConnected: () => void,
+) => Promise<Socket>;
+
 /**
  * The connections to one untrusted host. A session that is silent, idle or over its byte limit is
  * retired: it takes no further request, and closes when its pending ones have ended.
@@ -56,7 +62,7 @@ export class HostSession {
    */
   constructor(
     origin: string,
-    createConnector: (closeSignal: AbortSignal) => buildConnector.connector,
+    createConnector: (closeSignal: AbortSignal) => HostConnector,
     private readonly onIdle: () => void,
   ) {
     setMaxListeners(Infinity, this.#closeController.signal);
@@ -66,16 +72,17 @@ export class HostSession {
       keepAliveTimeout: IDLE_TIMEOUT_MS,
       pingInterval: 0,
       connect: (target, callback) => {
-        // The connector returns its socket, although its type does not say so.
-        const socket = (connect as (...args: Parameters<typeof connect>) => Socket)(
-          target,
-          (...outcome) => {
-            if (outcome[1]) this.#addSocket(outcome[1]);
+        connect(target, () => [...this.#connectListeners].forEach((listener) => listener())).then(
+          (socket) => {
+            this.#addSocket(socket);
             this.#endHandshake?.();
-            callback(...outcome);
+            callback(null, socket);
+          },
+          (error: unknown) => {
+            this.#endHandshake?.();
+            callback(error as Error, null);
           },
         );
-        socket.once('connect', () => [...this.#connectListeners].forEach((listener) => listener()));
       },
     };
     this.#http2Client = new Client(origin, { ...options, pipelining: MAX_CONCURRENT_STREAMS });

@@ -1,10 +1,12 @@
 import type { LookupAddress } from 'node:dns';
+import { isIP } from 'node:net';
 import { createSecureContext, rootCertificates } from 'node:tls';
 import { buildConnector, type RequestInit } from 'undici';
 import type { ClientConfig } from '../config.js';
+import { connectToAddresses } from './address-connector.js';
 import { isPrivateAddress } from './address-policy.js';
 import { resolveHost } from './host-resolver.js';
-import { HostSession } from './host-session.js';
+import { type HostConnector, HostSession } from './host-session.js';
 import type { FetchFunction } from './node-connection.js';
 
 /** A wide search must leave no sockets, handshakes or name queries behind. */
@@ -20,6 +22,7 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
     hostname: string,
     signal: AbortSignal,
   ): Promise<LookupAddress[]> => {
+    if (isIP(hostname)) return [{ address: hostname, family: isIP(hostname) }];
     const addresses = await resolveHost(hostname, signal);
     const isExempt = config.allow_private_addresses || originHosts.has(hostname);
     if (!isExempt && addresses.some(({ address }) => isPrivateAddress(address))) {
@@ -32,20 +35,13 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
   const secureContext = createSecureContext(
     certificate ? { ca: [...rootCertificates, certificate] } : {},
   );
-  const createConnector = (signal: AbortSignal) =>
-    buildConnector({
-      allowH2: true,
-      // The socket then asks for all addresses, and connects only to these.
-      autoSelectFamily: true,
-      secureContext,
-      signal,
-      lookup: (hostname, _options, callback) => {
-        resolveAllowedHost(hostname, signal).then(
-          (addresses) => callback(null, addresses),
-          (error: unknown) => callback(error as Error, []),
-        );
-      },
-    });
+  const createConnector = (signal: AbortSignal): HostConnector => {
+    const connect = buildConnector({ allowH2: true, secureContext, signal });
+    return async (target, onConnected) => {
+      const addresses = await resolveAllowedHost(target.hostname, signal);
+      return connectToAddresses(connect, target, addresses, signal, onConnected);
+    };
+  };
 
   const sessionsByOrigin = new Map<string, HostSession>();
   const evictSessions = () => {
