@@ -17,13 +17,13 @@ to 100 mirrors; its interval then grows by 3 s per mirror, to an hour at 1,200.
 sign everything except the trust chain. Only origin nodes are known to be honest. This leaves two cases:
 
 - With over 100 mirrors, a check misses the recovery if it draws one of the thief's, until the origin's interval ends. A certain 5 minutes
-  needs a request to the origin from every active client in that time. For 4 million clients that is 13,333 TLS connections a second, or 9%
+  needs a request to the origin from every active client in that time. For 4 million clients that is at least 13,333 TLS connections a second, or 9%
   of the peak lookups, which is the stampede that the mirrors exist to prevent.
 - The lookup that starts a check can return a forged answer; `revalidateAnswer` rejects it once the check ends. Waiting for the check
   would close this. It was rejected, because the first lookup after each interval would wait for the origin, and 6 s if that is silent.
 
-**Cost** (computed). Per active client, one small request to a mirror every 5 minutes, and one to the origin per interval. With 4 million
-clients and 1,400 mirrors, that is at most 10 new connections a second per mirror, and 1,111 at the origin. A `client.json` that lists
+**Cost** (computed). Per active client, one small request to a mirror every 5 minutes, and one to [a majority of the origin nodes](bug-expired-origin-root-completes-key-epoch-check.md) per interval. With 4 million
+clients and 1,400 mirrors, that is at most 10 new connections a second per mirror, and 2,222 at an origin of three nodes. A `client.json` that lists
 only part of the fleet raises the origin's share.
 
 **Tests.** `KeyEpochTest`, `key-epoch.test.ts`. The latter has an expected failure for each remaining case.

@@ -7,8 +7,8 @@
 **Cause.** A socket allows only the last address more than 250 ms, and that was an IPv4 address without a route. The resolver also
 discarded surplus IPv6 addresses, and `dns.Resolver` ignores the search list.
 
-**Fix.** The resolver returns every address with a route, and applies `search` and `ndots` of resolv.conf. Java uses the system's resolver, and was not affected.
+**Fix.** The resolver returns every address, [no slow attempt is cancelled](bug-node-abandons-slow-address.md), and the resolver applies `search` and `ndots` of resolv.conf. Java uses the system's resolver, and was not affected.
 
-**Cost.** One more file read per connection, and one UDP socket per address, which sends nothing.
+**Cost.** One more file read per connection.
 
 **Tests.** `host-resolver.test.ts`.

@@ -2,6 +2,10 @@ import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { MemoryStateStore } from '../src/index.js';
+import { HintStore } from '../src/state/hint-store.js';
+import { readSystemClock } from '../src/time/clock.js';
+import { KeyEpochMonitor } from '../src/time/key-epoch-monitor.js';
+import { ReadingCodec } from '../src/time/stored-reading.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
 import { createTimeProof, createTrustRoot, createVersion } from './support/test-network.js';
@@ -103,7 +107,10 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
       fleet.intercept = (request) => {
         if (request.path === '/v1/root') return sleep(delayMs, undefined);
         if (request.path === '/v1/trust')
-          return sleep(delayMs).then(() => void chainResponseCount++);
+          return sleep(delayMs).then(() => {
+            chainResponseCount++;
+            return undefined;
+          });
         const isBusy =
           request.nodeId === 'origin'
             ? fleet.listRequests('/v1/root').length === 0
@@ -183,4 +190,26 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     // At 0, 6, 18 and 42 minutes.
     assert.equal(fleet.listRequests('/v1/root').length, 4);
   });
+});
+
+it('a check asks a majority of the origin nodes, also after an answer from one', async () => {
+  const { config } = new FakeFleet(0);
+  const [source] = config.origins;
+  assert.ok(source);
+  const origins = [
+    source,
+    ...[1, 2, 3, 4].map((index) => ({ ...source, url: `https://origin-${index}.test` })),
+  ];
+  const askedUrls = new Set<string>();
+  const monitor = new KeyEpochMonitor(
+    { ...config, origins },
+    new ReadingCodec(readSystemClock, undefined),
+    Date.now,
+    new HintStore(new MemoryStateStore()),
+    ({ url }) => Promise.resolve(void askedUrls.add(url)),
+    new AbortController().signal,
+  );
+  monitor.checkIfDue(source);
+  await monitor.awaitCheck(10_000);
+  assert.equal(askedUrls.size, 3);
 });

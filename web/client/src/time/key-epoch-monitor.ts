@@ -27,9 +27,10 @@ interface Check<Reading> {
 }
 
 /**
- * Asks an origin node and a second mirror for their key epoch, each on a stored timer. They come from the
+ * Asks origin nodes and a second mirror for their key epoch, each on a stored timer. They come from the
  * configuration, because whoever has stolen the online key also signs the directory and the time.
- * Only an origin node's root completes a check, because the thief can run any number of mirrors.
+ * Only a majority of the origin nodes completes a check, because the thief can run any number of
+ * mirrors, and a minority can have missed the recovery.
  */
 export class KeyEpochMonitor {
   #lastCheck: Check<ClockReading> | undefined;
@@ -95,7 +96,10 @@ export class KeyEpochMonitor {
 
   async #runCheck(source: NodeAddress | undefined, includesOrigin: boolean): Promise<void> {
     this.#lastMirrorCheck = this.#saveCheck(MIRROR_STATE_KEY, MIN_INTERVAL_MS, true);
-    if (this.config.origins.some(({ url }) => url === source?.url)) {
+    if (
+      this.config.origins.length === 1 &&
+      this.config.origins.some(({ url }) => url === source?.url)
+    ) {
       this.#recordCheck(true);
       return;
     }
@@ -112,13 +116,17 @@ export class KeyEpochMonitor {
 
   async #askOrigins(isResumable: boolean, onHedge: () => void): Promise<void> {
     const origins = shuffleNodes(this.config.origins);
-    const firstOutcome = this.#askNodes(origins.slice(0, 1));
+    const quorumSize = Math.floor(origins.length / 2) + 1;
+    const askOrigin = (node: NodeAddress) => this.#askNodes([node]);
+    const outcomes = origins.slice(0, quorumSize).map(askOrigin);
+    const firstOutcome = awaitSuccess(outcomes, quorumSize);
     const hasSucceeded = (await awaitWithTimeout(firstOutcome, HEDGE_DELAY_MS)) ?? false;
     // A failure is recorded now, so that a process that exits before the timeouts also backs off.
     const { intervalMs } = this.#recordCheck(hasSucceeded, isResumable && !hasSucceeded);
     if (hasSucceeded) return;
     onHedge();
-    if (await awaitSuccess([firstOutcome, this.#askNodes(origins.slice(1))])) {
+    outcomes.push(...origins.slice(quorumSize).map(askOrigin));
+    if (await awaitSuccess(outcomes, quorumSize)) {
       this.#recordCheck(true);
     } else {
       this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, false);
@@ -175,10 +183,13 @@ function isRecent(
   );
 }
 
-/** Resolves with true once one of `outcomes` does, or with false when all have ended otherwise. */
-function awaitSuccess(outcomes: readonly Promise<boolean>[]): Promise<boolean> {
+/** Resolves with true once `requiredCount` of `outcomes` do, or with false when all have ended otherwise. */
+function awaitSuccess(outcomes: readonly Promise<boolean>[], requiredCount = 1): Promise<boolean> {
+  let successCount = 0;
   return new Promise((resolve) => {
-    const handled = outcomes.map(async (outcome) => (await outcome) && resolve(true));
+    const handled = outcomes.map(
+      async (outcome) => (await outcome) && ++successCount === requiredCount && resolve(true),
+    );
     void Promise.allSettled(handled).then(() => resolve(false));
   });
 }

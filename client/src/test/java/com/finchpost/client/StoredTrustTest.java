@@ -151,6 +151,16 @@ class StoredTrustTest {
     }
 
     @Test
+    void emptyFileIsRefusedOnceItHasHeldAFloor() throws IOException {
+        Path file = Files.createFile(directory.resolve("state"));
+        ClientBuilder builder = configureClient(network);
+        lookupOnce(builder);
+        Files.writeString(file, "");
+
+        assertThatThrownBy(builder::build).hasMessageContaining("truncated to 0 bytes");
+    }
+
+    @Test
     void appendedSignatureLineIsNeitherStoredNorSent() throws IOException {
         Version older = network.latest;
         Version current = network.publishScore(2);

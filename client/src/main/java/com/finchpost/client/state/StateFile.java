@@ -44,6 +44,8 @@ public final class StateFile {
     private static final Duration PROCESS_LOCK_TIMEOUT = Duration.ofMinutes(1);
     private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(2);
 
+    private static final String INITIALIZED_SUFFIX = ".initialized";
+
     interface Update {
         /** Reads the file and returns its new contents. */
         Object computeValue() throws IOException;
@@ -128,10 +130,15 @@ public final class StateFile {
         holderIsPaused = false;
     }
 
-    /** Returns the contents, or empty if the file is missing or has no bytes, as after {@code mktemp}. */
+    /** Returns the contents, or empty if the file is missing, or has no bytes and was never updated, as after {@code mktemp}. */
     <T> Optional<T> readValue(Class<T> type) throws IOException {
         try {
+            // Before the read, because another process can make the first update in between.
+            boolean isInitialized = Files.exists(resolveSibling(INITIALIZED_SUFFIX).path);
             byte[] json = Files.readAllBytes(path);
+            if (json.length == 0 && isInitialized) {
+                throw createInvalidException("it was truncated to 0 bytes");
+            }
             return json.length == 0 ? Optional.empty() : Optional.of(Json.decode(json, type));
         } catch (NoSuchFileException _) {
             return Optional.empty();
@@ -152,6 +159,7 @@ public final class StateFile {
         do {
             isReplaced = tryReplaceValue(Files.createTempFile(directory, null, null), update);
         } while (!isReplaced);
+        FileChannel.open(resolveSibling(INITIALIZED_SUFFIX).path, CREATE, WRITE).close();
     }
 
     private boolean tryReplaceValue(Path pendingFile, Update update) throws IOException {

@@ -32,9 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks an origin node and a second mirror for their key epoch, each on a stored timer. They come from the configuration,
- * because whoever has stolen the online key also signs the directory and the time. Only an origin node's root completes a
- * check, because the thief can run any number of mirrors. Thread-safe.
+ * Asks origin nodes and a second mirror for their key epoch, each on a stored timer. They come from the configuration,
+ * because whoever has stolen the online key also signs the directory and the time. Only a majority of the origin nodes
+ * completes a check, because the thief can run any number of mirrors, and a minority can have missed the recovery. Thread-safe.
  */
 public final class KeyEpochMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyEpochMonitor.class);
@@ -182,6 +182,7 @@ public final class KeyEpochMonitor {
             throws InterruptedException {
         lastMirrorCheck = saveCheck(MIRROR_KEY, provenTimeMillis.getAsLong(), MIN_INTERVAL_MILLIS, true, false);
         if (source != null
+                && config.origins().size() == 1
                 && config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
             recordCheck(true, false, provenTimeMillis.getAsLong());
             return;
@@ -194,24 +195,25 @@ public final class KeyEpochMonitor {
         if (includesOrigin) {
             // A check is resumed only once, so that a silent origin cannot delay the first lookup of every process.
             askOrigins(provenTimeMillis, source != null, askSecondMirror);
-        } else if (!awaitSuccess(mirrorRequests, HEDGE_DELAY)) {
+        } else if (!awaitSuccess(mirrorRequests, 1, HEDGE_DELAY)) {
             askSecondMirror.run();
         }
-        var _ = awaitSuccess(mirrorRequests, HEDGE_DELAY);
+        var _ = awaitSuccess(mirrorRequests, 1, HEDGE_DELAY);
     }
 
     private void askOrigins(LongSupplier provenTimeMillis, boolean isResumable, Runnable onHedge)
             throws InterruptedException {
         List<NodeAddress> origins = new ArrayList<>(config.origins());
         Collections.shuffle(origins, random.get());
+        int quorumSize = origins.size() / 2 + 1;
         List<CompletableFuture<Boolean>> requests =
-                startRequests(origins.stream().limit(1));
-        if (!awaitSuccess(requests, HEDGE_DELAY)) {
+                startRequests(origins.stream().limit(quorumSize));
+        if (!awaitSuccess(requests, quorumSize, HEDGE_DELAY)) {
             // Recorded now, so that a process that exits before the timeouts also backs off.
             Check failure = recordCheck(false, isResumable, provenTimeMillis.getAsLong());
             onHedge.run();
-            requests.addAll(startRequests(origins.stream().skip(1)));
-            if (!awaitSuccess(requests, CHECK_TIMEOUT)) {
+            requests.addAll(startRequests(origins.stream().skip(quorumSize)));
+            if (!awaitSuccess(requests, quorumSize, CHECK_TIMEOUT)) {
                 lastCheck = saveCheck(KEY, provenTimeMillis.getAsLong(), failure.intervalMillis(), false, false);
                 return;
             }
@@ -273,16 +275,18 @@ public final class KeyEpochMonitor {
                 .collect(Collectors.toCollection(ArrayList::new));
     }
 
-    /** Returns true once one of {@code requests} succeeds, or false when all have failed or {@code timeout} has passed. */
-    private static boolean awaitSuccess(List<CompletableFuture<Boolean>> requests, Duration timeout)
+    /** Returns true once {@code requiredCount} requests succeed, or false when all have ended or {@code timeout} has passed. */
+    private static boolean awaitSuccess(List<CompletableFuture<Boolean>> requests, int requiredCount, Duration timeout)
             throws InterruptedException {
         BlockingQueue<Boolean> outcomes = new LinkedBlockingQueue<>();
         for (CompletableFuture<Boolean> request : requests) {
             var _ = request.exceptionally(_ -> false).thenAccept(outcomes::add);
         }
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        int successCount = 0;
         for (int count = 0; count < requests.size(); count++) {
-            if (Boolean.TRUE.equals(outcomes.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))) {
+            if (Boolean.TRUE.equals(outcomes.poll(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS))
+                    && ++successCount == requiredCount) {
                 return true;
             }
         }
