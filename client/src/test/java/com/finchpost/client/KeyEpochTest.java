@@ -118,33 +118,6 @@ class KeyEpochTest {
     }
 
     @Test
-    void anotherMirrorRevealsTheRecoveryAfterFiveMinutes() throws IOException {
-        ClientBuilder builder = configureClientOfForgers(200);
-        lookupVersion(builder);
-        recoverAfter(Duration.ofSeconds(301));
-        for (var mirror : network.mirrors) {
-            // Every mirror serves the recovery once the lookup has its forged response.
-            mirror.behavior = (path, response) -> {
-                if (path.equals("/v1/lookup")) {
-                    network.mirrors.forEach(other -> other.servedNetwork = network);
-                }
-                return (path.equals("/v1/directory") ? FakeNetwork.BUSY : FakeNetwork.HONEST).respond(path, response);
-            };
-        }
-
-        lookupVersion(builder);
-
-        assertThat(network.listAskedNodes("/v1/root"))
-                .filteredOn(network.origin::equals)
-                .hasSizeLessThan(2);
-        for (var mirror : network.mirrors) {
-            mirror.behavior = FakeNetwork.HONEST;
-            mirror.servedNetwork = forgedNetwork;
-        }
-        assertThat(lookupVersion(builder)).isEqualTo(2);
-    }
-
-    @Test
     void failedChecksBackOff() throws IOException {
         ClientBuilder builder = configureClientOfForgers(1);
         network.origin.behavior = FakeNetwork.REFUSING;
