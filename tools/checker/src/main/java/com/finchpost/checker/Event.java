@@ -93,7 +93,7 @@ public sealed interface Event {
             boolean audit)
             implements Event {}
 
-    /** An accepted answer from the directory tree. Its ranges cover the partitions "mirror" and "origin". */
+    /** An accepted answer from the directory tree. Its ranges cover all partitions. */
     record DirectoryLookup(Lookup lookup) implements Event {}
 
     /** A node's addition to or removal from the directory, requested at {@code time} and in effect by {@code version}. */

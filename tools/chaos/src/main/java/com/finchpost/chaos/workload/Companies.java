@@ -22,8 +22,10 @@ public final class Companies {
     private static final int TRANSACTIONS_PER_LEDGER = 40;
     private static final String LAST_KEY_BYTE = "\u00ff";
 
-    static final List<Event.Range> DIRECTORY_RANGES =
-            List.of(createRange("origin", "", LAST_KEY_BYTE, 8), createRange("mirror", "", LAST_KEY_BYTE, 120));
+    static final List<Event.Range> DIRECTORY_RANGES = List.of(
+            createRange("origin", "", LAST_KEY_BYTE, 8),
+            createRange("mirror", "", LAST_KEY_BYTE, 112),
+            createRange("lost-versions", "", LAST_KEY_BYTE, 8));
 
     /** Random, so that several workloads can share a network. */
     private final String workloadId = "r" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
