@@ -107,6 +107,16 @@ describe('key changes', () => {
     assert.equal((await client.lookupCompanies(SHOP)).version, 101n);
   });
 
+  it('after a past recovery are not adopted from a time proof', async () => {
+    const fleet = new FakeFleet();
+    fleet.trustRoots.push(
+      createTrustRoot({ epoch: 2, kind: 'recovery' }),
+      createTrustRoot({ epoch: 3 }),
+    );
+    fleet.current = createVersion({ epoch: 2 });
+    assert.equal((await fleet.lookupOnce({ retryDurationMs: 0 })).keyEpoch, 2n);
+  });
+
   it('are not adopted without a root that the new key signed', async () => {
     const fleet = new FakeFleet();
     const client = await fleet.openClient();

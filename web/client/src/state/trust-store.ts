@@ -79,9 +79,14 @@ export class TrustStore {
     if (chain.length > 0) await this.#updateState((verifier) => followChain(verifier, chain));
   }
 
-  /** Adopts `chain` only if it contains a recovery. A rotation can wait until an answer needs it. */
+  /** Adopts `chain` up to its last recovery. A rotation can wait until an answer needs it. */
   async adoptRecovery(chain: readonly TrustRoot[]): Promise<void> {
-    if (chain.some((root) => root.isRecovery)) await this.adoptChain(chain);
+    const recovery = chain.findLast((root) => root.isRecovery);
+    if (!recovery) return;
+    const requiredEpoch = this.#verifier.requiredRoot?.keyEpoch ?? 0n;
+    await this.adoptChain(
+      chain.filter(({ keyEpoch }) => keyEpoch <= recovery.keyEpoch || keyEpoch <= requiredEpoch),
+    );
   }
 
   async #updateState(advance: (verifier: Verifier) => Promise<Verifier>): Promise<void> {

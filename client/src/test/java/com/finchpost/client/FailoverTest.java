@@ -187,4 +187,14 @@ class FailoverTest {
             assertThat(client.lookupCompany(COMPANY, 0).join().servedBy()).isEqualTo(lastEntry.address);
         }
     }
+
+    @Test
+    void timeProofOfARotationAfterAPastRecoveryDoesNotRetireTheServedRoot() throws IOException {
+        ClientBuilder builder = network.configureClient();
+        network.startEpoch(true);
+        network.publishScore(2);
+        network.startEpoch(false);
+
+        assertThat(FakeNetwork.lookupOnce(builder).version()).isEqualTo(2);
+    }
 }

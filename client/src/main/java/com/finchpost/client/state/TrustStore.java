@@ -111,10 +111,14 @@ public final class TrustStore {
         }
     }
 
-    /** Adopts {@code chain} only if it contains a recovery. A rotation can wait until an answer needs it. */
+    /** Adopts {@code chain} up to its last recovery. A rotation can wait until an answer needs it. */
     public void adoptRecovery(TrustChain chain) throws VerificationException {
         if (chain.containsRecovery()) {
-            adoptChain(chain);
+            TrustRoot required = snapshot.requiredRoot();
+            long lastEpoch = Math.max(chain.findRecoveryEpoch(), required == null ? 0 : required.getKeyEpoch());
+            adoptChain(new TrustChain(chain.roots().stream()
+                    .filter(root -> root.getKeyEpoch() <= lastEpoch)
+                    .toList()));
         }
     }
 
