@@ -99,11 +99,11 @@ public final class OriginNode implements AutoCloseable {
         NodeFiles files = config.getFiles();
         TrustRoot trustRoot = config.decodeTrustRoot();
         secret = ClusterSecret.readFile(files.getClusterSecretFile());
-        server = HttpServer.create(config.server(), files.directory(), runtime);
-        server.setNodeId(config.id());
-        server.getTrafficMeter().useLastResortHandshakeShare();
         clock = new ClusterClock(
                 runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), RawClock::readMillis);
+        server = HttpServer.create(config.server(), files.directory(), runtime, clock::readCorrectedWallClock);
+        server.setNodeId(config.id());
+        server.getTrafficMeter().useLastResortHandshakeShare();
         replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
         OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.getMetrics());
         feed.register(server.getRouter());

@@ -18,6 +18,8 @@ import com.finchpost.replica.BinaryParameters;
 import com.finchpost.transport.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -128,6 +130,9 @@ class OriginFaultTest {
                         TimeProof.decode(requestTime(cluster, id, nonce).body());
                 assertThat(cluster.readConfig(id).decodeTrustRoot().verifyTime(proof, nonce))
                         .isBetween(beforeMillis - 2_000, System.currentTimeMillis() + 2_000);
+                Instant date = DateTimeFormatter.RFC_1123_DATE_TIME.parse(
+                        cluster.sendGet(id, "/v1/root").getHeader("date"), Instant::from);
+                assertThat(date.toEpochMilli()).isBetween(beforeMillis - 3_000, System.currentTimeMillis() + 2_000);
             }
         }
     }

@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,8 @@ public final class HttpServer implements AutoCloseable {
     private final List<Future<?>> backgroundTasks = new CopyOnWriteArrayList<>();
     private volatile Supplier<Optional<String>> readinessCheck = Optional::empty;
 
-    private HttpServer(ServerConfig config, Path stateDirectory, NodeRuntime runtime) throws IOException {
+    private HttpServer(ServerConfig config, Path stateDirectory, NodeRuntime runtime, InstantSource dateClock)
+            throws IOException {
         this.config = config;
         this.runtime = runtime;
         router = new Router(runtime.getHandlerDecorator());
@@ -95,7 +97,7 @@ public final class HttpServer implements AutoCloseable {
                         (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
         admission = new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
-        dispatcher = new Dispatcher(router, admission, trafficMeter, config, runtime.getClock(), metrics);
+        dispatcher = new Dispatcher(router, admission, trafficMeter, config, dateClock, metrics);
         listener = new Listener(runtime.getEventLoops(), runtime.getServerCustomizer(), tls, dispatcher);
         router.get("/healthz", TrafficClass.OPERATIONS, Handler.ofImmediate(request -> Response.ofText(200, "ok\n")));
         router.get(
@@ -120,13 +122,19 @@ public final class HttpServer implements AutoCloseable {
      * @throws IllegalArgumentException if {@code config} asks for plain HTTP on an address other than loopback
      */
     public static HttpServer create(ServerConfig config, Path stateDirectory, NodeRuntime runtime) throws IOException {
+        return create(config, stateDirectory, runtime, runtime.getClock());
+    }
+
+    /** Takes the {@code Date} header from {@code dateClock}, which must not block. */
+    public static HttpServer create(
+            ServerConfig config, Path stateDirectory, NodeRuntime runtime, InstantSource dateClock) throws IOException {
         checkArgument(
                 config.usesTls() || resolveAddress(config.listen()).getAddress().isLoopbackAddress(),
                 "listen address %s is not on loopback, so it needs tls or acme",
                 config.listen());
         checkArgument(config.usesTls() || !config.usesHttp3(), "http3 is true, so it needs tls or acme");
         Files.createDirectories(stateDirectory);
-        return new HttpServer(config, stateDirectory, runtime);
+        return new HttpServer(config, stateDirectory, runtime, dateClock);
     }
 
     /** Loads the certificate, first ordering one if {@code acme} has none yet, and starts listening. */

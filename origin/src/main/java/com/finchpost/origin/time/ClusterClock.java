@@ -2,6 +2,7 @@ package com.finchpost.origin.time;
 
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -69,6 +70,9 @@ public final class ClusterClock {
     /** Written under the lock. */
     private volatile Reading lowerBound;
 
+    /** Like {@link #lastTime}, but never cleared. Written under the lock. */
+    private volatile @Nullable LastTime lastKnownTime;
+
     /** A member's wall clock and, if it has a recent one, its extrapolated median. */
     public record Report(long wallMillis, @Nullable Long holdoverMillis) {}
 
@@ -127,6 +131,17 @@ public final class ClusterClock {
                 : lowerBound.extrapolateTo(monotonicMillis.getAsLong(), MIN_RATE);
     }
 
+    /** Returns the wall clock without its last known error, and without any set-back since. Lock-free, and not fit for signing. */
+    public Instant readCorrectedWallClock() {
+        LastTime known = lastKnownTime;
+        return known == null
+                ? wallClock.instant()
+                : Instant.ofEpochMilli(known.timeMillis()
+                        + Math.max(
+                                wallClock.millis() - known.wallMillis(),
+                                monotonicMillis.getAsLong() - known.monotonicMillis()));
+    }
+
     /** Returns cluster time, or empty unless recent reports from a majority of {@code memberIds} determine it. */
     synchronized OptionalLong readMillis(List<String> memberIds) {
         long now = monotonicMillis.getAsLong();
@@ -159,6 +174,7 @@ public final class ClusterClock {
         advanceFloor(holdover);
         lowerBound = new Reading(floorMillis, now);
         lastTime = new LastTime(floorMillis, now, wallClock.millis(), rawMillis.getAsLong());
+        lastKnownTime = lastTime;
         return OptionalLong.of(floorMillis);
     }
 

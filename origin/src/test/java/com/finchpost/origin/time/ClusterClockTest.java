@@ -163,6 +163,19 @@ class ClusterClockTest {
     }
 
     @Test
+    void correctedWallClockIgnoresReplayedTimesAndSetBacksButFollowsASuspension() {
+        clock.raiseLowerBound(getTrueMillis() - TEN_MINUTES);
+        assertThat(clock.readCorrectedWallClock().toEpochMilli()).isEqualTo(getTrueMillis());
+        reportSkews(0, 0, 0);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        elapsedMillis += 60_000;
+        localSkewMillis = -TEN_MINUTES;
+        assertThat(clock.readCorrectedWallClock().toEpochMilli()).isEqualTo(getTrueMillis());
+        localSkewMillis = TEN_MINUTES;
+        assertThat(clock.readCorrectedWallClock().toEpochMilli()).isEqualTo(getTrueMillis() + TEN_MINUTES);
+    }
+
+    @Test
     void rawClockCountsMilliseconds() throws InterruptedException {
         long startNanos = System.nanoTime();
         long startMillis = RawClock.readMillis();

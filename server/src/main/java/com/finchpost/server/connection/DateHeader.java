@@ -2,17 +2,17 @@ package com.finchpost.server.connection;
 
 import io.netty.handler.codec.DateFormatter;
 import io.netty.util.AsciiString;
-import java.time.Clock;
+import java.time.InstantSource;
 import java.util.Date;
 
-/** The value of the {@code Date} header by the node's wall clock, formatted once per second. Thread-safe. */
+/** The value of the {@code Date} header, formatted once per second. Thread-safe. */
 final class DateHeader {
     private record Formatted(long epochSecond, AsciiString value) {}
 
-    private final Clock clock;
+    private final InstantSource clock;
     private volatile Formatted latest = new Formatted(Long.MIN_VALUE, AsciiString.EMPTY_STRING);
 
-    DateHeader(Clock clock) {
+    DateHeader(InstantSource clock) {
         this.clock = clock;
     }
 

@@ -13,7 +13,7 @@ import com.finchpost.server.admission.AdmissionController;
 import com.finchpost.server.admission.Rejection;
 import com.finchpost.server.admission.TrafficMeter;
 import com.finchpost.transport.MemoryAccount;
-import java.time.Clock;
+import java.time.InstantSource;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -58,7 +58,7 @@ public final class Dispatcher {
             AdmissionController admission,
             TrafficMeter trafficMeter,
             ServerConfig config,
-            Clock clock,
+            InstantSource clock,
             Metrics metrics) {
         this.dateHeader = new DateHeader(clock);
         this.trafficMeter = trafficMeter;
