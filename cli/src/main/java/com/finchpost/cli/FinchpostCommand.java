@@ -21,6 +21,7 @@ import com.finchpost.cli.operator.ReviewCommand;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.protocol.Release;
+import com.finchpost.store.StoreException;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterables;
 import java.io.PrintWriter;
@@ -138,6 +139,7 @@ public final class FinchpostCommand {
             case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
             case AccessDeniedException denied -> denied.getFile() + ": permission denied";
             case FileSystemException _ -> failure.toString();
+            case StoreException _ -> requireNonNull(failure.getMessage());
             case IllegalArgumentException _, IllegalStateException _
             when failure.getMessage() != null -> failure.getMessage();
             case RuntimeException _, Error _ -> Throwables.getStackTraceAsString(failure);

@@ -8,9 +8,12 @@ import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.store.IncompatibleStoreException;
 import com.finchpost.store.StoreCorruptionException;
+import com.finchpost.store.StoreException;
 import com.finchpost.store.engine.ManifestCheck;
 import com.finchpost.transport.HttpRequest;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -52,6 +55,12 @@ public final class BackupDownload {
                 try {
                     purgeAndVerifyCopy(staging.getPath());
                 } catch (IOException e) {
+                    if (isLocalDiskFailure(e)) {
+                        throw new IOException(
+                                "cannot write the backup to " + directory + ": "
+                                        + Throwables.getRootCause(e).getMessage(),
+                                e);
+                    }
                     String message = "the backup from " + reply.baseUrl() + " is damaged: " + e.getMessage();
                     remainingUrls.remove(reply.baseUrl());
                     if (remainingUrls.isEmpty()) {
@@ -67,6 +76,11 @@ public final class BackupDownload {
         }
     }
 
+    private static boolean isLocalDiskFailure(IOException failure) {
+        return failure.getCause() instanceof StoreException cause
+                && !(cause instanceof StoreCorruptionException || cause instanceof IncompatibleStoreException);
+    }
+
     /** A checkpoint still has the deleted records that no compaction has dropped. */
     private void purgeAndVerifyCopy(Path directory) throws IOException {
         ManifestCheck.checkTableFilesListed(directory);
@@ -74,7 +88,7 @@ public final class BackupDownload {
             store.records().verifyTableFiles(() -> {});
             store.records().purgeDeletedRecords();
             StoreVerifier.verifyStore(store, listener::handleVerificationProgress);
-        } catch (StoreCorruptionException | IllegalArgumentException e) {
+        } catch (StoreException | IllegalArgumentException e) {
             throw new IOException(e.getMessage(), e);
         }
     }

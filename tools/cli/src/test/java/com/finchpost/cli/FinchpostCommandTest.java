@@ -2,13 +2,18 @@ package com.finchpost.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.store.StoreException;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine.Command;
 
 class FinchpostCommandTest {
     @ParameterizedTest
@@ -61,6 +66,26 @@ class FinchpostCommandTest {
 
         assertThat(result.exitCode()).isOne();
         assertThat(result.errors()).contains(expectedMessage);
+    }
+
+    @Command(name = "fail", description = "Throw the exception of a store on a full disk.")
+    static final class StoreFailureCommand implements Runnable {
+        @Override
+        public void run() {
+            throw new StoreException("No space left on device");
+        }
+    }
+
+    @Test
+    void storeFailureIsReportedWithoutAStackTrace() {
+        StringWriter errors = new StringWriter();
+
+        int exitCode = FinchpostCommand.createCommandLine(List.of(StoreFailureCommand.class), "fail"::equals)
+                .setErr(new PrintWriter(errors, true))
+                .execute("fail");
+
+        assertThat(exitCode).isOne();
+        assertThat(errors.toString().lines()).containsExactly("finchpost: No space left on device");
     }
 
     @Test

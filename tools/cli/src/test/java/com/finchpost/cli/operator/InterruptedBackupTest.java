@@ -1,9 +1,11 @@
 package com.finchpost.cli.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.JvmCommand;
+import com.finchpost.origin.admin.BackupDownload;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
@@ -19,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +29,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InterruptedBackupTest {
     @TempDir
     private Path directory;
+
+    @Test
+    void localWriteFailureIsNotReportedAsADamagedNode() throws Exception {
+        Path backups = directory.resolve("backups");
+        try (OriginFixture network =
+                new OriginFixture(directory).startNetwork(OriginFixture.formatRecord("shop.example", "score", "4"))) {
+            // As on a full disk, the store fails with an I/O error: it cannot create its lock file.
+            BackupDownload.Listener listener = (_, _) -> {
+                var _ = backups.toFile()
+                        .listFiles()[0]
+                        .toPath()
+                        .resolve("content/LOCK")
+                        .toFile()
+                        .mkdir();
+            };
+
+            assertThatThrownBy(() -> network.getAdminClient().downloadBackup(backups.resolve("monday"), listener))
+                    .hasMessageStartingWith("cannot write the backup to " + backups.resolve("monday"))
+                    .hasMessageNotContaining("damaged");
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

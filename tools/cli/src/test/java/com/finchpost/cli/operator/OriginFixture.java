@@ -7,6 +7,7 @@ import com.finchpost.cli.CommandResult;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.OriginCluster;
 import com.finchpost.origin.TestSpecs;
+import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.protocol.codec.Json;
@@ -61,6 +62,10 @@ final class OriginFixture implements AutoCloseable {
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> runCommand("origin", "status").exitCode() == 0);
         return this;
+    }
+
+    AdminClient getAdminClient() {
+        return origins.admin;
     }
 
     String getConfigOption() {
