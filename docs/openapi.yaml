@@ -524,6 +524,8 @@ paths:
       operationId: getManifest
       tags: [mirror]
       summary: The newest manifest that the mirror has applied (sync.md)
+      parameters:
+        - {name: max_version, in: query, description: The highest version to return. Status 404 if the mirror retains only later ones, schema: {$ref: '#/components/schemas/Count'}}
       responses:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}

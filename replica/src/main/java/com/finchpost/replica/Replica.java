@@ -16,11 +16,13 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -61,6 +63,9 @@ public final class Replica implements AutoCloseable {
     /** Verified roots whose versions are not published yet. */
     @GuardedBy("this")
     private final NavigableMap<Long, SignedRoot> pendingRoots = new TreeMap<>();
+
+    /** The offered manifests of the versions in the window. */
+    private final Map<VersionHeader, VersionManifest> manifests = new ConcurrentHashMap<>();
 
     /** The highest version of the current key epoch whose root was seen. An earlier version without a root no longer awaits one. */
     @GuardedBy("this")
@@ -251,9 +256,11 @@ public final class Replica implements AutoCloseable {
         forkDetector.recordEvidence(unverifiedEvidence.verifyConflict(trustHistory), unverifiedEvidence);
     }
 
-    /** Offers the authenticated manifest of a published version to a restore, unless a newer one is offered. */
+    /** Offers the authenticated manifest of a published version to a restore. */
     public synchronized void offerManifest(VersionManifest manifest) {
         forkDetector.recordHeader(manifest.header(), manifest.getEncoded());
+        manifests.put(manifest.header(), manifest);
+        manifests.keySet().retainAll(Lists.transform(versions, PublishedVersion::header));
         VersionManifest offered = newestManifest;
         if (offered == null || VERSION_ORDER.compare(manifest.header(), offered.header()) >= 0) {
             newestManifest = manifest;
@@ -262,6 +269,16 @@ public final class Replica implements AutoCloseable {
 
     public @Nullable VersionManifest getNewestManifest() {
         return newestManifest;
+    }
+
+    /** Returns the newest offered manifest up to {@code maxVersion}, whether or not clients may still read its version. */
+    public @Nullable VersionManifest findManifest(long maxVersion) {
+        return Stream.concat(
+                        Stream.ofNullable(newestManifest),
+                        versions.stream().map(version -> manifests.get(version.header())))
+                .filter(manifest -> manifest != null && manifest.getVersion() <= maxVersion)
+                .findFirst()
+                .orElse(null);
     }
 
     public ForkDetector getForkDetector() {

@@ -68,10 +68,14 @@ public final class MirrorStore implements AutoCloseable {
 
     private final DiskMonitor diskMonitor;
     private final VersionFile versionFile;
+    private final VersionSaver saver;
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread;
     private final Thread saverThread;
     private final @Nullable SavedVersions savedVersions;
+
+    /** Saved versions that the first resynchronisation publishes too, because a restore may be able to complete no later one. */
+    private volatile List<ManifestFile.SavedManifest> precedingManifests = List.of();
 
     /** Opened by the first resynchronisation, whose header gives the number of buckets. */
     private volatile @Nullable StoreWriter writer;
@@ -132,7 +136,7 @@ public final class MirrorStore implements AutoCloseable {
                 "finchpost_mirror_disk_written_bytes_total",
                 "Bytes that the process has written to disks.",
                 DiskMonitor::readWrittenBytes);
-        var saver = new VersionSaver(
+        saver = new VersionSaver(
                 versionFile,
                 new ManifestFile(storeDirectory.resolveSibling(ManifestFile.FILE_NAME)),
                 replica,
@@ -156,8 +160,15 @@ public final class MirrorStore implements AutoCloseable {
     public Map<RecordKey, Bytes> resynchronize(VersionHeader header) throws IOException, InterruptedException {
         StoreWriter opened = openWriter(header.bucketBits());
         Resynchronizer.FetchedVersion fetched = resynchronizer.fetchVersion(
-                header, opened.getStore(), () -> loadBaseTree(opened), opened::setFetchedTree);
+                header, opened.getStore(), () -> loadBaseTree(opened, header), opened::setFetchedTree);
         synchronized (this) {
+            for (ManifestFile.SavedManifest saved : precedingManifests) {
+                if (saved.isInWindowOf(header)) {
+                    opened.restartAtVersion(saved.manifest().header(), saved.topTree());
+                    replica.offerManifest(saved.manifest());
+                }
+            }
+            precedingManifests = List.of();
             opened.restartAtVersion(header, fetched.topTree());
             startRepairer(new StoreRepairer(opened, holders, runner, () -> wakeups.availablePermits() > 0));
         }
@@ -287,14 +298,21 @@ public final class MirrorStore implements AutoCloseable {
         return opened;
     }
 
-    private TopTree loadBaseTree(StoreWriter opened) {
+    private TopTree loadBaseTree(StoreWriter opened, VersionHeader target) {
         TopTree newest = opened.getNewestTree();
         if (newest != null) {
             return newest;
         }
         TopTree stored = opened.getStoredTree(TreeId.DATA);
         VersionFile.SavedVersion saved = versionFile.readVersion();
-        return saved != null && saved.topTree().getBucketBits() == stored.getBucketBits() ? saved.topTree() : stored;
+        if (saved == null || saved.topTree().getBucketBits() != stored.getBucketBits()) {
+            return stored;
+        }
+        TopTree base = saved.topTree().shareNodes(stored);
+        precedingManifests = saver.readVerifiedManifests(base).stream()
+                .filter(applied -> applied.isInWindowOf(target))
+                .toList();
+        return base;
     }
 
     /** Gives {@code next} the owned shards, and ends the current pass. */

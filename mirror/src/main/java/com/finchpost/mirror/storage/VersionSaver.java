@@ -2,26 +2,36 @@ package com.finchpost.mirror.storage;
 
 import static com.finchpost.replica.feed.FeedServer.VERSION_ORDER;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.store.StoreException;
+import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Saves the served version and the newest applied one, and publishes them again after a restart that finds no peer.
- * Clients get the former only while it is fresh. A restore can read both at any age.
+ * Saves the served version, the newest applied one and those at which late shards are stored, and publishes them again
+ * after a restart that finds no peer. Clients get the first only while it is fresh. A restore can read all at any age.
  */
 final class VersionSaver implements Runnable {
     private static final Logger LOG = LoggerFactory.getLogger(VersionSaver.class);
@@ -43,7 +53,7 @@ final class VersionSaver implements Runnable {
     private final DiskMonitor diskMonitor;
     private final Publisher publisher;
     private @Nullable VersionHeader savedHeader;
-    private @Nullable VersionManifest savedManifest;
+    private List<VersionManifest> savedManifests = List.of();
 
     VersionSaver(
             VersionFile versionFile,
@@ -85,10 +95,9 @@ final class VersionSaver implements Runnable {
         if (saved == null) {
             return null;
         }
-        VersionHeader served = saved.getHeader();
-        ManifestFile.SavedManifest applied = readNewerManifest(saved);
         return new SavedVersions(
-                served, applied == null ? served : applied.manifest().header());
+                saved.getHeader(),
+                collectTrees(saved, readVerifiedManifests(saved.topTree())).lastKey());
     }
 
     private VersionFile.@Nullable SavedVersion readVerifiedVersion() {
@@ -116,16 +125,12 @@ final class VersionSaver implements Runnable {
         }
         VersionHeader header = saved.getHeader();
         try {
-            Map<VersionHeader, TopTree> versions = new LinkedHashMap<>(Map.of(header, saved.topTree()));
-            ManifestFile.SavedManifest applied = readNewerManifest(saved);
-            if (applied != null) {
-                versions.put(applied.manifest().header(), applied.topTree());
-            }
-            if (publisher.tryPublishVersions(versions)) {
-                VersionManifest manifest = applied != null ? applied.manifest() : saved.manifest();
-                if (manifest != null) {
-                    replica.offerManifest(manifest);
+            List<ManifestFile.SavedManifest> manifests = readVerifiedManifests(saved.topTree());
+            if (publisher.tryPublishVersions(collectTrees(saved, manifests))) {
+                if (saved.manifest() != null) {
+                    replica.offerManifest(saved.manifest());
                 }
+                manifests.forEach(applied -> replica.offerManifest(applied.manifest()));
                 if (saved.root() != null) {
                     replica.activate(saved.root());
                 }
@@ -135,18 +140,59 @@ final class VersionSaver implements Runnable {
         }
     }
 
-    private ManifestFile.@Nullable SavedManifest readNewerManifest(VersionFile.SavedVersion saved) {
-        ManifestFile.SavedManifest applied = manifestFile.readManifest(saved.topTree());
-        if (applied == null || VERSION_ORDER.compare(applied.manifest().header(), saved.getHeader()) <= 0) {
-            return null;
-        }
+    private static NavigableMap<VersionHeader, TopTree> collectTrees(
+            VersionFile.SavedVersion saved, List<ManifestFile.SavedManifest> manifests) {
+        NavigableMap<VersionHeader, TopTree> trees = new TreeMap<>(VERSION_ORDER);
+        trees.put(saved.getHeader(), saved.topTree());
+        manifests.forEach(applied -> trees.putIfAbsent(applied.manifest().header(), applied.topTree()));
+        return trees;
+    }
+
+    /** Returns the authentic manifests that were saved with the tree {@code base}, oldest first. Thread-safe. */
+    List<ManifestFile.SavedManifest> readVerifiedManifests(TopTree base) {
+        return manifestFile.readManifests(base).stream()
+                .filter(applied -> isAuthentic(applied.manifest()))
+                .sorted(Comparator.comparing(applied -> applied.manifest().header(), VERSION_ORDER))
+                .toList();
+    }
+
+    private boolean isAuthentic(VersionManifest manifest) {
         try {
-            replica.selectTrustRoot(applied.manifest().header().keyEpoch()).verifyManifest(applied.manifest());
-            return applied;
+            replica.selectTrustRoot(manifest.header().keyEpoch()).verifyManifest(manifest);
+            return true;
         } catch (VerificationException e) {
-            LOG.warn("Ignoring {}: {}", manifestFile.file(), e.getMessage());
-            return null;
+            LOG.warn("Ignoring version {} in {}: {}", manifest.getVersion(), manifestFile.file(), e.getMessage());
+            return false;
         }
+    }
+
+    /**
+     * Returns {@code newest}, and for each shard the newest version that equals its stored state. The newest version that
+     * a set of restarted mirrors can complete is among these on one of them.
+     */
+    private List<ManifestFile.SavedManifest> selectManifests(ManifestFile.SavedManifest newest) {
+        Set<ManifestFile.SavedManifest> selected = new LinkedHashSet<>(List.of(newest));
+        List<ManifestFile.SavedManifest> retained = new ArrayList<>();
+        for (PublishedVersion version : replica.getVersions()) {
+            VersionManifest manifest = replica.findManifest(version.getVersion());
+            if (manifest != null && manifest.header().equals(version.header())) {
+                retained.add(new ManifestFile.SavedManifest(manifest, version.topTree()));
+            }
+        }
+        int shardCount = newest.manifest().shardDeltas().size();
+        int shardDepth = Integer.numberOfTrailingZeros(shardCount);
+        try (StoreSnapshot snapshot = replica.acquireLatestSnapshot()) {
+            for (int shard = 0; snapshot != null && shard < shardCount; shard++) {
+                Hash storedHash = snapshot.getTopTree(TreeId.DATA).getNodeHash(shardDepth, shard);
+                for (ManifestFile.SavedManifest candidate : retained) {
+                    if (candidate.topTree().getNodeHash(shardDepth, shard).equals(storedHash)) {
+                        selected.add(candidate);
+                        break;
+                    }
+                }
+            }
+        }
+        return List.copyOf(selected);
     }
 
     private boolean trySaveVersions() {
@@ -155,23 +201,27 @@ final class VersionSaver implements Runnable {
             if (served != null && !served.header().equals(savedHeader)) {
                 versionFile.writeVersion(requireNonNull(served.root()), served.topTree());
                 savedHeader = served.header();
-                savedManifest = null;
+                savedManifests = List.of();
             }
             VersionManifest manifest = replica.getNewestManifest();
             PublishedVersion applied = manifest == null ? null : replica.findVersion(manifest.getVersion());
-            if (manifest == null
-                    || applied == null
-                    || !applied.header().equals(manifest.header())
-                    || manifest.equals(savedManifest)) {
+            if (manifest == null || applied == null || !applied.header().equals(manifest.header())) {
+                return true;
+            }
+            List<ManifestFile.SavedManifest> selected =
+                    selectManifests(new ManifestFile.SavedManifest(manifest, applied.topTree()));
+            List<VersionManifest> manifests =
+                    selected.stream().map(ManifestFile.SavedManifest::manifest).toList();
+            if (manifests.equals(savedManifests)) {
                 return true;
             }
             if (served == null) {
                 savedHeader = null;
                 versionFile.writeVersion(new VersionFile.SavedVersion(null, manifest, applied.topTree()));
-            } else if (applied.getVersion() > served.getVersion()) {
-                manifestFile.writeManifest(manifest, applied.topTree(), served.topTree());
             }
-            savedManifest = manifest;
+            manifestFile.writeManifests(
+                    selected, requireNonNullElse(served, applied).topTree());
+            savedManifests = manifests;
             return true;
         } catch (IOException e) {
             diskMonitor.reportFailure(e);

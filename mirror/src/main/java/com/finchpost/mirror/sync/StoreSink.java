@@ -98,9 +98,13 @@ public final class StoreSink implements VersionSink {
 
     /** Answers {@code GET /v1/manifest}, from which a restored origin learns of versions whose roots were never released. */
     public Response serveManifest(Request request) {
-        VersionManifest manifest = replica.getNewestManifest();
-        if (manifest == null) {
+        long maxVersion = request.getLongParameter("max_version", Long.MAX_VALUE);
+        if (replica.getNewestManifest() == null) {
             throw new HttpException(503, "the mirror has no version yet");
+        }
+        VersionManifest manifest = replica.findManifest(maxVersion);
+        if (manifest == null) {
+            throw new HttpException(404, "the mirror retains no manifest up to max_version " + maxVersion);
         }
         return Response.ofText(200, manifest.getEncoded().toUtf8());
     }

@@ -76,7 +76,18 @@ public final class FanOutClient {
 
     /** Returns the newest version that each mirror has applied, by URL. Its root may never have been released. */
     public Map<String, VersionHeader> fetchAppliedVersions(List<TrustRoot> trustRoots) throws InterruptedException {
-        return fetchFromAll(ReadPaths.MANIFEST, response -> {
+        return fetchManifestHeaders(ReadPaths.MANIFEST, trustRoots);
+    }
+
+    /** Returns each mirror's newest retained version up to {@code maxVersion}, by URL. Release 0.5.0 ignores that bound. */
+    public Map<String, VersionHeader> fetchRetainedVersions(List<TrustRoot> trustRoots, long maxVersion)
+            throws InterruptedException {
+        return fetchManifestHeaders(ReadPaths.MANIFEST + "?max_version=" + maxVersion, trustRoots);
+    }
+
+    private Map<String, VersionHeader> fetchManifestHeaders(String target, List<TrustRoot> trustRoots)
+            throws InterruptedException {
+        return fetchFromAll(target, response -> {
             VersionManifest manifest = VersionManifest.decode(response.body());
             selectTrustRoot(trustRoots, manifest.header()).verifyManifest(manifest);
             return manifest.header();

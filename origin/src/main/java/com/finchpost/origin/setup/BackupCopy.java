@@ -1,6 +1,7 @@
 package com.finchpost.origin.setup;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
@@ -9,6 +10,7 @@ import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.StoreSnapshot;
@@ -18,7 +20,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,9 @@ final class BackupCopy implements AutoCloseable {
     private final StateHead backupHead;
     private final TrustRoot backupTrustRoot;
     private @Nullable VersionHeader recovered;
+
+    /** The records before the unfinished {@link #rollForward}, or null if there is none. */
+    private @Nullable StoreSnapshot baseSnapshot;
 
     /** Copies {@code backupDirectory} into a new directory under {@code parent}. */
     BackupCopy(Path backupDirectory, Path parent) throws IOException {
@@ -90,11 +98,36 @@ final class BackupCopy implements AutoCloseable {
      * @param maxVersion if not null, later offers are ignored
      */
     void rollForward(RestoreSources sources, @Nullable Long maxVersion) throws IOException, InterruptedException {
-        try (StoreSnapshot before = store.records().openSnapshot()) {
+        if (baseSnapshot == null) {
+            baseSnapshot = store.records().openSnapshot();
+        }
+        StoreSnapshot before = baseSnapshot;
+        try {
             recoverNewestOffer(sources, maxVersion);
             RemovalJournal.importRemovals(store, before);
+            closeBaseSnapshot();
         } catch (VerificationException e) {
             throw new IOException("this release cannot read the recovered removals: " + e.getMessage(), e);
+        }
+    }
+
+    /**
+     * After a failed {@link #rollForward}, returns the newest version before {@code failed} that {@code sources} can
+     * complete, or else {@link #getVersion}. It repairs the store to each candidate, so the copy can only be closed afterwards.
+     */
+    long findRecoverableVersion(RestoreSources sources, VersionHeader failed) throws InterruptedException {
+        Set<List<Hash>> attemptedRoots = new HashSet<>(Set.of(listRoots(failed)));
+        long maxVersion = failed.version() - 1;
+        while (true) {
+            VersionHeader candidate = findNewerOffer(sources.fetchOlderOffers(maxVersion), maxVersion)
+                    .orElse(null);
+            if (candidate == null) {
+                return getVersion();
+            }
+            if (attemptedRoots.add(listRoots(candidate)) && tryRestoreVersion(sources, candidate)) {
+                return candidate.version();
+            }
+            maxVersion = candidate.version() - 1;
         }
     }
 
@@ -115,8 +148,38 @@ final class BackupCopy implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        closeBaseSnapshot();
         store.close();
         staging.close();
+    }
+
+    private void closeBaseSnapshot() {
+        if (baseSnapshot != null) {
+            baseSnapshot.close();
+            baseSnapshot = null;
+        }
+    }
+
+    private static List<Hash> listRoots(VersionHeader header) {
+        return List.of(header.dataRoot(), header.directoryRoot());
+    }
+
+    private boolean tryRestoreVersion(RestoreSources sources, VersionHeader target) throws InterruptedException {
+        try {
+            restoreVersion(sources, target);
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
+    }
+
+    private void restoreVersion(RestoreSources sources, VersionHeader target) throws IOException, InterruptedException {
+        RestoreSources.Offers offers = sources.getOffers();
+        List<VersionHeader> laterHeaders = offers.headers().reversed().stream()
+                .filter(header -> header.version() > target.version())
+                .toList();
+        new StoreRestorer(sources.getTransport(), offers.sourceUrls())
+                .restoreVersion(store.records(), target, requireNonNull(baseSnapshot), laterHeaders);
     }
 
     private void recoverNewestOffer(RestoreSources sources, @Nullable Long maxVersion)
@@ -127,12 +190,14 @@ final class BackupCopy implements AutoCloseable {
                         + sources.getTrustRoots().getLast().getKeyEpoch()
                         + ", so the writes since the backup cannot be recovered");
             }
-            VersionHeader target = findNewerOffer(offers, maxVersion).orElse(null);
+            VersionHeader target = findNewerOffer(
+                            maxVersion == null ? offers : sources.fetchOlderOffers(maxVersion), maxVersion)
+                    .orElse(null);
             if (target == null) {
                 return;
             }
             try {
-                new StoreRestorer(sources.getTransport(), offers.sourceUrls()).restoreVersion(store.records(), target);
+                restoreVersion(sources, target);
                 recovered = target;
                 if (!sources.addListedNodes(store)) {
                     return;

@@ -127,14 +127,10 @@ public record NetworkRestorer(
         return rollForward && copy.findNewerOffer(offers, discardAfterVersion).isPresent();
     }
 
-    private String describeOlderOffers(BackupCopy copy, RestoreSources sources) {
-        RestoreSources.Offers offers = sources.getOffers();
-        return copy.findNewerOffer(offers, discardAfterVersion)
-                .map(failed -> copy.findNewerOffer(offers, failed.version() - 1)
-                        .map(VersionHeader::version)
-                        .orElse(copy.getVersion()))
-                .map(NetworkRestorer::describeDiscard)
-                .orElse("");
+    private String describeOlderOffers(BackupCopy copy, RestoreSources sources) throws InterruptedException {
+        VersionHeader failed =
+                copy.findNewerOffer(sources.getOffers(), discardAfterVersion).orElse(null);
+        return failed == null ? "" : describeDiscard(copy.findRecoverableVersion(sources, failed));
     }
 
     private static String describeDiscard(long version) {

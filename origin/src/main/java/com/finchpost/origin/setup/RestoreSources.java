@@ -9,10 +9,13 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.Replica;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -51,6 +54,9 @@ final class RestoreSources implements AutoCloseable {
 
     /** The mirrors that have sent their newest manifest. A served root can be several versions older. */
     private final Set<String> offeringUrls = new HashSet<>();
+
+    /** The results of {@link #fetchOlderOffers} by URL. */
+    private final SetMultimap<String, VersionHeader> olderHeaders = HashMultimap.create();
 
     /** The mirrors for which {@link #awaitOffers} has timed out. */
     private final Set<String> timedOutUrls = new HashSet<>();
@@ -123,6 +129,22 @@ final class RestoreSources implements AutoCloseable {
             offeredHeaders.addAll(headersByUrl.values());
         }
         offeringUrls.addAll(applied.keySet());
+        return getOffers();
+    }
+
+    /**
+     * Asks every source for its newest version up to {@code maxVersion}, and returns all offers. A source can add at most
+     * one window of versions and its active one, so that replayed manifests cannot prolong a search indefinitely.
+     */
+    Offers fetchOlderOffers(long maxVersion) throws InterruptedException {
+        new FanOutClient(transport, List.copyOf(sourceUrls))
+                .fetchRetainedVersions(trustRoots, maxVersion)
+                .forEach((url, header) -> {
+                    if (olderHeaders.get(url).size() <= Replica.WINDOW_SIZE) {
+                        olderHeaders.put(url, header);
+                        offeredHeaders.add(header);
+                    }
+                });
         return getOffers();
     }
 

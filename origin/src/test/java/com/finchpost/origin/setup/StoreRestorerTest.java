@@ -9,12 +9,14 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -108,6 +110,39 @@ class StoreRestorerTest extends OriginTestBase {
         assertThatThrownBy(() -> restoreVersion(root, faulty))
                 .hasMessageContaining("none of 1 sources supplied the top tree");
         restoreVersion(root, faulty, origin);
+    }
+
+    @Test
+    void olderVersionUsesTheBucketsOfTheBaseAndTheDirectoryOfALaterVersion() throws Exception {
+        restoreVersion(origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4"))), origin);
+        VersionHeader older = origin.publishVersion(TreeId.DIRECTORY, List.of(TestOrigin.createPut(SCORE_KEY, "a")))
+                .header();
+        TopTree olderTree = origin.getReplica().getLatest().topTree();
+        origin.publishVersion(TreeId.DIRECTORY, List.of(TestOrigin.createPut(SCORE_KEY, "b")));
+        SignedRoot newest = origin.sealVersion(List.of(
+                TestOrigin.createPut(SCORE_KEY, "5"),
+                TestOrigin.createPut(RecordKey.of("shop.example", "review/1"), "new")));
+        // A restarted mirror has both top trees, but only the newest records.
+        TestOrigin restarted = closeAfterTest(new TestOrigin(directory.resolve("restarted"), runtime));
+        restarted.getReplica().publish(older, olderTree, origin.getStore().openSnapshot());
+        restarted
+                .getReplica()
+                .publish(
+                        newest.header(),
+                        origin.getReplica().getLatest().topTree(),
+                        origin.getStore().openSnapshot());
+        StoreSnapshot base = closeAfterTest(copy.openSnapshot());
+        restoreVersion(newest, restarted);
+
+        new StoreRestorer(
+                        origin.getServer().getTransport(),
+                        List.of(restarted.getServer().getUrl()))
+                .restoreVersion(copy, older, base, List.of(newest.header()));
+
+        StoreSnapshot restored = closeAfterTest(copy.openSnapshot());
+        assertThat(restored.getTopTree(TreeId.DATA).getRootHash()).isEqualTo(older.dataRoot());
+        assertThat(restored.getTopTree(TreeId.DIRECTORY).getRootHash())
+                .isEqualTo(newest.header().directoryRoot());
     }
 
     /** Restores {@code root}, checks the result and returns the transferred bytes. */

@@ -29,10 +29,14 @@ import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.replica.BinaryParameters;
+import com.finchpost.replica.Replica;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.MetricSamples;
@@ -43,6 +47,7 @@ import com.finchpost.server.TrafficClass;
 import com.finchpost.store.Durability;
 import com.finchpost.store.PurgeRequest;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.EventLoops;
@@ -78,6 +83,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The loss of an origin, and its aftermath, with one origin node and real mirrors. */
@@ -590,6 +597,30 @@ class RestoreTest {
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lastCompleteVersionIsAdvisedAndRecoveredAfterItsFallbackHasExpired(boolean restartsMirror) throws Exception {
+        SigningKey key = rotateToKnownKey();
+        loseOriginAfterTakedown();
+        // After a restart, no version of the origin is still being applied.
+        restartFirstMirror();
+        Replica replica = mirrors.get("first").getReplica();
+        long completeVersion = replica.getLatestVersion();
+        publishVersionWithoutDeltas(replica, key);
+        replica.activate(SignedRoot.sign(publishVersionWithoutDeltas(replica, key), key));
+        publishVersionWithoutDeltas(replica, key);
+        assertThat(getServedHeader("first").version()).isEqualTo(completeVersion + 2);
+        if (restartsMirror) {
+            restartFirstMirror();
+        }
+
+        String option = " --discard-after-version " + completeVersion;
+        assertThat(executeCommand(CONFIRMED_RESTORE).errors().strip()).endsWith(option);
+        runCommand(RESTORE + option);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
     @Test
     void afterARestoreNewMirrorsAndAuditsRejectTheOldSigner() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
@@ -775,6 +806,34 @@ class RestoreTest {
     private void startMirror(String id, Duration clockOffset) throws IOException {
         MirrorConfig config = MirrorConfig.readFile(directory.resolve(id).resolve("mirror.json"));
         mirrors.put(id, MirrorNode.start(config, runtime.withClock(Clock.offset(Clock.systemUTC(), clockOffset))));
+    }
+
+    private void restartFirstMirror() throws IOException {
+        mirrors.get("first").close(Duration.ZERO);
+        startMirror("first", Duration.ZERO);
+        awaitMirror("first", 1);
+    }
+
+    /** Publishes the next version, which changes one bucket, and whose timestamp is over one fallback duration later. */
+    private static VersionHeader publishVersionWithoutDeltas(Replica replica, SigningKey key) {
+        VersionHeader previous = replica.getLatest().header();
+        TopTree topTree = replica.getLatest().topTree().withBucketHashes(Map.of(0, previous.dataRoot()));
+        VersionHeader header = new VersionHeader(
+                previous.networkId(),
+                previous.keyEpoch(),
+                previous.version() + 1,
+                previous.timestampMillis() + Replica.MAX_FALLBACK_DURATION.toMillis() + 1,
+                previous.bucketBits(),
+                topTree.getRootHash(),
+                previous.directoryRoot());
+        replica.publish(header, topTree, replica.acquireLatestSnapshot());
+        replica.offerManifest(VersionManifest.sign(
+                header,
+                VersionManifest.NO_PREVIOUS,
+                VersionSummary.EMPTY_DIGEST,
+                List.of(ShardDelta.EMPTY_DIGEST),
+                key));
+        return header;
     }
 
     private void awaitMirror(String id, long version) {

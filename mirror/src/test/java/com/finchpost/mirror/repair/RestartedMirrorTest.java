@@ -1,0 +1,83 @@
+package com.finchpost.mirror.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import com.finchpost.mirror.storage.DeltaBatch;
+import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.ShardSet;
+import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.ShardDelta;
+import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.replica.PublishedVersion;
+import com.finchpost.replica.Replica;
+import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.store.StoreSnapshot;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The versions that a mirror offers to a restore, if it restarts while a delta is late. */
+class RestartedMirrorTest extends FleetTestBase {
+    @Test
+    void partialMirrorKeepsTheVersionOfItsLateShardWhenItFollowsAPeer() throws Exception {
+        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
+        VersionHeader complete = origin.getReplica().getLatest().header();
+        stopWithLateDelta(List.of(1), List.of());
+
+        Replica restarted = startMirror("mirror", "europe", List.of(1)).replica();
+
+        assertThat(restarted.getVersions()).extracting(PublishedVersion::header).contains(complete);
+        assertThat(restarted.findManifest(complete.version()).header()).isEqualTo(complete);
+        assertThat(restarted.getServedRoot().getVersion()).isEqualTo(complete.version() + 1);
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void mirrorThatStoredOnlySomeDeltasOfAVersionCanCompleteThePreviousOne() throws Exception {
+        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
+        PublishedVersion previous = origin.getReplica().getLatest();
+        stopWithLateDelta(ALL_SHARDS, List.of(createPut(0, "new")));
+
+        Replica restarted = addMirror("mirror", "europe", ALL_SHARDS).replica();
+        await().atMost(TIMEOUT).until(() -> restarted.findManifest(previous.getVersion()) != null);
+
+        int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
+        try (StoreSnapshot snapshot =
+                restarted.acquireSnapshot(TreeId.DATA, bucketIndex, previous.getBucketHash(TreeId.DATA, bucketIndex))) {
+            assertThrows(AssertionError.class, () -> assertThat(snapshot).isNotNull());
+        }
+    }
+
+    /** Runs a holder of {@code shards} until it has stored only {@code deltas} of a version that changes both shards. */
+    private void stopWithLateDelta(List<Integer> shards, List<Mutation> deltas) throws Exception {
+        TestMirror mirror = startMirror("mirror", "europe", shards);
+        waitUntilRepaired(mirror);
+        offerLatestManifest(mirror.replica());
+        var root = origin.sealVersion(List.of(createPut(0, "new"), createPut(1, "new")));
+        applyLatestVersion(mirror, new DeltaBatch(deltas, ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
+        offerLatestManifest(mirror.replica());
+        mirror.replica().activate(root);
+        stopMirror(mirror);
+    }
+
+    private static void offerLatestManifest(Replica replica) {
+        replica.offerManifest(VersionManifest.sign(
+                replica.getLatest().header(),
+                VersionManifest.NO_PREVIOUS,
+                VersionSummary.EMPTY_DIGEST,
+                List.of(ShardDelta.EMPTY_DIGEST, ShardDelta.EMPTY_DIGEST),
+                TestOrigin.NETWORK.onlineKey()));
+    }
+
+    private static Mutation createPut(int shard, String value) {
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> TestOrigin.createPut(TestOrigin.createKey(index, 0), value))
+                .filter(put -> put.partitionHash().getBucketIndex(1) == shard)
+                .findFirst()
+                .orElseThrow();
+    }
+}
