@@ -112,12 +112,12 @@ final class BackupCopy implements AutoCloseable {
     }
 
     /**
-     * After a failed {@link #rollForward}, returns the newest version before {@code failed} that {@code sources} can
+     * After a failed {@link #rollForward}, returns the newest version other than {@code failed} that {@code sources} can
      * complete, or else {@link #getVersion}. It repairs the store to each candidate, so the copy can only be closed afterwards.
      */
     long findRecoverableVersion(RestoreSources sources, VersionHeader failed) throws InterruptedException {
         Set<List<Hash>> attemptedRoots = new HashSet<>(Set.of(listRoots(failed)));
-        long maxVersion = failed.version() - 1;
+        long maxVersion = Long.MAX_VALUE;
         while (true) {
             VersionHeader candidate = findNewerOffer(sources.fetchOlderOffers(maxVersion), maxVersion)
                     .orElse(null);
