@@ -19,7 +19,10 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.Reader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -65,6 +68,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
 
     private final List<RecordComparison.Difference> batch = new ArrayList<>();
     private final List<String> unrecordedNames = new ArrayList<>();
+    private boolean hasPendingTransactions;
     private long batchBytes;
     private long addedCount;
     private long changedCount;
@@ -81,7 +85,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 checkArgument(dump.getTotals().completedRecords() > 0, "%s holds no records", dumpFile);
                 RecordClient.RecordStream export = client.openExport();
                 var differences = new RecordComparison(dump.iterateRecords(), export.records(), unrecordedNames::add);
-                compareRecords(client, differences);
+                compareRecords(client, differences, directory.getPath().resolve("pending.jsonl"));
                 printNotice(
                         recordTakedowns
                                 ? "version %d lacks %d reviews whose takedown is not recorded"
@@ -103,9 +107,11 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
         }
     }
 
-    private void compareRecords(RecordClient client, RecordComparison comparison)
+    /** Transactions wait in {@code pendingFile} until their company ends, because its last key can still cause a refusal. */
+    private void compareRecords(RecordClient client, RecordComparison comparison, Path pendingFile)
             throws IOException, InterruptedException {
-        IdConversionMatcher matcher = new IdConversionMatcher(allowReusedId, group -> addGroup(client, group));
+        IdConversionMatcher matcher =
+                new IdConversionMatcher(allowReusedId, group -> addGroup(client, group, pendingFile));
         while (comparison.hasNext()) {
             RecordComparison.Difference difference = comparison.compareNext();
             if (difference != null) {
@@ -118,21 +124,35 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
             }
         }
         matcher.finishCompany();
-        printBatch(client);
+        printBatch(client, pendingFile);
+        flushTransactions(pendingFile);
+    }
+
+    private void flushTransactions(Path pendingFile) throws IOException {
+        if (hasPendingTransactions) {
+            try (Reader reader = Files.newBufferedReader(pendingFile)) {
+                reader.transferTo(getOutput());
+            }
+            checkOutput();
+            Files.delete(pendingFile);
+            hasPendingTransactions = false;
+        }
     }
 
     /** Adds differences that must be in one transaction. */
-    private void addGroup(RecordClient client, List<RecordComparison.Difference> group)
+    private void addGroup(RecordClient client, List<RecordComparison.Difference> group, Path pendingFile)
             throws IOException, InterruptedException {
         if (recordTakedowns && !group.stream().allMatch(RecordComparison.Difference::isMissingReview)) {
             return;
         }
-        int scale = !batch.isEmpty()
-                        && batch.getLast().company().equals(group.getFirst().company())
-                ? 2
-                : 1;
+        boolean isSameCompany = !batch.isEmpty()
+                && batch.getLast().company().equals(group.getFirst().company());
+        int scale = isSameCompany ? 2 : 1;
         if (batch.size() >= scale * BATCH_DIFFERENCE_COUNT || batchBytes >= (long) scale * BATCH_BYTES) {
-            printBatch(client);
+            printBatch(client, pendingFile);
+        }
+        if (!isSameCompany) {
+            flushTransactions(pendingFile);
         }
         batch.addAll(group);
         batchBytes +=
@@ -140,7 +160,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
     }
 
     /** Prints one transaction per company, so that its score and its reviews change in the same version. */
-    private void printBatch(RecordClient client) throws IOException, InterruptedException {
+    private void printBatch(RecordClient client, Path pendingFile) throws IOException, InterruptedException {
         List<RecordApi.CompanyKey> addedKeys = batch.stream()
                 .filter(difference -> difference.storedValue() == null)
                 .map(RecordComparison.Difference::toCompanyKey)
@@ -159,6 +179,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                             difference.company().toString(), AscendingIds.complementKey(difference.key()))));
         }
         batch.forEach(this::countDifference);
+        StringBuilder lines = new StringBuilder();
         for (List<RecordComparison.Difference> differences : Multimaps.asMap(
                         Multimaps.index(batch, RecordComparison.Difference::company))
                 .values()) {
@@ -179,9 +200,10 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                     Lists.transform(
                             differences,
                             difference -> recordTakedowns ? difference.toDelete() : difference.toOperation()));
-            getOutput().append(Json.encodeLine(transaction)).append('\n');
+            lines.append(Json.encodeLine(transaction)).append('\n');
         }
-        checkOutput();
+        Files.writeString(pendingFile, lines, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        hasPendingTransactions = true;
         batch.clear();
         batchBytes = 0;
     }

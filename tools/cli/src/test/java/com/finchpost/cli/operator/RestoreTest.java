@@ -413,7 +413,7 @@ class RestoreTest {
             StateHead head = store.readHead();
             store.writeInitialState(
                     store.readControlState(),
-                    head.version() + Duration.ofHours(1).toMillis(),
+                    head.version() + Duration.ofHours(25).toMillis(),
                     head.timestampMillis());
         }
         origin = startOrigin("restored");

@@ -306,6 +306,19 @@ class TakedownTest {
         assertFails(difference, "pass --ascending-ids");
     }
 
+    @Test
+    void diffWithoutTheFlagPrintsNothingForAConvertedCompanyOfSeveralTransactions() throws Exception {
+        String dump = formatReviews(10_000, 16_000);
+        origin.startNetwork(dump, "--ascending-ids");
+
+        for (String option : List.of("--record-takedowns=false", "--record-takedowns")) {
+            CommandResult difference = origin.runCommand("diff", option, origin.writeFile(dump));
+
+            assertThat(difference.output().length()).isZero();
+            assertFails(difference, "pass --ascending-ids");
+        }
+    }
+
     /** The other reviews fill a transaction between the old keys of id 7 and its new one. */
     @Test
     void idThatIsStoredWithAndWithoutLeadingZerosIsConvertedInOneTransaction() throws Exception {
