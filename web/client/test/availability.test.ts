@@ -78,18 +78,6 @@ describe('availability', { concurrency: true }, () => {
     assert.equal((await client.lookupCompanies(SHOP)).version, 100n);
   });
 
-  it('the honest mirror among 1,400 is asked again soon after it sheds a request', async () => {
-    const isFirstLookup = ({ nodeId, path }: FakeRequest) =>
-      path === '/v1/lookup' &&
-      fleet.listRequests(path).filter((request) => request.nodeId === nodeId).length === 1;
-    const fleet = createFleet({ near: 1, far: 1399 }, (request) => {
-      if (request.nodeId !== 'near-0') return refuseConnection();
-      return isFirstLookup(request) ? createBusyResponse() : undefined;
-    });
-    assert.equal(await lookupRegion(await fleet.openClient()), 'near');
-    assert.ok(fleet.listRequests('/v1/lookup').length < 100);
-  });
-
   it('a busy region is left without repeating its mirror', async () => {
     let isBusy = false;
     const fleet = createFleet({ near: 200, far: 20 }, ({ nodeId }) =>
@@ -113,20 +101,6 @@ describe('availability', { concurrency: true }, () => {
     assert.deepEqual(new Set(fleet.failures.map(({ reason }) => reason)), new Set(['unreachable']));
     fleet.intercept = () => undefined;
     await waitForRegion(client, 'europe');
-  });
-
-  it('an honest mirror is found among 400 that replay one expired root', async () => {
-    const expiredFleet = new FakeFleet();
-    const fleet = createFleet({ near: 100, far: 301 }, (request) =>
-      request.nodeId === 'far-300' || request.path !== '/v1/lookup'
-        ? undefined
-        : expiredFleet.serveHonestly(request),
-    );
-    fleet.timeOffsetMs = 400_000;
-    fleet.current = createVersion({ version: 101, timestamp: Date.now() + fleet.timeOffsetMs });
-    const client = await fleet.openClient();
-    assert.equal((await client.lookupCompanies(SHOP)).node.id, 'far-300');
-    assert.ok(fleet.failures.some(({ reason }) => reason === 'stale'));
   });
 
   it('a late answer on an open connection is followed by a tail probe', async () => {
@@ -156,21 +130,6 @@ describe('availability', { concurrency: true }, () => {
     await waitForRegion(client, 'near');
   });
 
-  it('a client that returns after 8 days reads only its region', async () => {
-    const fleet = createFleet({ near: 2 }, () => undefined);
-    const clock = new AdjustableClock();
-    const options = { store: new MemoryStateStore(), clock: clock.readClock };
-    await (await fleet.openClient(options)).close();
-    clock.wallOffsetMs = 8 * DAY_MS;
-    const client = await fleet.openClient(options);
-    await client.lookupCompanies(SHOP);
-    await waitUntil(() => client.getStatus().mirrors.every(({ status }) => status === 'delisted'));
-    const queries = fleet
-      .listRequests('/v1/directory')
-      .map(({ parameters }) => Buffer.from(parameters.get('q') ?? '', 'base64url'));
-    assert.ok(queries.some((query) => query.includes('near/')));
-  });
-
   it('a losing download stops while the answer waits for its time proof', async () => {
     let releaseProof = () => {};
     const proofRelease = new Promise<undefined>(
@@ -197,5 +156,49 @@ describe('availability', { concurrency: true }, () => {
     assert.deepEqual([parsed.version, parsed.companies.length], [100, 1]);
     assert.equal(structuredClone(answer).version, 100n);
     assert.match(JSON.stringify(client.getStatus()), /"floorVersion":100,/);
+  });
+});
+
+// These block the event loop for seconds, which would fire the timeouts of concurrent tests.
+describe('availability in a large fleet', () => {
+  it('the honest mirror among 1,400 is asked again soon after it sheds a request', async () => {
+    const isFirstLookup = ({ nodeId, path }: FakeRequest) =>
+      path === '/v1/lookup' &&
+      fleet.listRequests(path).filter((request) => request.nodeId === nodeId).length === 1;
+    const fleet = createFleet({ near: 1, far: 1399 }, (request) => {
+      if (request.nodeId !== 'near-0') return refuseConnection();
+      return isFirstLookup(request) ? createBusyResponse() : undefined;
+    });
+    assert.equal(await lookupRegion(await fleet.openClient()), 'near');
+    assert.ok(fleet.listRequests('/v1/lookup').length < 100);
+  });
+
+  it('an honest mirror is found among 400 that replay one expired root', async () => {
+    const expiredFleet = new FakeFleet();
+    const fleet = createFleet({ near: 100, far: 301 }, (request) =>
+      request.nodeId === 'far-300' || request.path !== '/v1/lookup'
+        ? undefined
+        : expiredFleet.serveHonestly(request),
+    );
+    fleet.timeOffsetMs = 400_000;
+    fleet.current = createVersion({ version: 101, timestamp: Date.now() + fleet.timeOffsetMs });
+    const client = await fleet.openClient();
+    assert.equal((await client.lookupCompanies(SHOP)).node.id, 'far-300');
+    assert.ok(fleet.failures.some(({ reason }) => reason === 'stale'));
+  });
+
+  it('a client that returns after 8 days reads only its region', async () => {
+    const fleet = createFleet({ near: 2 }, () => undefined);
+    const clock = new AdjustableClock();
+    const options = { store: new MemoryStateStore(), clock: clock.readClock };
+    await (await fleet.openClient(options)).close();
+    clock.wallOffsetMs = 8 * DAY_MS;
+    const client = await fleet.openClient(options);
+    await client.lookupCompanies(SHOP);
+    await waitUntil(() => client.getStatus().mirrors.every(({ status }) => status === 'delisted'));
+    const queries = fleet
+      .listRequests('/v1/directory')
+      .map(({ parameters }) => Buffer.from(parameters.get('q') ?? '', 'base64url'));
+    assert.ok(queries.some((query) => query.includes('near/')));
   });
 });
