@@ -46,6 +46,14 @@ class Device {
     };
   }
 
+  /** Without a `bootId`, the client writes only what release 0.5.0 writes. */
+  lookupInBoot(bootId: string | undefined) {
+    return this.lookupShop({
+      bootClock: () =>
+        bootId ? { bootId, uptimeMs: performance.now() + this.fleet.timeOffsetMs } : undefined,
+    });
+  }
+
   async lookupShop(options: Partial<ClientOptions> = {}) {
     const { readClock } = new AdjustableClock(this.fleet.timeOffsetMs + this.clockErrorMs);
     const client = await this.fleet.openClient({
@@ -132,6 +140,45 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
     fleet.timeOffsetMs = EXPIRY_MS;
     device.clockErrorMs = -120_000;
     await assert.rejects(device.lookupShop({ bootClock }), /stale/);
+  });
+
+  for (const bootId of [undefined, 'previous']) {
+    it(`after a clock step, if a process has loaded a proof with bootId ${bootId}`, async () => {
+      const device = new Device();
+      await device.lookupInBoot(bootId);
+      device.stopSigners();
+      assert.equal((await device.lookupInBoot('current')).timeSource, 'stored_proof');
+      device.fleet.timeOffsetMs = EXPIRY_MS;
+      device.clockErrorMs = -120_000;
+      await assert.rejects(device.lookupInBoot('current'), /stale/);
+    });
+  }
+
+  it('after a clock step, if the proof after a key rotation has no boot time', async () => {
+    const device = new Device();
+    await device.lookupInBoot('current');
+    device.fleet.trustRoots.push(createTrustRoot({ epoch: 2 }));
+    device.fleet.current = createVersion({ version: 101, epoch: 2 });
+    await device.lookupInBoot(undefined);
+    device.stopSigners();
+    device.fleet.timeOffsetMs = EXPIRY_MS;
+    device.clockErrorMs = -120_000;
+    await assert.rejects(device.lookupInBoot('current'), /stale/);
+  });
+
+  it('by a later proof, if the boot proof has missed a clock step', async () => {
+    const device = new Device();
+    const { fleet } = device;
+    await device.lookupInBoot('previous');
+    device.stopSigners();
+    fleet.timeOffsetMs = 200_000;
+    device.clockErrorMs = -120_000;
+    await device.lookupInBoot('current');
+    fleet.intercept = () => undefined;
+    await device.lookupInBoot(undefined);
+    device.stopSigners();
+    fleet.timeOffsetMs = EXPIRY_MS;
+    await assert.rejects(device.lookupInBoot('current'), /stale/);
   });
 
   it('after a restart, if a running client saw the clock step back', async () => {
@@ -237,6 +284,20 @@ describe('without a signer, a fresh root', { concurrency: true }, () => {
     device.stopSigners();
     const { timeSource } = await device.lookupShop({ minTimeSource: 'stored_proof' });
     assert.equal(timeSource, 'stored_proof');
+  });
+
+  it('is accepted after a recovery has voided only the boot proof', async () => {
+    const device = new Device(-HOUR_MS);
+    const { fleet } = device;
+    fleet.timeOffsetMs = HOUR_MS;
+    fleet.current = createVersion({ timestamp: Date.now() + HOUR_MS });
+    await device.lookupInBoot('current');
+    fleet.timeOffsetMs = device.clockErrorMs = 0;
+    fleet.trustRoots.push(createTrustRoot({ epoch: 2, kind: 'recovery' }));
+    fleet.current = createVersion({ version: 101, epoch: 2 });
+    await device.lookupInBoot(undefined);
+    device.stopSigners();
+    assert.equal((await device.lookupInBoot('current')).timeSource, 'stored_proof');
   });
 
   for (const [kind, expected] of [

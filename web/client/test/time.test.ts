@@ -197,6 +197,56 @@ describe('a time proof', () => {
   });
 });
 
+describe('a device clock that was ahead at the proof', { concurrency: true }, () => {
+  async function openProvenClient(leadMs: number) {
+    const fleet = new FakeFleet(1);
+    const clock = new AdjustableClock(leadMs);
+    const client = await fleet.openClient({ clock: clock.readClock });
+    const answer = await client.lookupCompanies(SHOP);
+    const advanceTime = (elapsedMs: number, slewMs: number, rootAgeMs: number) => {
+      fleet.timeOffsetMs = elapsedMs;
+      clock.monotonicOffsetMs = elapsedMs - slewMs;
+      clock.wallOffsetMs = leadMs + elapsedMs - slewMs;
+      const timestamp = Date.now() + elapsedMs - rootAgeMs;
+      fleet.current = createVersion({ version: 101, timestamp });
+    };
+    return { fleet, client, answer, advanceTime };
+  }
+
+  for (const leadMs of [20_000, 200_000, 3_600_000]) {
+    it(`by ${leadMs} ms and is slewed rejects an expired root`, async () => {
+      const { fleet, client, advanceTime } = await openProvenClient(leadMs);
+      refuseTimeProofs(fleet);
+      advanceTime(3_000_000, Math.min(leadMs, 300_000), 305_000);
+      await assert.rejects(client.lookupCompanies(SHOP), /stale/);
+    });
+  }
+
+  it('and is slewed does not revalidate an expired answer', async () => {
+    const { client, answer, advanceTime } = await openProvenClient(TEN_MINUTES_MS);
+    advanceTime(305_000, 30_000, 0);
+    assert.equal(await client.revalidateAnswer(answer), undefined);
+  });
+
+  for (const elapsedMinutes of [5, 50, 300]) {
+    it(`and stays ahead accepts a root near expiry after ${elapsedMinutes} minutes`, async () => {
+      const { fleet, client, advanceTime } = await openProvenClient(YEAR_MS);
+      advanceTime(elapsedMinutes * 60_000, 0, 270_000);
+      assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
+      assert.deepEqual(fleet.failures, []);
+    });
+  }
+
+  it('renews the proof early, and tolerates a failed renewal', async () => {
+    const { fleet, client, advanceTime } = await openProvenClient(YEAR_MS);
+    refuseTimeProofs(fleet);
+    fleet.requests.length = 0;
+    advanceTime(TEN_MINUTES_MS, 0, 0);
+    assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
+    await waitUntil(() => fleet.listRequests('/v1/time').length > 0);
+  });
+});
+
 it('an earlier answer is revalidated until the time, a clock step or the floor forbids it', async () => {
   const fleet = new FakeFleet();
   const store = new MemoryStateStore();

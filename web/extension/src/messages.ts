@@ -21,6 +21,7 @@ export interface AnswerVersion {
 export interface SiteAnswer extends Omit<CompanyRecords, 'cursor'>, AnswerVersion {
   readonly kind: 'verified';
   readonly nextPage?: PageCursor;
+  readonly signedAt: number;
   readonly ageMs: number;
 }
 

@@ -12,6 +12,7 @@ const ANSWER: SiteAnswer = {
   nextPage: { company: 'shop.example', sortKey: [1] },
   keyEpoch: '1',
   version: '1',
+  signedAt: -3000,
   ageMs: 3000,
 };
 
@@ -83,6 +84,16 @@ afterEach(() => mock.timers.reset());
 it('an answer whose refresh fails stays until just before it expires', async () => {
   const view = await showAnswer();
   advanceTime(290_000);
+  await view.sendResponse(1, { kind: 'unavailable', cause: 'network' });
+  assert.equal(view.readDisplay(), '1');
+  advanceTime(6000);
+  assert.equal(view.readDisplay(), 'unavailable');
+});
+
+it('an answer is withdrawn before it expires on a clock that is ahead and slewed by 10%', async () => {
+  mock.timers.setTime(3_600_000);
+  const view = await showAnswer();
+  advanceTime(0.9 * 290_000);
   await view.sendResponse(1, { kind: 'unavailable', cause: 'network' });
   assert.equal(view.readDisplay(), '1');
   advanceTime(6000);

@@ -1,7 +1,7 @@
 import type { HintStore } from '../state/hint-store.js';
 import { awaitWithTimeout } from '../wait.js';
 import type { ReadingCodec, StoredReading } from './stored-reading.js';
-import type { TimeSample } from './time-bound.js';
+import { computeUpperBound, type TimeSample } from './time-bound.js';
 
 const PROOF_KEY = 'time';
 /** A key of its own, because release 0.5.0 overwrites `PROOF_KEY` without a `bootTime`. */
@@ -41,7 +41,13 @@ export class ProofStore {
     private readonly readExternalClocks?: ExternalClockReader,
   ) {}
 
-  async loadProof(): Promise<{ proof: TimeSample; isCovered: boolean } | undefined> {
+  /**
+   * Returns the stored proof, and stores it with a reading of the current boot if it has none.
+   * A boot proof of a key epoch before `recoveryEpoch` is ignored.
+   */
+  async loadProof(
+    recoveryEpoch: bigint,
+  ): Promise<{ proof: TimeSample; isCovered: boolean } | undefined> {
     const [lastProof, bootProof, session] = await Promise.all([
       this.hints.loadHint<StoredProof>(PROOF_KEY),
       this.hints.loadHint<StoredProof>(BOOT_PROOF_KEY),
@@ -57,20 +63,25 @@ export class ProofStore {
         return { proof: decodeProof(session, startMs), isCovered: true };
       }
     }
-    const usesBootProof =
+    const isBootProofValid =
       bootProof &&
       this.readings.isFromCurrentBoot(bootProof) &&
-      BigInt(bootProof.keyEpoch) >= BigInt(lastProof?.keyEpoch ?? 0);
+      BigInt(bootProof.keyEpoch) >= recoveryEpoch;
+    const usesBootProof =
+      isBootProofValid && !(lastProof && this.#overridesBootProof(lastProof, bootProof));
     const stored = usesBootProof ? bootProof : lastProof;
     if (!stored) return undefined;
-    const startMs = this.readings.restoreReading(stored).monotonicMs;
-    return { proof: decodeProof(stored, startMs), isCovered: false };
+    const proof = this.#restoreProof(stored);
+    if (!usesBootProof) this.#saveBootProof(proof);
+    // A bound that is at least that of `lastProof` stays valid until a recovery voids `lastProof` too.
+    const lastEpoch = BigInt(lastProof?.keyEpoch ?? 0);
+    const keyEpoch = lastEpoch > proof.keyEpoch ? lastEpoch : proof.keyEpoch;
+    return { proof: { ...proof, keyEpoch }, isCovered: false };
   }
 
   saveProof(proof: TimeSample): void {
-    const stored = { ...encodeProof(proof), ...this.readings.encodeReading(proof.reading) };
-    if (stored.bootTime) this.hints.saveHint(BOOT_PROOF_KEY, stored);
-    this.hints.saveHint(PROOF_KEY, stored);
+    this.#saveBootProof(proof);
+    this.hints.saveHint(PROOF_KEY, encodeProof(proof));
     this.#saveSession(undefined);
   }
 
@@ -87,6 +98,26 @@ export class ProofStore {
         findLinked(clockId) ?? { clockId, monotonicMs: monotonicMs - elapsedMs },
     );
     this.#saveSession({ ...encodeProof(proof), clocks });
+  }
+
+  #restoreProof(stored: StoredProof): TimeSample {
+    return decodeProof(stored, this.readings.restoreReading(stored).monotonicMs);
+  }
+
+  /** If the two proofs differ, either can have missed a clock step, so the larger upper bound applies. */
+  #overridesBootProof(lastProof: StoredProof, bootProof: StoredProof): boolean {
+    const now = this.readings.clock();
+    return (
+      BigInt(lastProof.keyEpoch) >= BigInt(bootProof.keyEpoch) &&
+      lastProof.timestamp !== bootProof.timestamp &&
+      computeUpperBound(this.#restoreProof(lastProof), now) >
+        computeUpperBound(this.#restoreProof(bootProof), now)
+    );
+  }
+
+  #saveBootProof(proof: TimeSample): void {
+    const stored = { ...encodeProof(proof), ...this.readings.encodeReading(proof.reading) };
+    if (stored.bootTime) this.hints.saveHint(BOOT_PROOF_KEY, stored);
   }
 
   #saveSession(session: SessionProof | undefined): void {

@@ -16,6 +16,10 @@ const MAX_PROOF_AGE_MS = 6 * HOUR_MS;
 const ELAPSED_MS_PER_DRIFT_MS = 10_000;
 /** Without a limit, an old stored proof would make every root look stale on a correct clock. */
 const MAX_DRIFT_MS = 60_000;
+/** To correct an offset, a time daemon slows the wall and the monotonic clock by up to 10%. */
+const ELAPSED_MS_PER_SLEW_MS = 9;
+/** A proof is renewed early once the allowance for a slew exceeds this. */
+const RENEWAL_SLEW_MS = 30_000;
 const MAX_DATE_DIFFERENCE_MS = 5000;
 const DATE_RESOLUTION_MS = 1000;
 /** More than the lag between honest mirrors when the origin stops. */
@@ -123,7 +127,11 @@ export class TimeBound {
 
   isRenewalDue(): boolean {
     const proof = this.getCoveredProof();
-    const isRecent = proof && getElapsedMs(proof.reading, this.clock()) < RENEWAL_AGE_MS;
+    const now = this.clock();
+    const isRecent =
+      proof &&
+      getElapsedMs(proof.reading, now) < RENEWAL_AGE_MS &&
+      computeSlewedUpperBound(proof, now) - computeUpperBound(proof, now) <= RENEWAL_SLEW_MS;
     return !isRecent && !this.isSignerMissing();
   }
 
@@ -151,7 +159,12 @@ export class TimeBound {
       this.#isCovered = false;
       return undefined;
     }
-    return { source: 'proof', readUpperBound };
+    const now = this.clock();
+    const expiryMs = root.timestamp + MAX_ROOT_AGE_MS;
+    // Only a new proof distinguishes a slewed clock from one that is constantly ahead.
+    if (computeUpperBound(proof, now) <= expiryMs && expiryMs < computeSlewedUpperBound(proof, now))
+      return undefined;
+    return { source: 'proof', readUpperBound: () => computeSlewedUpperBound(proof, this.clock()) };
   }
 
   /** Returns the clock for `root` while no signer is reachable, or the reason why there is none. */
@@ -215,10 +228,17 @@ function confirmDeviceClock(date: ServerDate | undefined): Anchor | ClockError {
   return new ClockError(`the device clock is ${difference} the node's Date header`);
 }
 
-function computeUpperBound({ timestamp, reading }: Anchor, now: ClockReading): number {
+export function computeUpperBound({ timestamp, reading }: Anchor, now: ClockReading): number {
   const elapsedMs = getElapsedMs(reading, now);
   const driftMs = Math.floor(Math.max(0, elapsedMs) / ELAPSED_MS_PER_DRIFT_MS);
   return timestamp + elapsedMs + Math.min(driftMs, MAX_DRIFT_MS);
+}
+
+/** Like `computeUpperBound`, but also valid while a slew removes a lead of the wall clock. */
+export function computeSlewedUpperBound(proof: Anchor, now: ClockReading): number {
+  const boundMs = computeUpperBound(proof, now);
+  const maxSlewMs = Math.floor(getElapsedMs(proof.reading, now) / ELAPSED_MS_PER_SLEW_MS);
+  return Math.max(boundMs, Math.min(now.wallMs, boundMs + maxSlewMs));
 }
 
 function computeLowerBound({ timestamp, reading }: Anchor, now: ClockReading): number {

@@ -57,7 +57,7 @@ export class TimeSynchronizer {
   }
 
   async loadState(): Promise<void> {
-    const stored = await this.proofStore.loadProof();
+    const stored = await this.proofStore.loadProof(this.trustStore.verifier.recoveryEpoch);
     if (stored) this.#bound.restoreProof(stored.proof, stored.isCovered);
     const { floor } = this.trustStore.verifier;
     if (floor) this.#bound.observeRoot(floor);

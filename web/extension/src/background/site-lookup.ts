@@ -65,6 +65,7 @@ export async function lookupSite(
     nextPage: match?.cursor && { company: match.company, sortKey: [...match.cursor] },
     keyEpoch: String(metadata.keyEpoch),
     version: String(metadata.version),
+    signedAt: metadata.signedAt,
     ageMs: metadata.ageMs,
   };
   return { answer, metadata };

@@ -1,7 +1,7 @@
 import {
   type ClockReading,
+  computeSlewedUpperBound,
   type DeviceClock,
-  getElapsedMs,
   haveClocksDiverged,
   MAX_ROOT_AGE_MS,
   readSystemClock,
@@ -147,7 +147,7 @@ export class AnswerController {
     this.#lastUpdateMs = now.monotonicMs;
 
     const current = this.#current;
-    const ageMs = current ? current.answer.ageMs + getElapsedMs(current.sentAt, now) : Infinity;
+    const ageMs = current ? computeAgeMs(current.answer, current.sentAt, now) : Infinity;
     if (current && haveClocksDiverged(current.sentAt, now)) {
       // After sleep or a clock step, the answer's age is unknown.
       this.#discardAnswer();
@@ -251,4 +251,13 @@ export class AnswerController {
     if (this.#failure) this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, MAX_RETRY_MS);
     this.updateView();
   }
+}
+
+/** An upper bound on the age at `now` of an answer that was requested at `sentAt`. */
+function computeAgeMs(
+  { signedAt, ageMs }: SiteAnswer,
+  sentAt: ClockReading,
+  now: ClockReading,
+): number {
+  return computeSlewedUpperBound({ timestamp: signedAt + ageMs, reading: sentAt }, now) - signedAt;
 }

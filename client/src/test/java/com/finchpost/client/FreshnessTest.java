@@ -130,6 +130,53 @@ class FreshnessTest {
         }
     }
 
+    private FinchpostClient openProvenClient(Duration clockLead) throws IOException {
+        FinchpostClient client =
+                network.configureClient().clock(clock.stepWall(clockLead)).build();
+        client.lookupCompany(COMPANY, 0).join();
+        return client;
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 200, 3600})
+    void slewedClockRejectsAnExpiredRoot(int leadSeconds) throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ofSeconds(leadSeconds))) {
+            network.timeOffsetMillis = 2_695_000;
+            mirror.freezeAt(network.publishScore(2));
+            mirror.behavior = WITHHOLDING_TIME;
+            network.origin.behavior = FakeNetwork.REFUSING;
+            network.timeOffsetMillis = 3_000_000;
+            clock.advanceBoth(Duration.ofSeconds(3000 - Math.min(leadSeconds, 300)));
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("1 stale");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 50, 300})
+    void constantClockLeadAcceptsARootNearExpiry(int elapsedMinutes) throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ofHours(1))) {
+            network.timeOffsetMillis = elapsedMinutes * 60_000L - 270_000;
+            network.publishScore(2);
+            network.timeOffsetMillis = elapsedMinutes * 60_000L;
+            clock.advanceBoth(Duration.ofMinutes(elapsedMinutes));
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
+        }
+    }
+
+    @Test
+    void constantClockLeadRenewsEarlyAndToleratesAFailedRenewal() throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ofHours(1))) {
+            mirror.behavior = WITHHOLDING_TIME;
+            network.origin.behavior = WITHHOLDING_TIME;
+            network.requests.clear();
+            network.timeOffsetMillis = 600_000;
+            clock.advanceBoth(Duration.ofMinutes(10));
+            network.publishScore(2);
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
+            await().until(() -> network.listAskedNodes("/v1/time").contains(mirror));
+        }
+    }
+
     @Test
     void fallbackRejectsARootThatIsStaleByTheDeviceClock() throws IOException {
         mirror.behavior = WITHHOLDING_TIME;

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One device, whose client restarts for each lookup, while no signer is reachable. */
@@ -157,6 +158,62 @@ class TimeFallbackTest {
         assertThat(lookupOnce(configureClient()).timeSource()).isEqualTo(TimeSource.STORED_PROOF);
         advanceTime(Duration.ofSeconds(110));
         assertLookupFails("1 stale");
+    }
+
+    /** Without a {@code bootId}, the client writes only what release 0.5.0 writes. */
+    private CompanyPage lookupInBoot(String bootId) throws IOException {
+        clock.bootId = bootId;
+        return lookupOnce(configureClient());
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = "previous")
+    void loadedProofGetsAReadingOfTheCurrentBoot(String proofBootId) throws IOException {
+        lookupInBoot(proofBootId);
+        stopSigners();
+        assertThat(lookupInBoot("current").timeSource()).isEqualTo(TimeSource.STORED_PROOF);
+        advanceTime(EXPIRY);
+        clock.stepWall(Duration.ofMinutes(-2));
+        assertLookupFails("1 stale");
+    }
+
+    @Test
+    void bootProofSurvivesAKeyRotation() throws IOException {
+        lookupInBoot("current");
+        network.startEpoch(false);
+        network.publishScore(2);
+        lookupInBoot(null);
+        stopSigners();
+        advanceTime(EXPIRY);
+        clock.stepWall(Duration.ofMinutes(-2));
+        assertThatThrownBy(() -> lookupInBoot("current")).hasMessageContaining("1 stale");
+    }
+
+    @Test
+    void recoveryVoidsOnlyTheBootProofOfTheStolenKey() throws IOException {
+        network.timeOffsetMillis = Duration.ofHours(1).toMillis();
+        network.publishScore(2);
+        lookupInBoot("current");
+        network.timeOffsetMillis = 0;
+        network.startEpoch(true);
+        network.publishScore(3);
+        lookupInBoot(null);
+        stopSigners();
+        assertThat(lookupInBoot("current").timeSource()).isEqualTo(TimeSource.STORED_PROOF);
+    }
+
+    @Test
+    void laterProofOverridesABootProofThatMissedAClockStep() throws IOException {
+        lookupInBoot("previous");
+        advanceTime(Duration.ofSeconds(200));
+        clock.stepWall(Duration.ofMinutes(-2));
+        clock.bootId = "current";
+        configureClient().build().close();
+        lookupInBoot(null);
+        stopSigners();
+        advanceTime(Duration.ofSeconds(110));
+        assertThatThrownBy(() -> lookupInBoot("current")).hasMessageContaining("1 stale");
     }
 
     @Test

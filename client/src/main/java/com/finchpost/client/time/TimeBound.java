@@ -18,6 +18,9 @@ final class TimeBound {
     private static final long MAX_DATE_DIFFERENCE_MILLIS = 5_000;
     private static final long DATE_RESOLUTION_MILLIS = 1_000;
 
+    /** A proof is renewed early once the allowance for a slew exceeds this. */
+    private static final long RENEWAL_SLEW_MILLIS = 30_000;
+
     /** More than the lag between honest mirrors when the origin stops. */
     private static final long RESUMED_SIGNING_MILLIS = 5_000;
 
@@ -97,7 +100,11 @@ final class TimeBound {
     }
 
     synchronized boolean isRenewalDue() {
-        return findCoveredProof(RENEWAL_AGE_MILLIS) == null && !isSignerMissing();
+        TimeSample sample = findCoveredProof(RENEWAL_AGE_MILLIS);
+        ClockReading now = ClockReading.of(clock);
+        boolean isPrecise = sample != null
+                && sample.computeSlewedUpperBound(now) - sample.computeUpperBound(now) <= RENEWAL_SLEW_MILLIS;
+        return !isPrecise && !isSignerMissing();
     }
 
     synchronized boolean hasCoveredProof() {
@@ -122,7 +129,14 @@ final class TimeBound {
             covered = false;
             return Optional.empty();
         }
-        return Optional.of(new AnswerClock(TimeSource.PROOF, upperBound));
+        InstantSource slewedBound = () -> Instant.ofEpochMilli(sample.computeSlewedUpperBound(ClockReading.of(clock)));
+        ClockReading now = ClockReading.of(clock);
+        long expiryMillis = header.timestampMillis() + Limits.MAX_ROOT_AGE_MILLIS;
+        // Only a new proof distinguishes a slewed clock from one that is constantly ahead.
+        if (sample.computeUpperBound(now) <= expiryMillis && expiryMillis < sample.computeSlewedUpperBound(now)) {
+            return Optional.empty();
+        }
+        return Optional.of(new AnswerClock(TimeSource.PROOF, slewedBound));
     }
 
     /** Returns the clock for {@code header} while no signer is reachable, or throws the reason why there is none. */

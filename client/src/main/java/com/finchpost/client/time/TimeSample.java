@@ -8,12 +8,22 @@ record TimeSample(long keyEpoch, long timestampMillis, ClockReading reading) {
     /** Without a limit, an old stored proof would make every root look stale on a correct clock. */
     private static final long MAX_DRIFT_MILLIS = 60_000;
 
+    /** To correct an offset, a time daemon slows the wall and the monotonic clock by up to 10%. */
+    private static final long ELAPSED_MILLIS_PER_SLEW_MILLI = 9;
+
     /** Valid if the timestamp was signed after {@link #reading}. */
     long computeUpperBound(ClockReading now) {
         long elapsedMillis = now.measureMillisSince(reading);
         return timestampMillis
                 + elapsedMillis
                 + Math.clamp(elapsedMillis / ELAPSED_MILLIS_PER_DRIFT_MILLI, 0, MAX_DRIFT_MILLIS);
+    }
+
+    /** Like {@link #computeUpperBound}, but also valid while a slew removes a lead of the wall clock. */
+    long computeSlewedUpperBound(ClockReading now) {
+        long boundMillis = computeUpperBound(now);
+        long maxSlewMillis = Math.max(0, now.measureMillisSince(reading)) / ELAPSED_MILLIS_PER_SLEW_MILLI;
+        return Math.clamp(now.wallMillis(), boundMillis, boundMillis + maxSlewMillis);
     }
 
     /** Valid if the timestamp was signed before {@link #reading}. */

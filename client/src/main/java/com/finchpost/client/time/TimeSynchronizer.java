@@ -73,7 +73,7 @@ public final class TimeSynchronizer {
         this.searcher = searcher;
         var proofStore = new ProofStore(clock, hints);
         bound = new TimeBound(clock, proofStore::saveProof);
-        proofStore.loadProof().ifPresent(bound::restoreProof);
+        proofStore.loadProof(trust.getSnapshot().recoveryEpoch()).ifPresent(bound::restoreProof);
         SignedRoot floor = trust.getState().floor();
         if (floor != null) {
             bound.observeTimestamp(floor.header().keyEpoch(), floor.header().timestampMillis());
