@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.finchpost.server.tls.CertificateAuthority;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.base.Splitter;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -16,15 +17,21 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CertificateReloadTest extends ServerFixture {
     @Test
@@ -68,6 +75,38 @@ class CertificateReloadTest extends ServerFixture {
         tls.reloadIfChanged();
 
         assertThat(tls.getExpiry()).isEqualTo(expiry);
+        assertThatThrownBy(tls::loadCertificate).hasMessageContaining("expired at");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "leaf:issuer:valid issuer:root:expired, CN=issuer that expired at",
+        "leaf:issuer:valid issuer:root:future, CN=issuer that is not valid before",
+        "leaf:issuer:valid issuer:parent:valid parent:root:expired, CN=parent that expired at"
+    })
+    void invalidIntermediateDoesNotReplaceAValidChain(String chain, String expectedMessage) throws Exception {
+        ServerTls tls = loadValidCertificate();
+        Optional<Instant> expiry = tls.getExpiry();
+
+        writeChain(chain);
+
+        assertThatThrownBy(tls::loadCertificate).hasMessageContaining(expectedMessage);
+        assertThat(tls.getExpiry()).isEqualTo(expiry);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"root:old-root:expired", "root:root:expired"})
+    void expiredCertificateThatClientsDoNotNeedIsAccepted(String extraCertificate) throws Exception {
+        ServerTls tls = loadValidCertificate();
+        writeChain("leaf:issuer:valid issuer:root:valid");
+        tls.loadCertificate();
+        int previousBytes = tls.getHandshakeBytes();
+
+        writeChain("leaf:issuer:valid issuer:root:valid " + extraCertificate);
+        tls.loadCertificate();
+
+        assertThat(tls.getHandshakeBytes()).isGreaterThan(previousBytes);
+        writeChain("leaf:issuer:expired issuer:root:valid");
         assertThatThrownBy(tls::loadCertificate).hasMessageContaining("expired at");
     }
 
@@ -147,18 +186,42 @@ class CertificateReloadTest extends ServerFixture {
 
     private void writeCertificate(Instant notBefore, Instant notAfter) throws Exception {
         KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
-        X500Name name = new X500Name("CN=localhost");
         writePem("key.pem", new JcaPKCS8Generator(keys.getPrivate(), null));
-        writePem(
-                "certificate.pem",
-                new JcaX509v3CertificateBuilder(
-                                name, BigInteger.ONE, Date.from(notBefore), Date.from(notAfter), name, keys.getPublic())
-                        .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate())));
+        writePem("certificate.pem", createCertificate("localhost", "localhost", notBefore, notAfter, keys));
     }
 
-    private void writePem(String fileName, Object object) throws Exception {
+    /** Writes one certificate for each {@code subject:issuer:validity} in {@code chain}. All share a key. */
+    private void writeChain(String chain) throws Exception {
+        KeyPair keys = KeyPairGenerator.getInstance("EC").generateKeyPair();
+        Map<String, Integer> startHoursByValidity = Map.of("expired", -3, "valid", -1, "future", 1);
+        List<Object> certificates = new ArrayList<>();
+        for (String certificate : Splitter.on(' ').split(chain)) {
+            List<String> fields = Splitter.on(':').splitToList(certificate);
+            Instant notBefore = Instant.now().plus(startHoursByValidity.get(fields.get(2)), ChronoUnit.HOURS);
+            certificates.add(createCertificate(
+                    fields.get(0), fields.get(1), notBefore, notBefore.plus(2, ChronoUnit.HOURS), keys));
+        }
+        writePem("key.pem", new JcaPKCS8Generator(keys.getPrivate(), null));
+        writePem("certificate.pem", certificates.toArray());
+    }
+
+    private static X509CertificateHolder createCertificate(
+            String subject, String issuer, Instant notBefore, Instant notAfter, KeyPair keys) throws Exception {
+        return new JcaX509v3CertificateBuilder(
+                        new X500Name("CN=" + issuer),
+                        BigInteger.ONE,
+                        Date.from(notBefore),
+                        Date.from(notAfter),
+                        new X500Name("CN=" + subject),
+                        keys.getPublic())
+                .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()));
+    }
+
+    private void writePem(String fileName, Object... objects) throws Exception {
         try (JcaPEMWriter writer = new JcaPEMWriter(Files.newBufferedWriter(directory.resolve(fileName)))) {
-            writer.writeObject(object);
+            for (Object object : objects) {
+                writer.writeObject(object);
+            }
         }
     }
 }

@@ -47,17 +47,8 @@ public final class ServerTls {
             Supplier<QuicSslContext> quicContext,
             Instant expiry,
             Duration lifetime,
-            int handshakeBytes) {
-        @Nullable
-        String findValidityProblem() {
-            Instant now = Instant.now();
-            Instant notBefore = expiry.minus(lifetime);
-            if (now.isBefore(notBefore)) {
-                return "is not valid before " + notBefore;
-            }
-            return now.isAfter(expiry) ? "expired at " + expiry : null;
-        }
-    }
+            int handshakeBytes,
+            CertificateChain chain) {}
 
     private final Path certificateFile;
     private final Path keyFile;
@@ -104,18 +95,28 @@ public final class ServerTls {
                                 .build()),
                 expiry,
                 Duration.between(chain.getFirst().getNotBefore().toInstant(), expiry),
-                HANDSHAKE_OVERHEAD_BYTES + countEncodedBytes(chain));
-        String problem = candidate.findValidityProblem();
-        if (problem != null) {
-            Loaded previous = loaded;
-            if (previous != null && previous.findValidityProblem() == null) {
-                throw new IOException("the certificate in " + certificateFile + " " + problem);
-            }
-            LOG.warn("The certificate in {} {}; clients will refuse it", certificateFile, problem);
-        }
+                HANDSHAKE_OVERHEAD_BYTES + countEncodedBytes(chain),
+                new CertificateChain(chain));
+        checkValidity(candidate.chain());
         loaded = candidate;
         fileVersions = versions;
         loggedFailure = "";
+    }
+
+    /** Refuses an invalid {@code candidate} if the served chain is better, and otherwise only warns. */
+    private void checkValidity(CertificateChain candidate) throws IOException {
+        CertificateChain served = Optional.ofNullable(loaded).map(Loaded::chain).orElse(candidate);
+        String leafProblem = candidate.findLeafProblem();
+        String problem = leafProblem != null ? leafProblem : candidate.findIntermediateProblem(served);
+        if (problem == null) {
+            return;
+        }
+        if (loaded != null
+                && served.findLeafProblem() == null
+                && (leafProblem != null || served.findIntermediateProblem(served) == null)) {
+            throw new IOException("the certificate in " + certificateFile + " " + problem);
+        }
+        LOG.warn("The certificate in {} {}; clients will refuse it", certificateFile, problem);
     }
 
     /** Loads the files again if either has changed since the last success, and logs each new outcome. */
