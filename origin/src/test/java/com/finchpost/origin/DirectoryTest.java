@@ -34,6 +34,7 @@ import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -41,6 +42,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -304,6 +306,36 @@ class DirectoryTest {
     }
 
     @Test
+    void leaderThatReachesOnlyOneMirrorTransfersTheLeadership() throws Exception {
+        OriginSettings settings = new OriginSettings(50, 100, 1000, null);
+        try (OriginCluster cluster = OriginCluster.start(directory, OriginCluster.createSpec(3, settings, true));
+                HttpServer remoteMirror = startMirror(cluster);
+                HttpServer localMirror = startMirror(cluster)) {
+            List<Integer> blockedPorts = Stream.concat(
+                            Stream.of(remoteMirror.getLocalUrl()),
+                            cluster.nodes.values().stream().map(OriginNode::getUrl))
+                    .map(url -> URI.create(url).getPort())
+                    .toList();
+            AtomicReference<String> blockedId = new AtomicReference<>();
+            for (String id : List.copyOf(cluster.nodes.keySet())) {
+                restartNode(cluster, id, cluster.runtime.withClientCustomizer((channel, address) -> {
+                    if (id.equals(blockedId.get()) && blockedPorts.contains(address.getPort())) {
+                        var _ = channel.close();
+                    }
+                }));
+            }
+            enrolMirror(cluster, remoteMirror);
+            enrolOtherMirror(cluster, localMirror.getLocalUrl());
+            awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
+
+            blockedId.set(cluster.findNode(true));
+
+            await().atMost(TIMEOUT).until(() -> !cluster.findNode(true).equals(blockedId.get()));
+            awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
+        }
+    }
+
+    @Test
     void contactReachesTheOperatorButNotTheDirectory() throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 1);
                 HttpServer mirror = startMirror(cluster)) {
@@ -404,8 +436,12 @@ class DirectoryTest {
     }
 
     private static void restartNode(OriginCluster cluster, NodeRuntime runtime) throws IOException {
-        cluster.stopNode(NODE);
-        cluster.nodes.put(NODE, OriginNode.start(cluster.readConfig(NODE), runtime));
+        restartNode(cluster, NODE, runtime);
+    }
+
+    private static void restartNode(OriginCluster cluster, String id, NodeRuntime runtime) throws IOException {
+        cluster.stopNode(id);
+        cluster.nodes.put(id, OriginNode.start(cluster.readConfig(id), runtime));
         cluster.awaitReady();
     }
 

@@ -24,6 +24,8 @@ final class ConnectivityCheck {
     /** Until then a failure proves nothing: some hosts can never reach the origin's public URLs. */
     private volatile boolean hasSucceeded;
 
+    private volatile boolean referencesUnreachable;
+
     /** Checks at most once per {@code minInterval}, and tries {@code fallbackUrls} if no reference URL is reachable. */
     ConnectivityCheck(
             Supplier<HttpTransport> transports,
@@ -48,9 +50,14 @@ final class ConnectivityCheck {
 
     /** Returns whether no URL is reachable, although a reference URL was. Blocks. */
     boolean isConnectivityLost() {
-        return hasSucceeded
-                && !recentResult.get().join()
-                && !recentFallbackResult.get().join();
+        boolean unreachable = hasSucceeded && !recentResult.get().join();
+        referencesUnreachable = unreachable;
+        return unreachable && !recentFallbackResult.get().join();
+    }
+
+    /** Returns whether the last {@link #isConnectivityLost} reached no reference URL, although one was reachable before. */
+    boolean areReferencesUnreachable() {
+        return referencesUnreachable;
     }
 
     private CompletableFuture<Boolean> connectToAny(List<String> urls) {

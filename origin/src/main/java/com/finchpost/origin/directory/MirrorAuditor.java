@@ -24,6 +24,8 @@ import com.finchpost.transport.HttpProxy;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
@@ -131,7 +133,14 @@ public final class MirrorAuditor {
         long nowMillis = time.requireMillis();
         schedules.keySet().retainAll(control.mirrors().keySet());
         localFailures.retainAll(schedules.keySet());
-        List<AuditResult> changes = collectChanges(control);
+        List<AuditResult> results = ImmutableList.copyOf(Iterables.consumingIterable(finishedAudits));
+        if (control.origins().size() > 1 && results.stream().anyMatch(this::isPartialOutageSuspected)) {
+            transferLeadership("this node cannot reach a mirror or any other origin node");
+            if (!state.log().isLeader()) {
+                return;
+            }
+        }
+        List<AuditResult> changes = collectChanges(control, results);
         control.listMirrorEntries().stream()
                 .filter(mirror -> mirror.status() != DirectoryEntry.Status.DELISTED)
                 .forEach(mirror -> startAuditIfDue(mirror, control, nowMillis));
@@ -145,13 +154,15 @@ public final class MirrorAuditor {
     private void transferLeadershipIfUnableToAudit(ControlState control) {
         int failureCount = localFailures.size();
         if (failureCount >= Math.max(FAILURES_UNTIL_OFFLINE, control.mirrors().size())
-                && 2 * localFailures.elementSet().size() >= schedules.size()
-                && System.nanoTime() - nextTransferNanos >= 0) {
+                && 2 * localFailures.elementSet().size() >= schedules.size()) {
+            transferLeadership(failureCount + " audits failed on this node: " + localFailureMessage);
+        }
+    }
+
+    private void transferLeadership(String reason) {
+        if (System.nanoTime() - nextTransferNanos >= 0) {
             nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
-            LOG.warn(
-                    "Transferring the leadership, because {} audits failed on this node: {}",
-                    failureCount,
-                    localFailureMessage);
+            LOG.warn("Transferring the leadership, because {}", reason);
             state.log().transferLeadership();
         }
     }
@@ -200,9 +211,18 @@ public final class MirrorAuditor {
         });
     }
 
-    private List<AuditResult> collectChanges(ControlState control) {
+    /** Returns whether {@code result} is a repeated failure that this node's network may have caused. */
+    private boolean isPartialOutageSuspected(AuditResult result) {
+        Schedule schedule = schedules.get(result.mirrorId());
+        return schedule != null
+                && schedule.failureCount > 0
+                && result.reason().startsWith(MirrorProbe.UNREACHABLE_REASON_PREFIX)
+                && connectivity.areReferencesUnreachable();
+    }
+
+    private List<AuditResult> collectChanges(ControlState control, List<AuditResult> results) {
         List<AuditResult> changes = new ArrayList<>();
-        for (AuditResult result = finishedAudits.poll(); result != null; result = finishedAudits.poll()) {
+        for (AuditResult result : results) {
             requireNonNull(auditCounts.get(result.status())).increment();
             Schedule schedule = schedules.get(result.mirrorId());
             if (schedule == null) {

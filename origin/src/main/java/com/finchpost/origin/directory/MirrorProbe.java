@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One audit: the lookup that a new client would send, verified as a client would verify it. */
 final class MirrorProbe {
+    static final String UNREACHABLE_REASON_PREFIX = "unreachable: ";
+
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(1);
     private static final String STATUS_PATH = "/v1/status";
@@ -79,7 +81,7 @@ final class MirrorProbe {
             if (e.isLocal() || resolver.isResolverFailure(mirror.url()) || connectivity.isConnectivityLost()) {
                 throw e;
             }
-            return createResult(mirror, DirectoryEntry.Status.OFFLINE, "unreachable: " + e.getMessage());
+            return createResult(mirror, DirectoryEntry.Status.OFFLINE, UNREACHABLE_REASON_PREFIX + e.getMessage());
         }
         if (identity != null && !identity.id().equals(mirror.id())) {
             return createResult(
