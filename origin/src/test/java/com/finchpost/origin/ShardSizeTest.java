@@ -27,17 +27,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the splitter's and the rebalancer's rounds one at a time, on a node whose own are inactive. */
 class ShardSizeTest {
     private static final String NODE = "origin-0";
 
     private final Random random = new Random(1);
+    private final SigningKey mirrorKey = SigningKey.generate("mirror");
+    private long statementSequence;
     private OriginCluster cluster;
     private ReplicatedState state;
     private ShardSizes sizes;
@@ -116,15 +121,90 @@ class ShardSizeTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void overwritesRemoveNoShardButNewRecordsDo(boolean sendsStatement) throws Exception {
+        writeAndFlush("review/1");
+        long quotaBytes = 2 * estimateTotalBytes();
+        enrolOnlineMirror(quotaBytes);
+        // The snapshot keeps the overwritten values in the files, whenever a compaction runs.
+        try (var _ = state.openCurrentSnapshot()) {
+            for (int round = 0; round < 3; round++) {
+                writeAndFlush("review/1");
+            }
+            if (sendsStatement) {
+                enrolOnlineMirror(quotaBytes);
+            } else {
+                rebalanceShards();
+            }
+        }
+        assertThat(getAssignedShards()).hasSize(getLayout().shardCount());
+
+        writeAndFlush("review/2");
+        await().atMost(TIMEOUT).until(() -> {
+            measureAllRanges();
+            rebalanceShards();
+            return getAssignedShards().size() < getLayout().shardCount();
+        });
+    }
+
+    @Test
+    void recordsDeletedSinceTheMeasurementCauseNoSplit() throws Exception {
+        int initialCount = getLayout().shardCount();
+        writeAndFlush("review/1");
+        measureAllRanges();
+        ShardSplitter splitter = createSplitter(estimateLargestShardBytes() / 2);
+        deleteRecords("review/1");
+
+        for (int round = 0; round < 6; round++) {
+            splitter.advanceSplit();
+        }
+
+        assertThat(getLayout().shardCount()).isEqualTo(initialCount);
+    }
+
+    @Test
+    void recordsDeletedSinceTheMeasurementRemoveNoShard() throws Exception {
+        writeAndFlush("review/1");
+        enrolOnlineMirror(2 * estimateTotalBytes());
+        writeAndFlush("review/2");
+        measureAllRanges();
+        deleteRecords("review/2");
+
+        rebalanceShards();
+
+        assertThat(getAssignedShards()).hasSize(getLayout().shardCount());
+    }
+
+    private void rebalanceShards() throws InterruptedException {
+        new ShardRebalancer(state, cluster.nodes.get(NODE).getTime()).rebalanceShards();
+    }
+
+    private List<Integer> getAssignedShards() {
+        return state.requireControl().listMirrorEntries().getFirst().shards();
+    }
+
+    private long estimateTotalBytes() {
+        return sizes.estimateShardBytes(getLayout()).stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
     private void enrolOnlineMirror(long quotaBytes) throws Exception {
-        SigningKey key = SigningKey.generate("mirror");
         String url = cluster.nodes.get(NODE).getUrl() + "/mirror";
-        var statement =
-                new MirrorStatement("mirror", key.getVerifierKey().toString(), url, "europe", quotaBytes, 40, 1, null);
+        var statement = new MirrorStatement(
+                "mirror",
+                mirrorKey.getVerifierKey().toString(),
+                url,
+                "europe",
+                quotaBytes,
+                40,
+                ++statementSequence,
+                null);
         String secret = cluster.admin
                 .createInvitation("volunteer", 1, Instant.now().plusSeconds(600))
                 .secret();
-        byte[] request = EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, key, secret)
+        byte[] request = EnrolmentRequest.sign(statement, OriginCluster.NETWORK_ID, mirrorKey, secret)
                 .encode();
         var response = cluster.sendPost(NODE, EnrolmentRequest.PATH, "unused", request);
         assertThat(response.status()).as(response.getBodyText()).isEqualTo(200);
@@ -134,15 +214,22 @@ class ShardSizeTest {
     }
 
     private void writeAndFlush(String key) {
+        writeToEachCompany(company -> Operation.ofPut(company, key, createValue()));
+        state.requireStore().records().createCheckpoint(directory.resolve("checkpoint-" + random.nextLong()));
+    }
+
+    private void deleteRecords(String key) {
+        writeToEachCompany(company -> Operation.ofDelete(company, key));
+    }
+
+    private void writeToEachCompany(Function<String, Operation> createOperation) {
         cluster.writeTransactions(
                 NODE,
                 IntStream.range(0, 400)
-                        .mapToObj(index -> Transaction.of(
-                                        Operation.ofPut("shop-" + index + ".example", key, createValue()))
+                        .mapToObj(index -> Transaction.of(createOperation.apply("shop-" + index + ".example"))
                                 .withId(UUID.randomUUID().toString()))
                         .toArray(Transaction[]::new));
         state.openCurrentSnapshot().close();
-        state.requireStore().records().createCheckpoint(directory.resolve("checkpoint-" + random.nextLong()));
     }
 
     private String createValue() {

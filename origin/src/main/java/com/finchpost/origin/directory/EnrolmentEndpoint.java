@@ -12,6 +12,7 @@ import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.state.ShardSizes;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -102,6 +103,8 @@ public final class EnrolmentEndpoint {
             throws InterruptedException {
         ControlState control = state.requireControl();
         long nowMillis = time.requireMillis();
+        ShardSizes sizes = state.requireStore().shardSizes();
+        boolean isMeasured = sizes.isFullyMeasured();
         ShardBudget budget = ShardBudget.of(state, control);
         RegisterMirror command = new RegisterMirror(
                 statement,
@@ -110,6 +113,14 @@ public final class EnrolmentEndpoint {
                 budget.planMirror(control, statement, operator, nowMillis),
                 nowMillis);
         MirrorRecord result = simulateCommand(control, command);
+        MirrorRecord existing = control.mirrors().get(statement.id());
+        if (!isMeasured
+                && existing != null
+                && !result.entry().shards().containsAll(existing.entry().shards())) {
+            // Only the first scan runs here, so that a mirror cannot cause scans at will.
+            sizes.measureMissingRanges();
+            return registerMirror(statement, invitationHash, operator);
+        }
         state.commitCommand(command);
         return result;
     }

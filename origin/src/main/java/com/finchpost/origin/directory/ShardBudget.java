@@ -102,6 +102,22 @@ public record ShardBudget(int shardCount, List<Long> shardBytes) {
         return requireNonNull(ShardPlanner.planShards(shardBytes, holders).get(statement.id()));
     }
 
+    /** Returns the current shards of those {@code mirrorIds} whose assignment exceeds their capacity. */
+    Set<Integer> listShardsOverCapacity(ControlState state, Set<String> mirrorIds) {
+        Set<Integer> shards = new HashSet<>();
+        for (String id : mirrorIds) {
+            MirrorRecord mirror = requireNonNull(state.mirrors().get(id));
+            MirrorRecord.Enrolment enrolment = mirror.enrolment();
+            long heldBytes =
+                    mirror.entry().shards().stream().mapToLong(shardBytes::get).sum();
+            if (enrolment != null
+                    && heldBytes > computeCapacity(enrolment.diskQuotaBytes()).keepLimit()) {
+                shards.addAll(mirror.entry().shards());
+            }
+        }
+        return shards;
+    }
+
     static Capacity computeCapacity(long diskQuotaBytes) {
         double quotaBytes = (double) diskQuotaBytes;
         long keepLimit = (long) (quotaBytes * MAX_FILL_TO_KEEP);

@@ -3,9 +3,13 @@ package com.finchpost.origin.directory;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.state.ShardSizes;
 import com.finchpost.origin.time.ClusterTime;
+import com.google.common.collect.Sets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Keeps the shard assignment in line with churn and data growth while this node leads. */
 public final class ShardRebalancer {
@@ -23,25 +27,36 @@ public final class ShardRebalancer {
         this.time = time;
     }
 
+    /** Commits the next plan. One that reduces a mirror's assignment is repeated with new measurements of its shards. */
     public void rebalanceShards() throws InterruptedException {
-        if (!state.log().isLeader()) {
-            outgrownRoundCount = 0;
-            return;
+        int previousRoundCount = outgrownRoundCount;
+        Set<Integer> measuredShards = new HashSet<>();
+        while (state.log().isLeader()) {
+            ControlState control = state.requireControl();
+            ShardSizes sizes = state.requireStore().shardSizes();
+            ShardBudget budget = ShardBudget.of(state, control);
+            Map<String, List<Integer>> changes = budget.planChanges(control, time.requireMillis(), false);
+            if (sizes.isPartlyMeasured()) {
+                // A split waits for the measurement, so these rounds do not count.
+                previousRoundCount = 0;
+            }
+            outgrownRoundCount = changes.containsValue(List.of()) ? previousRoundCount + 1 : 0;
+            if (outgrownRoundCount > 0 && outgrownRoundCount < ROUNDS_UNTIL_EMPTYING) {
+                changes = budget.planChanges(control, time.requireMillis(), true);
+            }
+            Set<Integer> unmeasuredShards = Sets.difference(
+                            budget.listShardsOverCapacity(control, changes.keySet()), measuredShards)
+                    .immutableCopy();
+            if (unmeasuredShards.isEmpty()) {
+                if (!changes.isEmpty()) {
+                    state.commitCommand(new ControlCommand.AssignShards(
+                            changes, control.sharding().shardCount()));
+                }
+                return;
+            }
+            sizes.measureShards(state.requireLayout(control), unmeasuredShards);
+            measuredShards.addAll(unmeasuredShards);
         }
-        ControlState control = state.requireControl();
-        ShardBudget budget = ShardBudget.of(state, control);
-        Map<String, List<Integer>> changes = budget.planChanges(control, time.requireMillis(), false);
-        if (state.requireStore().shardSizes().isPartlyMeasured()) {
-            // A split waits for the measurement, so these rounds do not count.
-            outgrownRoundCount = 0;
-        }
-        outgrownRoundCount = changes.containsValue(List.of()) ? outgrownRoundCount + 1 : 0;
-        if (outgrownRoundCount > 0 && outgrownRoundCount < ROUNDS_UNTIL_EMPTYING) {
-            changes = budget.planChanges(control, time.requireMillis(), true);
-        }
-        if (!changes.isEmpty()) {
-            state.commitCommand(
-                    new ControlCommand.AssignShards(changes, control.sharding().shardCount()));
-        }
+        outgrownRoundCount = 0;
     }
 }

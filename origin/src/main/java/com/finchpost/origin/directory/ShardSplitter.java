@@ -14,6 +14,8 @@ import com.finchpost.protocol.tree.TreeLayout;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Carries out the {@link SplitPolicy} and operators' requests. The state is replicated, so a new leader continues it. */
 public final class ShardSplitter {
@@ -112,9 +114,23 @@ public final class ShardSplitter {
                 : 0;
         if (dueCheckCount >= DUE_CHECKS_UNTIL_REQUEST) {
             dueCheckCount = 0;
-            state.commitCommand(
-                    new SplitCommand.RequestSplit(2 * policy.layout().shardCount(), time.requireMillis()));
+            measureOversizedShards(policy.layout());
+            if (state.log().isLeader()
+                    && state.requireControl().sharding().equals(control.sharding())
+                    && createPolicy(control).isSplitDue()) {
+                state.commitCommand(
+                        new SplitCommand.RequestSplit(2 * policy.layout().shardCount(), time.requireMillis()));
+            }
         }
+    }
+
+    private void measureOversizedShards(TreeLayout layout) throws InterruptedException {
+        List<Long> shardBytes = ShardBudget.estimateShardBytes(state, layout);
+        Set<Integer> oversizedShards = IntStream.range(0, layout.shardCount())
+                .filter(shard -> shardBytes.get(shard) > maxShardBytes)
+                .boxed()
+                .collect(Collectors.toSet());
+        state.requireStore().shardSizes().measureShards(layout, oversizedShards);
     }
 
     private List<String> findOutdatedMirrors(ControlState control, int shardCount) throws InterruptedException {

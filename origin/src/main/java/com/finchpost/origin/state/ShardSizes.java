@@ -8,12 +8,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
 /**
  * The shards' sizes in one store. File sizes are cheap to get but include overwritten data, so once they exceed the split
- * limit, the live data is measured instead. A range is a shard of the finest layout. Thread-safe.
+ * limit or a mirror's quota, the live data is measured instead. A range is a shard of the finest layout. Thread-safe.
  */
 public final class ShardSizes {
     /** A range is measured again when its files have changed by this fraction of its live size. */
@@ -63,8 +64,23 @@ public final class ShardSizes {
         if (isFullyMeasured()) {
             refreshMeasurements();
         } else if (isPartlyMeasured() || Collections.max(estimateShardBytes(layout)) > maxShardBytes) {
-            // A split waits for this pass, so it does not pause.
-            for (int range : listChangedRanges()) {
+            measureMissingRanges();
+        }
+    }
+
+    /** Scans the ranges that have no measurement. A decision waits for this pass, so it does not pause. */
+    public void measureMissingRanges() throws InterruptedException {
+        measureShards(ranges, Set.of());
+    }
+
+    /**
+     * Scans {@code shards} of {@code layout}, and all ranges that have no measurement. Call it before a size causes a split or a
+     * removal: deletions hardly change the files, so {@link #measureChangedRanges} misses them until a compaction.
+     */
+    public synchronized void measureShards(TreeLayout layout, Set<Integer> shards) throws InterruptedException {
+        int rangesPerShard = ranges.shardCount() / layout.shardCount();
+        for (int range = 0; range < ranges.shardCount(); range++) {
+            if (shards.contains(range / rangesPerShard) || !measurementsByRange.containsKey(range)) {
                 measureRange(range);
             }
         }
