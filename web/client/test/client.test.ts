@@ -349,6 +349,50 @@ it('searches that nodes refuse do not block another lookup', (context) =>
 it('a burst of 1,000 refused searches does not delay another lookup', (context) =>
   assertLookupBesideRefusals(context, 1000, 3000));
 
+/** Starts 200 lookups, and counts the concurrent requests to which `respond` gives no immediate response. */
+async function countConcurrentRequests(
+  context: TestContext,
+  respond: (nodeId: string, queryCount: number) => Response | undefined,
+): Promise<number> {
+  const fleet = new FakeFleet(1);
+  const client = await fleet.openClient({ parameters: { attemptTimeoutMillis: 60_000 } });
+  context.after(() => client.close());
+  fleet.intercept = ({ nodeId }) => respond(nodeId, 0);
+  await client.lookupCompanies(SHOP);
+  const queries = new Set<string | null>();
+  let pendingCount = 0;
+  const finalCount = waitUntil(() => pendingCount >= 32)
+    .then(() => setTimeout(2000))
+    .then(() => pendingCount);
+  fleet.intercept = ({ nodeId, path, parameters }) => {
+    if (path === '/v1/lookup') queries.add(parameters.get('q'));
+    const response = respond(nodeId, queries.size);
+    if (response || path !== '/v1/lookup') return response;
+    pendingCount++;
+    return finalCount.then(() => undefined);
+  };
+  await Promise.all(
+    Array.from({ length: 200 }, (_, index) => client.lookupCompanies([`shop-${index}.example`])),
+  );
+  return finalCount;
+}
+
+it('a burst of refused searches retries 32 at a time', async (context) => {
+  const requestCount = await countConcurrentRequests(context, (nodeId, queryCount) => {
+    if (nodeId === 'origin') throw new TypeError('fetch failed');
+    return queryCount > 0 && queryCount < 200 ? new Response(null, { status: 429 }) : undefined;
+  });
+  // The last search is not refused, so it retains its first permit.
+  assert.ok(requestCount <= 33, `${requestCount} concurrent requests`);
+});
+
+it('a refused search retains its permit while it awaits an answering node', async (context) => {
+  const requestCount = await countConcurrentRequests(context, (nodeId) =>
+    nodeId === 'origin' ? undefined : new Response(null, { status: 429 }),
+  );
+  assert.equal(requestCount, 32);
+});
+
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {
     name: 'RangeError',

@@ -9,10 +9,11 @@ import type { PolicyState } from '../policy/policy-state.js';
 import { SelectionPolicy } from '../policy/selection-policy.js';
 import type { DeviceClock } from '../time/clock.js';
 import { classifyFailure, isAttemptError } from './attempt-error.js';
+import { RetryPermits } from './retry-permits.js';
 
 /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
 const SAVE_INTERVAL_MS = 10_000;
-/** Refused searches hold no permit, so this spacing of their timers bounds their work instead. */
+/** Refused searches hold no permit between their retries, so this spacing of their timers bounds the retry rate. */
 const REFUSED_TIMER_SPACING_MS = 10;
 
 /** One request to one node. */
@@ -68,6 +69,11 @@ interface RunningSearch {
   readonly verifiedAttempts: Set<Attempt>;
   readonly onStalled: (() => void) | undefined;
   readonly createdMs: number;
+  readonly refusingUrls: Set<string>;
+  /** The nodes that have failed this search since it last acquired a permit. */
+  readonly recentFailureUrls: Set<string>;
+  /** Whether it has released its permit, so that its next timer needs a retry permit. */
+  isStalled: boolean;
   timer?: ReturnType<typeof setTimeout>;
 }
 
@@ -76,6 +82,12 @@ export class Searcher {
   readonly #policy: SelectionPolicy;
   readonly #searchesById = new Map<number, RunningSearch>();
   readonly #refusedSearchIds = new Set<number>();
+  /** The nodes that have answered a lookup, and since then ended each attempt with an answer or a refusal. */
+  readonly #answeringUrls = new Set<string>();
+  readonly #retryPermits = new RetryPermits((searchId) => {
+    const search = this.#searchesById.get(searchId);
+    if (search) this.#setTimer(search, 0);
+  });
   /** Makes the monotonic clock comparable with the times that other workers have stored. */
   readonly #wallOffsetMs: number;
   #savedPreferredUrls = '';
@@ -104,7 +116,7 @@ export class Searcher {
   }
 
   /**
-   * @param onStalled called repeatedly while a node has refused the query and no answer awaits acceptance
+   * @param onStalled called repeatedly once a node has refused the query and no answer is expected
    * @throws LookupError when the policy gives up
    */
   async runLookup<R>(
@@ -173,6 +185,9 @@ export class Searcher {
         verifiedAttempts: new Set(),
         onStalled,
         createdMs: this.#readMs(),
+        refusingUrls: new Set(),
+        recentFailureUrls: new Set(),
+        isStalled: false,
         resolve,
         reject,
       });
@@ -189,8 +204,31 @@ export class Searcher {
     this.#endSearch(search);
   }
 
-  #reportIfStalled({ id, verifiedAttempts, onStalled }: RunningSearch): void {
-    if (this.#refusedSearchIds.has(id) && verifiedAttempts.size === 0) onStalled?.();
+  /** Only a node that is known to respond retains a refused search's permit, and for one attempt. */
+  #reportIfStalled(search: RunningSearch): void {
+    if (!this.#refusedSearchIds.has(search.id) || search.verifiedAttempts.size > 0) return;
+    const expectsResponse = (url: string) =>
+      (this.#answeringUrls.has(url) || search.refusingUrls.has(url)) &&
+      !search.recentFailureUrls.has(url);
+    if ([...search.attemptsByUrl.keys()].some(expectsResponse)) return;
+    search.isStalled = true;
+    search.onStalled?.();
+    this.#retryPermits.releasePermit(search.id);
+  }
+
+  #setTimer(search: RunningSearch, delayMs: number): void {
+    clearTimeout(search.timer);
+    search.timer = setTimeout(() => this.#handleTimer(search), delayMs);
+  }
+
+  #handleTimer(search: RunningSearch): void {
+    if (search.isStalled) {
+      if (!this.#retryPermits.requestPermit(search.id)) return;
+      search.isStalled = false;
+      search.recentFailureUrls.clear();
+    }
+    this.#dispatchEvent({ type: 'TimerFired', searchId: search.id });
+    this.#reportIfStalled(search);
   }
 
   /** The search's age bounds the delay, so a lookup that one mirror has refused by chance soon asks another. */
@@ -206,6 +244,7 @@ export class Searcher {
     clearTimeout(search.timer);
     this.#searchesById.delete(search.id);
     this.#refusedSearchIds.delete(search.id);
+    this.#retryPermits.releasePermit(search.id);
     search.controller.abort();
   }
 
@@ -230,14 +269,11 @@ export class Searcher {
       case 'CancelAttempt':
         search.attemptsByUrl.get(action.node.url)?.abort();
         search.attemptsByUrl.delete(action.node.url);
+        if (search.isLookup) this.#answeringUrls.delete(action.node.url);
         break;
       case 'SetTimer':
-        clearTimeout(search.timer);
-        search.timer = setTimeout(
-          () => {
-            this.#reportIfStalled(search);
-            this.#dispatchEvent({ type: 'TimerFired', searchId });
-          },
+        this.#setTimer(
+          search,
           Math.max(action.dueMillis - this.#readMs(), this.#computeMinTimerMs(search)),
         );
         break;
@@ -296,9 +332,14 @@ export class Searcher {
       const policyFailure = classifyFailure(error);
       if (search.isLookup && isTemporary(policyFailure) && this.#searchesById.has(searchId)) {
         this.#refusedSearchIds.add(searchId);
+        search.refusingUrls.add(node.url);
+      } else if (search.isLookup) {
+        this.#answeringUrls.delete(node.url);
       }
-      this.#reportIfStalled(search);
+      search.recentFailureUrls.add(node.url);
+      search.verifiedAttempts.delete(attempt);
       this.#dispatchEvent({ type: 'Failed', searchId, node, failure: policyFailure });
+      this.#reportIfStalled(search);
       return;
     } finally {
       search.verifiedAttempts.delete(attempt);
@@ -310,6 +351,7 @@ export class Searcher {
       return;
     }
     search.resolve(accepted);
+    if (search.isLookup) this.#answeringUrls.add(node.url);
     const rootAgeMillis = Math.floor(accepted.rootAgeMs);
     this.#dispatchEvent({ type: 'Accepted', searchId, node, rootAgeMillis });
     this.#endSearch(search);

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,29 @@ class ConcurrentLookupTest {
     }
 
     @Test
+    void burstOfRefusedSearchesRetries32AtATime() throws IOException {
+        FakeNetwork.Node mirror = network.addMirrors("near", 1).getFirst();
+        try (FinchpostClient client = network.configureClient().build()) {
+            assertThat(client.lookupCompany(COMPANY, 0)).succeedsWithin(TIMEOUT);
+            network.origin.behavior = FakeNetwork.REFUSING;
+            mirror.behavior = FakeNetwork.BUSY;
+            List<CompletableFuture<CompanyPage>> lookups = startLookups(client);
+            await().atMost(TIMEOUT).until(() -> countQueries() > lookups.size());
+            // Up to 32 searches may still hold their first permit.
+            assertConcurrentRequests(mirror, () -> lookups, 64);
+        }
+    }
+
+    @Test
+    void refusedSearchRetainsPermitWhileItAwaitsAnsweringNode() throws IOException {
+        network.addMirrors("near", 1).getFirst().behavior = FakeNetwork.BUSY;
+        try (FinchpostClient client = network.configureClient().build()) {
+            assertThat(client.lookupCompany(COMPANY, 0)).succeedsWithin(TIMEOUT);
+            assertConcurrentRequests(network.origin, () -> startLookups(client), 32);
+        }
+    }
+
+    @Test
     void closeFailsWaitingLookups() throws IOException {
         network.origin.behavior = FakeNetwork.SILENT;
         List<CompletableFuture<CompanyPage>> lookups;
@@ -94,6 +119,24 @@ class ConcurrentLookupTest {
         return IntStream.range(0, lookupCount)
                 .mapToObj(index -> client.lookupCompany("shop-" + index + ".example", 0))
                 .toList();
+    }
+
+    /** Withholds the responses of {@code node} for 1.5 s, which is below the attempt timeout. */
+    private static void assertConcurrentRequests(
+            FakeNetwork.Node node, Supplier<List<CompletableFuture<CompanyPage>>> lookupSupplier, int maxCount) {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        var requestCount = new AtomicInteger();
+        node.behavior = (path, response) -> {
+            if (path.equals("/v1/lookup")) {
+                requestCount.incrementAndGet();
+            }
+            return release.thenApply(_ -> response);
+        };
+        List<CompletableFuture<CompanyPage>> lookups = lookupSupplier.get();
+        await().atMost(TIMEOUT).during(Duration.ofMillis(1500)).until(() -> requestCount.get() >= 32);
+        assertThat(requestCount).hasValueLessThanOrEqualTo(maxCount);
+        release.complete(null);
+        assertThat(lookups).allSatisfy(lookup -> assertThat(lookup).succeedsWithin(TIMEOUT));
     }
 
     private long countQueries() {

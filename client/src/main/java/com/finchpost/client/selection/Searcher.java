@@ -11,9 +11,11 @@ import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +31,7 @@ public final class Searcher {
     /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
     private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
-    /** Refused searches hold no permit, so this spacing of their timers bounds their work instead. */
+    /** Refused searches hold no permit between their retries, so this spacing of their timers bounds the retry rate. */
     private static final long REFUSED_TIMER_SPACING_MILLIS = 10;
 
     private final SelectionPolicy policy;
@@ -37,6 +39,10 @@ public final class Searcher {
     private final AttemptListener listener;
     private final Consumer<PolicyState> stateWriter;
     private final Map<Integer, RunningSearch<?>> searchesById = new HashMap<>();
+    private final RetryPermits retryPermits = new RetryPermits(this::resumeSearch);
+
+    /** The nodes that have answered a lookup, and since then ended each attempt with an answer or a refusal. */
+    private final Set<String> answeringUrls = new HashSet<>();
 
     /** Makes the monotonic clock comparable with the times that other processes have stored. */
     private final long wallOffsetMillis;
@@ -88,7 +94,7 @@ public final class Searcher {
     /**
      * Blocks until a response is accepted, or throws {@link SearchFailedException} when the policy gives up.
      *
-     * @param onStalled runs repeatedly while a node has refused the query and no answer awaits acceptance; must not block
+     * @param onStalled runs repeatedly once a node has refused the query and no answer is expected; must not block
      */
     public <R> R runLookup(SearchTask<R> task, Runnable onStalled) throws IOException, InterruptedException {
         RunningSearch<R> search = startSearch(Purpose.LOOKUP, task, onStalled);
@@ -155,6 +161,13 @@ public final class Searcher {
         }
     }
 
+    private void resumeSearch(int searchId) {
+        RunningSearch<?> search = searchesById.get(searchId);
+        if (search != null) {
+            search.setTimer(readMillis());
+        }
+    }
+
     private void saveState(boolean isForced) {
         PolicyState state = policy.exportState();
         if (isForced || readMillis() >= nextSaveMillis || !state.preferredUrls().equals(savedPreferredUrls)) {
@@ -177,11 +190,20 @@ public final class Searcher {
         private final long createdMillis = readMillis();
         private final Map<String, RunningAttempt> attemptsByUrl = new HashMap<>();
         private final FailureSummary failures = new FailureSummary();
+        private final Set<String> refusingUrls = new HashSet<>();
+
+        /** The nodes that have failed this search since it last acquired a permit. */
+        private final Set<String> recentFailureUrls = new HashSet<>();
+
         private final Semaphore wakeUps = new Semaphore(0);
         private long timerMillis = Long.MAX_VALUE;
         private boolean hasEnded;
         private boolean hasNoSigner;
         private boolean wasRefused;
+
+        /** Whether it has released its permit, so that its next timer needs a retry permit. */
+        private boolean isStalled;
+
         private @Nullable R result;
         private @Nullable IOException fatalError;
 
@@ -206,8 +228,7 @@ public final class Searcher {
                     waitMillis = timerMillis - readMillis();
                     if (waitMillis <= 0) {
                         timerMillis = Long.MAX_VALUE;
-                        reportIfStalled();
-                        dispatchEvent(new PolicyEvent.TimerFired(id));
+                        handleTimer();
                         continue;
                     }
                 }
@@ -245,10 +266,28 @@ public final class Searcher {
         }
 
         private void reportIfStalled() {
-            if (wasRefused
-                    && attemptsByUrl.values().stream().allMatch(attempt -> attempt.responseMillis == Long.MAX_VALUE)) {
+            if (wasRefused && attemptsByUrl.values().stream().noneMatch(RunningAttempt::retainsPermit)) {
+                isStalled = true;
                 onStalled.run();
+                retryPermits.releasePermit(id);
             }
+        }
+
+        private void setTimer(long dueMillis) {
+            timerMillis = dueMillis;
+            wakeUps.release();
+        }
+
+        private void handleTimer() {
+            if (isStalled) {
+                if (!retryPermits.requestPermit(id)) {
+                    return;
+                }
+                isStalled = false;
+                recentFailureUrls.clear();
+            }
+            dispatchEvent(new PolicyEvent.TimerFired(id));
+            reportIfStalled();
         }
 
         private void endSearch() {
@@ -256,6 +295,7 @@ public final class Searcher {
             if (searchesById.remove(id) != null && wasRefused) {
                 refusedSearchCount--;
             }
+            retryPermits.releasePermit(id);
             wakeUps.release();
             if (purpose == Purpose.LOOKUP) {
                 saveState(result == null);
@@ -275,11 +315,12 @@ public final class Searcher {
                     if (attempt != null) {
                         attempt.thread.interrupt();
                     }
+                    if (purpose == Purpose.LOOKUP) {
+                        answeringUrls.remove(node.url());
+                    }
                 }
-                case PolicyAction.SetTimer(int _, long dueMillis) -> {
-                    timerMillis = Math.max(dueMillis, readMillis() + computeMinTimerMillis());
-                    wakeUps.release();
-                }
+                case PolicyAction.SetTimer(int _, long dueMillis) ->
+                    setTimer(Math.max(dueMillis, readMillis() + computeMinTimerMillis()));
                 case PolicyAction.ReportNoSigner _ -> {
                     hasNoSigner = true;
                     wakeUps.release();
@@ -331,6 +372,14 @@ public final class Searcher {
                 reportProgress(new PolicyEvent.ResponseStarted(id, node));
             }
 
+            /** Only a node that is known to respond retains a refused search's permit, and for one attempt. */
+            private boolean retainsPermit() {
+                String url = node.url();
+                boolean expectsResponse =
+                        (answeringUrls.contains(url) || refusingUrls.contains(url)) && !recentFailureUrls.contains(url);
+                return expectsResponse || responseMillis != Long.MAX_VALUE;
+            }
+
             private void reportProgress(PolicyEvent event) {
                 synchronized (Searcher.this) {
                     if (equals(attemptsByUrl.get(node.url()))) {
@@ -368,6 +417,9 @@ public final class Searcher {
 
             private void recordWinner(SearchTask.Accepted<R> accepted) {
                 result = accepted.result();
+                if (purpose == Purpose.LOOKUP) {
+                    answeringUrls.add(node.url());
+                }
                 responseMillis = Math.min(responseMillis, readMillis() - startMillis);
                 notifyListener(() -> listener.onAttemptAccepted(purpose, node, Duration.ofMillis(responseMillis)));
                 dispatchEvent(new PolicyEvent.Accepted(id, node, accepted.rootAgeMillis()));
@@ -376,15 +428,19 @@ public final class Searcher {
 
             private void recordFailure(AttemptException failure) {
                 failures.addFailure(node, failure);
-                if (!wasRefused
-                        && purpose == Purpose.LOOKUP
-                        && failure.getFailure().isTemporary()) {
-                    wasRefused = true;
-                    refusedSearchCount++;
+                if (purpose == Purpose.LOOKUP && failure.getFailure().isTemporary()) {
+                    if (!wasRefused) {
+                        wasRefused = true;
+                        refusedSearchCount++;
+                    }
+                    refusingUrls.add(node.url());
+                } else if (purpose == Purpose.LOOKUP) {
+                    answeringUrls.remove(node.url());
                 }
-                reportIfStalled();
+                recentFailureUrls.add(node.url());
                 notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));
+                reportIfStalled();
             }
         }
     }
