@@ -1,16 +1,14 @@
 # `close` could take 14 s instead of 3 s
 
-**Found by** a developer, a model, while listing the costs of fixes. No release had the bug.
+**Found by** a developer, a model, while listing the costs of fixes.
 
 **Cause.** So that [a slow origin reveals a recovery](bug-slow-origin-never-reveals-recovery.md), `close` waited up to 11 s for the key-epoch
 check, and then 3 s for writes.
 
-**Fix.** Those waits share one deadline of 3 s. A check that `close` cancels is stored as unfinished, and the next process repeats it before
-its first lookup. It is repeated only once, so a silent origin cannot delay every process. In Java, the final write of the state file is
-outside the deadline, as in 0.5.0.
+**Failed attempt.** `close` cancelled the check after 2.5 s, and the next process repeated it before its first lookup. An independent tester of that change, a model,
+showed that lookups with a deadline then failed while the origin was silent: 12 of 12 with 900 ms, although a mirror answered in 0.1 s.
+Such processes also never adopted a recovery from a slow origin. It was undone.
 
-**Cost.** That lookup waits about 6 s for a silent origin, and at most 11 s, before its own search. This happens at most once per backoff
-interval. Some call must wait: a check of two slow requests cannot end in a process that lives less long.
+**Open.** Some call must wait, because a check of two slow requests cannot end in a process that lives less long. In `close`, the wait fails no lookup.
 
-**Tests.** `KeyEpochTest.nextProcessAdoptsTheRecoveryFromASlowOrigin`; `key-epoch.test.ts`, "the next process adopts the recovery" and "a
-silent origin delays no lookup".
+**Tests.** `key-epoch.test.ts`, "a slow origin delays no lookup of the next process", and the expected failure "close returns before a response that takes 4 s".

@@ -6,7 +6,8 @@
 
 **Cause.** The key-epoch check needs two requests in sequence, of up to 5 s each. `close` cancelled it after 2.5 or 3 s, or at once if no signer was reachable.
 
-**Fix.** The client stores that a check is unfinished, and the next process repeats it before its first lookup. The first fix made `close` wait
-instead, which [broke its limit](bug-close-exceeds-limit.md).
+**Fix.** `close` always waits for the check, with a timeout that covers both requests. Completing it in the next process instead would delay lookups during an origin outage.
+
+**Cost.** When a check is running, `close` waits about 6 s for a silent origin, and at most 11 s.
 
 **Tests.** `KeyEpochTest.nextProcessAdoptsTheRecoveryFromASlowOrigin`; `key-epoch.test.ts`, "the next process adopts the recovery".

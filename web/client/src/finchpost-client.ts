@@ -43,12 +43,11 @@ import { type ExternalClockReader, ProofStore } from './time/proof-store.js';
 import { type BootClock, ReadingCodec } from './time/stored-reading.js';
 import { TIME_SOURCES, type TimeSource } from './time/time-bound.js';
 import { TimeSynchronizer } from './time/time-synchronizer.js';
-import { awaitWithSignal, awaitWithTimeout } from './wait.js';
+import { awaitWithTimeout } from './wait.js';
 
 const IS_BROWSER = !('process' in globalThis);
 /** A silent mirror must not delay a short-lived process for long. */
 const PROBE_DRAIN_TIMEOUT_MS = 1000;
-const CHECK_DRAIN_TIMEOUT_MS = 2500;
 const CLOSE_TIMEOUT_MS = 3000;
 /** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
 const MAX_CONCURRENT_SEARCHES = 32;
@@ -254,8 +253,6 @@ export class FinchpostClient {
   }
 
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {
-    const resumedCheck = this.#keyEpochMonitor.resumeCheck();
-    if (resumedCheck) await awaitWithSignal(resumedCheck, signal);
     const answer = await this.#searchAnswer(query, 'data', signal);
     this.#lastSource = answer.node;
     this.#background.trackRefresh(
@@ -308,20 +305,16 @@ export class FinchpostClient {
     });
   }
 
-  /** Cancels lookups, and waits at most 3 s for probes, a refresh, a key-epoch check and pending writes. */
+  /** Cancels lookups, and waits for probes, a refresh, a key-epoch check and pending writes. */
   async close(): Promise<void> {
-    const deadlineMs = performance.now() + CLOSE_TIMEOUT_MS;
     this.#searcher.closeSearches(new Error('client is closed'));
     await Promise.all([
       this.#background.closeRequests(PROBE_DRAIN_TIMEOUT_MS),
-      this.#keyEpochMonitor.awaitCheck(CHECK_DRAIN_TIMEOUT_MS),
+      this.#keyEpochMonitor.awaitCheck(),
     ]);
     this.#closeController.abort(new Error('client is closed'));
     this.options.fetch?.closeConnections?.();
-    await awaitWithTimeout(
-      this.#hints.waitForWrites(),
-      Math.max(0, deadlineMs - performance.now()),
-    );
+    await awaitWithTimeout(this.#hints.waitForWrites(), CLOSE_TIMEOUT_MS);
   }
 
   #searchAnswer(

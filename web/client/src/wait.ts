@@ -11,15 +11,3 @@ export async function awaitWithTimeout<T>(
     clearTimeout(timer);
   }
 }
-
-/** Waits for `promise`, or throws the reason of `signal` once that aborts. */
-export async function awaitWithSignal(promise: Promise<void>, signal?: AbortSignal): Promise<void> {
-  signal?.throwIfAborted();
-  let onAbort!: () => void;
-  const aborted = new Promise<void>((resolve) => (onAbort = () => resolve()));
-  signal?.addEventListener('abort', onAbort);
-  await Promise.race([promise, aborted]).finally(() =>
-    signal?.removeEventListener('abort', onAbort),
-  );
-  signal?.throwIfAborted();
-}

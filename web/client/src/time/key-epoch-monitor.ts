@@ -22,8 +22,6 @@ interface Check<Reading> {
   /** The time until the next check. */
   readonly intervalMs: number;
   readonly hasSucceeded: boolean;
-  /** Whether a request to an origin node was still pending. */
-  readonly isUnfinished: boolean;
 }
 
 /**
@@ -36,7 +34,6 @@ export class KeyEpochMonitor {
   #lastCheck: Check<ClockReading> | undefined;
   #lastMirrorCheck: Check<ClockReading> | undefined;
   #runningCheck: Promise<void> | undefined;
-  #resumedCheck: Promise<void> | undefined;
 
   /** @param adoptKeyEpoch stores the key epoch of `node`'s root, or throws if that is not authentic */
   constructor(
@@ -64,57 +61,41 @@ export class KeyEpochMonitor {
       this.#startCheck(source, includesOrigin);
   }
 
-  /**
-   * Repeats a check that the previous process left unfinished, and returns it while it runs. Lookups
-   * await it, or processes that exit before a slow origin node responds would never adopt a recovery.
-   */
-  resumeCheck(): Promise<void> | undefined {
-    if (this.#lastCheck?.isUnfinished && !this.#runningCheck) {
-      this.#startCheck(undefined, true);
-      this.#resumedCheck = this.awaitCheck(CHECK_TIMEOUT_MS).finally(
-        () => (this.#resumedCheck = undefined),
-      );
-    }
-    return this.#resumedCheck;
-  }
-
-  /** Lets a short-lived process complete its check. */
-  async awaitCheck(timeoutMs: number): Promise<void> {
-    await awaitWithTimeout(this.#runningCheck, timeoutMs);
+  /** Lets a short-lived process complete its check. Otherwise a slow origin would never reveal a recovery to it. */
+  async awaitCheck(): Promise<void> {
+    await awaitWithTimeout(this.#runningCheck, CHECK_TIMEOUT_MS);
   }
 
   #isDue(last: Check<ClockReading> | undefined): boolean {
     return !last || !isRecent(last, this.readings.clock(), this.readProvenTime());
   }
 
-  /** `source` is undefined for a resumed check. */
-  #startCheck(source: NodeAddress | undefined, includesOrigin: boolean): void {
+  #startCheck(source: NodeAddress, includesOrigin: boolean): void {
     this.#runningCheck ??= this.#runCheck(source, includesOrigin).finally(
       () => (this.#runningCheck = undefined),
     );
   }
 
-  async #runCheck(source: NodeAddress | undefined, includesOrigin: boolean): Promise<void> {
+  async #runCheck(source: NodeAddress, includesOrigin: boolean): Promise<void> {
     this.#lastMirrorCheck = this.#saveCheck(MIRROR_STATE_KEY, MIN_INTERVAL_MS, true);
     if (
       this.config.origins.length === 1 &&
-      this.config.origins.some(({ url }) => url === source?.url)
+      this.config.origins.some(({ url }) => url === source.url)
     ) {
       this.#recordCheck(true);
       return;
     }
     // A mirror reveals the recovery between the origin's checks, or if no honest origin node is reachable.
-    const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source?.url));
+    const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source.url));
     const mirrorOutcomes = [this.#askNodes(mirrors.slice(0, 1))];
     const askSecondMirror = () => mirrorOutcomes.push(this.#askNodes(mirrors.slice(1, 2)));
     const awaitMirror = () => awaitWithTimeout(awaitSuccess(mirrorOutcomes), HEDGE_DELAY_MS);
-    // A check is resumed only once, so that a silent origin cannot delay the first lookup of every process.
-    if (includesOrigin) await this.#askOrigins(source !== undefined, askSecondMirror);
+    if (includesOrigin) await this.#askOrigins(askSecondMirror);
     else if (!(await awaitMirror())) askSecondMirror();
     await awaitMirror();
   }
 
-  async #askOrigins(isResumable: boolean, onHedge: () => void): Promise<void> {
+  async #askOrigins(onHedge: () => void): Promise<void> {
     const origins = shuffleNodes(this.config.origins);
     const quorumSize = Math.floor(origins.length / 2) + 1;
     const askOrigin = (node: NodeAddress) => this.#askNodes([node]);
@@ -122,15 +103,11 @@ export class KeyEpochMonitor {
     const firstOutcome = awaitSuccess(outcomes, quorumSize);
     const hasSucceeded = (await awaitWithTimeout(firstOutcome, HEDGE_DELAY_MS)) ?? false;
     // A failure is recorded now, so that a process that exits before the timeouts also backs off.
-    const { intervalMs } = this.#recordCheck(hasSucceeded, isResumable && !hasSucceeded);
+    this.#recordCheck(hasSucceeded);
     if (hasSucceeded) return;
     onHedge();
     outcomes.push(...origins.slice(quorumSize).map(askOrigin));
-    if (await awaitSuccess(outcomes, quorumSize)) {
-      this.#recordCheck(true);
-    } else {
-      this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, false);
-    }
+    if (await awaitSuccess(outcomes, quorumSize)) this.#recordCheck(true);
   }
 
   /** Resolves with whether one of `nodes` served an authentic root. */
@@ -139,24 +116,19 @@ export class KeyEpochMonitor {
   }
 
   /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-  #recordCheck(hasSucceeded: boolean, isUnfinished = false): Check<ClockReading> {
+  #recordCheck(hasSucceeded: boolean): void {
     const last = this.#lastCheck;
     const retryMs = !last || last.hasSucceeded ? 0 : 2 * last.intervalMs;
     const unclampedMs = hasSucceeded
       ? ORIGIN_INTERVAL_MS_PER_MIRROR * this.config.mirrors.length
       : retryMs;
     const intervalMs = Math.min(Math.max(unclampedMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS);
-    return (this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, hasSucceeded, isUnfinished));
+    this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, hasSucceeded);
   }
 
-  #saveCheck(
-    key: string,
-    intervalMs: number,
-    hasSucceeded: boolean,
-    isUnfinished = false,
-  ): Check<ClockReading> {
+  #saveCheck(key: string, intervalMs: number, hasSucceeded: boolean): Check<ClockReading> {
     const checkedAt = this.readings.clock();
-    const outcome = { timestamp: this.readProvenTime(), intervalMs, hasSucceeded, isUnfinished };
+    const outcome = { timestamp: this.readProvenTime(), intervalMs, hasSucceeded };
     // After `closeSignal`, cancellation causes the outcome.
     if (!this.closeSignal.aborted) {
       this.hints.saveHint(key, { ...outcome, checkedAt: this.readings.encodeReading(checkedAt) });

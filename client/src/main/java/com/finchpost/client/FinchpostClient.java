@@ -18,7 +18,6 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
-import com.google.common.base.Stopwatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -45,8 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Given a shared {@link NetworkProfile} and a transport, an idle client has no thread and no copy of the node list.
  */
 public final class FinchpostClient implements Closeable {
-    private static final Duration MAINTENANCE_DRAIN_TIMEOUT = Duration.ofMillis(2_500);
-    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+    private static final Duration MAINTENANCE_DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     /** Further lookups wait before their timers start, so that the client's own queues do not look like slow nodes. */
     private static final int MAX_CONCURRENT_SEARCHES = 32;
@@ -138,12 +136,11 @@ public final class FinchpostClient implements Closeable {
     /** Fails pending lookups, closes the connections and stores what the policy has learned. The floor is already durable. */
     @Override
     public void close() throws IOException {
-        Stopwatch stopwatch = Stopwatch.createStarted();
         maintenance.awaitTasks(MAINTENANCE_DRAIN_TIMEOUT);
-        keyEpochMonitor.awaitCheck(MAINTENANCE_DRAIN_TIMEOUT.minus(stopwatch.elapsed()));
+        keyEpochMonitor.awaitCheck();
         searcher.closeSearches();
         executor.shutdownNow();
-        hints.waitForWrites(CLOSE_TIMEOUT.minus(stopwatch.elapsed()));
+        hints.waitForWrites(MAINTENANCE_DRAIN_TIMEOUT);
         try (ownedEventLoops;
                 transport) {
             trust.saveState();
@@ -168,7 +165,6 @@ public final class FinchpostClient implements Closeable {
     }
 
     private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {
-        keyEpochMonitor.awaitResumedCheck(time::estimateNowMillis);
         QueryResult result;
         searchPermits.acquire();
         var holdsPermit = new AtomicBoolean(true);

@@ -2,7 +2,6 @@ package com.finchpost.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -95,14 +94,10 @@ class KeyEpochTest {
                 : (network.listAskedNodes("/v1/root").isEmpty() ? FakeNetwork.BUSY : FakeNetwork.HONEST)
                         .respond(path, response);
 
-        Stopwatch closeStopwatch;
-        try (FinchpostClient client = builder.build()) {
-            var _ = client.lookupCompany("shop.example", 0).join();
-            closeStopwatch = Stopwatch.createStarted();
-        }
+        lookupVersion(builder);
 
-        // The limit of 3 s, and a margin for the fsync of the state file.
-        assertThat(closeStopwatch.elapsed()).isLessThan(Duration.ofSeconds(6));
+        network.origin.behavior = FakeNetwork.HONEST;
+        assertThat(network.listAskedNodes("/v1/trust")).contains(network.origin);
         assertThat(lookupVersion(builder)).isEqualTo(2);
     }
 

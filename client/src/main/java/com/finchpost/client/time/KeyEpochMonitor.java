@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -59,15 +58,9 @@ public final class KeyEpochMonitor {
     /**
      * @param timestampMillis the proven time at the check
      * @param intervalMillis the time until the next check
-     * @param isUnfinished whether a request to an origin node was still pending
      */
     record StoredCheck(
-            int format,
-            StoredReading checkedAt,
-            long timestampMillis,
-            long intervalMillis,
-            boolean hasSucceeded,
-            boolean isUnfinished) {
+            int format, StoredReading checkedAt, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
         StoredCheck {
             ConfigFormat.checkFormat(format, FORMAT);
         }
@@ -98,10 +91,6 @@ public final class KeyEpochMonitor {
     private volatile boolean isClosed;
     private volatile CountDownLatch checkEnded = new CountDownLatch(0);
 
-    // Guarded by this.
-    private boolean needsResumption;
-    private CountDownLatch resumedCheckEnded = new CountDownLatch(0);
-
     public KeyEpochMonitor(
             ClientConfig config,
             NodeFetcher fetcher,
@@ -117,9 +106,8 @@ public final class KeyEpochMonitor {
         this.clock = clock;
         this.executor = executor;
         this.random = random;
-        Optional<StoredCheck> stored = hints.loadHint(KEY, StoredCheck.class);
-        needsResumption = stored.filter(StoredCheck::isUnfinished).isPresent();
-        lastCheck = stored.map(this::restoreCheck).orElse(null);
+        lastCheck =
+                hints.loadHint(KEY, StoredCheck.class).map(this::restoreCheck).orElse(null);
         lastMirrorCheck = hints.loadHint(MIRROR_KEY, StoredCheck.class)
                 .map(this::restoreCheck)
                 .orElse(null);
@@ -136,26 +124,9 @@ public final class KeyEpochMonitor {
         }
     }
 
-    /**
-     * Repeats and awaits a check that the previous process left unfinished. Otherwise, processes that exit before a slow
-     * origin node responds would never adopt a recovery.
-     */
-    public void awaitResumedCheck(LongSupplier provenTimeMillis) throws InterruptedException {
-        CountDownLatch ended;
-        synchronized (this) {
-            if (needsResumption) {
-                needsResumption = false;
-                startCheck(null, provenTimeMillis, true);
-                resumedCheckEnded = checkEnded;
-            }
-            ended = resumedCheckEnded;
-        }
-        var _ = ended.await(CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    }
-
     /** Lets a closing client complete its check. Later outcomes are not stored, because cancellation causes them. */
-    public void awaitCheck(Duration timeout) {
-        var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, timeout);
+    public void awaitCheck() {
+        var _ = Uninterruptibles.awaitUninterruptibly(checkEnded, CHECK_TIMEOUT);
         isClosed = true;
     }
 
@@ -163,8 +134,7 @@ public final class KeyEpochMonitor {
         return last == null || !last.isRecent(ClockReading.of(clock), provenTimeMillis.getAsLong());
     }
 
-    /** {@code source} is null for a resumed check. */
-    private void startCheck(@Nullable NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin) {
+    private void startCheck(NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin) {
         CountDownLatch ended = new CountDownLatch(1);
         executor.execute(() -> {
             try {
@@ -178,13 +148,12 @@ public final class KeyEpochMonitor {
         checkEnded = ended;
     }
 
-    private void runCheck(@Nullable NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin)
+    private void runCheck(NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin)
             throws InterruptedException {
-        lastMirrorCheck = saveCheck(MIRROR_KEY, provenTimeMillis.getAsLong(), MIN_INTERVAL_MILLIS, true, false);
-        if (source != null
-                && config.origins().size() == 1
+        lastMirrorCheck = saveCheck(MIRROR_KEY, provenTimeMillis.getAsLong(), MIN_INTERVAL_MILLIS, true);
+        if (config.origins().size() == 1
                 && config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
-            recordCheck(true, false, provenTimeMillis.getAsLong());
+            recordCheck(true, provenTimeMillis.getAsLong());
             return;
         }
         List<NodeAddress> mirrors = selectMirrors(source);
@@ -193,16 +162,14 @@ public final class KeyEpochMonitor {
         Runnable askSecondMirror = () ->
                 mirrorRequests.addAll(startRequests(mirrors.stream().skip(1).limit(1)));
         if (includesOrigin) {
-            // A check is resumed only once, so that a silent origin cannot delay the first lookup of every process.
-            askOrigins(provenTimeMillis, source != null, askSecondMirror);
+            askOrigins(provenTimeMillis, askSecondMirror);
         } else if (!awaitSuccess(mirrorRequests, 1, HEDGE_DELAY)) {
             askSecondMirror.run();
         }
         var _ = awaitSuccess(mirrorRequests, 1, HEDGE_DELAY);
     }
 
-    private void askOrigins(LongSupplier provenTimeMillis, boolean isResumable, Runnable onHedge)
-            throws InterruptedException {
+    private void askOrigins(LongSupplier provenTimeMillis, Runnable onHedge) throws InterruptedException {
         List<NodeAddress> origins = new ArrayList<>(config.origins());
         Collections.shuffle(origins, random.get());
         int quorumSize = origins.size() / 2 + 1;
@@ -210,19 +177,18 @@ public final class KeyEpochMonitor {
                 startRequests(origins.stream().limit(quorumSize));
         if (!awaitSuccess(requests, quorumSize, HEDGE_DELAY)) {
             // Recorded now, so that a process that exits before the timeouts also backs off.
-            Check failure = recordCheck(false, isResumable, provenTimeMillis.getAsLong());
+            recordCheck(false, provenTimeMillis.getAsLong());
             onHedge.run();
             requests.addAll(startRequests(origins.stream().skip(quorumSize)));
             if (!awaitSuccess(requests, quorumSize, CHECK_TIMEOUT)) {
-                lastCheck = saveCheck(KEY, provenTimeMillis.getAsLong(), failure.intervalMillis(), false, false);
                 return;
             }
         }
-        recordCheck(true, false, provenTimeMillis.getAsLong());
+        recordCheck(true, provenTimeMillis.getAsLong());
     }
 
     /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-    private Check recordCheck(boolean hasSucceeded, boolean isUnfinished, long timestampMillis) {
+    private void recordCheck(boolean hasSucceeded, long timestampMillis) {
         Check last = lastCheck;
         long retryMillis = last == null || last.hasSucceeded() ? 0 : 2 * last.intervalMillis();
         long intervalMillis = Math.clamp(
@@ -231,18 +197,14 @@ public final class KeyEpochMonitor {
                         : retryMillis,
                 MIN_INTERVAL_MILLIS,
                 MAX_INTERVAL_MILLIS);
-        Check check = saveCheck(KEY, timestampMillis, intervalMillis, hasSucceeded, isUnfinished);
-        lastCheck = check;
-        return check;
+        lastCheck = saveCheck(KEY, timestampMillis, intervalMillis, hasSucceeded);
     }
 
-    private Check saveCheck(
-            String key, long timestampMillis, long intervalMillis, boolean hasSucceeded, boolean isUnfinished) {
+    private Check saveCheck(String key, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
         ClockReading now = ClockReading.of(clock);
         if (!isClosed) {
             StoredReading reading = StoredReading.of(now, clock);
-            hints.saveHint(
-                    key, new StoredCheck(FORMAT, reading, timestampMillis, intervalMillis, hasSucceeded, isUnfinished));
+            hints.saveHint(key, new StoredCheck(FORMAT, reading, timestampMillis, intervalMillis, hasSucceeded));
         }
         return new Check(now, timestampMillis, intervalMillis, hasSucceeded);
     }
@@ -256,9 +218,9 @@ public final class KeyEpochMonitor {
     }
 
     /** A mirror reveals the recovery between the origin's checks, or if no honest origin node is reachable. */
-    private List<NodeAddress> selectMirrors(@Nullable NodeAddress source) {
+    private List<NodeAddress> selectMirrors(NodeAddress source) {
         List<NodeAddress> others = new ArrayList<>(config.mirrors());
-        others.removeIf(node -> source != null && node.url().equals(source.url()));
+        others.removeIf(node -> node.url().equals(source.url()));
         Collections.shuffle(others, random.get());
         if (lastCheck == null) {
             // A new client has just raced random mirrors, and the losers need no further handshake.
