@@ -7,6 +7,7 @@
 **Cause.** Without a signer, a client that never had a proof needs a `Date` header that agrees with its clock. Origin nodes took it from their wall clock.
 
 **Fix.** They take it from their last cluster time, carried forward by the larger of the wall and monotonic time elapsed. A mirror, and an origin node that has had no cluster time, still use the wall clock.
+So does one whose wall clock agrees with that time: an independent tester of the first form, a model, showed that it corrected a repaired clock twice.
 
 **Rejected.** The estimate by which the node expires roots: after a restart it begins at a replayed timestamp.
 

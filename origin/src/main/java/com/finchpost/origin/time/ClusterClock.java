@@ -134,12 +134,16 @@ public final class ClusterClock {
     /** Returns the wall clock without its last known error, and without any set-back since. Lock-free, and not fit for signing. */
     public Instant readCorrectedWallClock() {
         LastTime known = lastKnownTime;
-        return known == null
-                ? wallClock.instant()
-                : Instant.ofEpochMilli(known.timeMillis()
-                        + Math.max(
-                                wallClock.millis() - known.wallMillis(),
-                                monotonicMillis.getAsLong() - known.monotonicMillis()));
+        Instant wall = wallClock.instant();
+        if (known == null) {
+            return wall;
+        }
+        long carriedMillis = known.timeMillis() + monotonicMillis.getAsLong() - known.monotonicMillis();
+        // A wall clock that agrees has no error any more.
+        return Math.abs(wall.toEpochMilli() - carriedMillis) <= TOLERANCE_MILLIS
+                ? wall
+                : Instant.ofEpochMilli(
+                        Math.max(carriedMillis, wall.toEpochMilli() + known.timeMillis() - known.wallMillis()));
     }
 
     /** Returns cluster time, or empty unless recent reports from a majority of {@code memberIds} determine it. */

@@ -176,6 +176,16 @@ class ClusterClockTest {
     }
 
     @Test
+    void slowWallClockThatIsCorrectedWithoutAMajorityIsNotCorrectedAgain() {
+        localSkewMillis = -TEN_MINUTES;
+        reportSkews(localSkewMillis, 0, 0);
+        assertThat(clock.readMillis(THREE)).isPresent();
+        elapsedMillis += 60_000;
+        localSkewMillis = 0;
+        assertThat(clock.readCorrectedWallClock().toEpochMilli()).isEqualTo(getTrueMillis());
+    }
+
+    @Test
     void rawClockCountsMilliseconds() throws InterruptedException {
         long startNanos = System.nanoTime();
         long startMillis = RawClock.readMillis();
