@@ -186,7 +186,12 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
       const fleet = new FakeFleet(1);
       let hasResponded = false;
       fleet.intercept = ({ path }) =>
-        path === '/v1/root' ? sleep(4000).then(() => void (hasResponded = true)) : undefined;
+        path === '/v1/root'
+          ? sleep(4000).then(() => {
+              hasResponded = true;
+              return undefined;
+            })
+          : undefined;
       await fleet.lookupOnce({});
       assert.equal(hasResponded, false);
     },

@@ -67,6 +67,21 @@ describe("Node's connections", { concurrency: true }, () => {
     await waitUntil(() => sockets.size === 0, 20_000);
   });
 
+  it('fail each time, without a crash, if the certificate names another host', async (context) => {
+    const { port } = await startHttp2Server(context);
+    const fetch = createNodeFetch({
+      ...new FakeFleet().config,
+      ca_certificate: pem,
+      allow_private_addresses: true,
+    });
+    for (let count = 0; count < 3; count++) {
+      await assert.rejects(
+        fetch(`https://localhost:${port}`, { signal: AbortSignal.timeout(30_000) }),
+        (error: Error) => /does not match/.test(String(error.cause)),
+      );
+    }
+  });
+
   it('end during their handshake too', async (context) => {
     const { url, sockets } = await listenOnLoopback(
       context,

@@ -80,7 +80,8 @@ export class HostSession {
           },
           (error: unknown) => {
             this.#endHandshake?.();
-            callback(error as Error, null);
+            // Without its `code`: after ERR_TLS_CERT_ALTNAME_INVALID, undici's next failure throws an uncaught assertion.
+            callback(new Error((error as Error).message, { cause: error }), null);
           },
         );
       },
