@@ -1,6 +1,6 @@
 # A mirror whose certificate named another host crashed Node clients
 
-**Found by** an independent tester of the core, a model.
+**Found by** an independent tester of the client fixes, a model.
 
 **Symptom.** 8 of 8 processes ended with an uncaught assertion of undici, although healthy nodes answered. No release had the bug.
 

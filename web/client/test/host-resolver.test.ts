@@ -183,3 +183,13 @@ for (const [dotCount, recordName] of [
     });
   }
 }
+
+it("a slow answer has precedence over a search domain's wildcard", async (context) => {
+  mockRecords(context, 'node.example', [], 'search corp.test\n');
+  context.mock.method(dns.promises.Resolver.prototype, 'resolve4', (name: string) =>
+    name === 'node.example' ? sleep(2000, ['127.0.0.1']) : Promise.resolve(['127.0.0.2']),
+  );
+  assert.deepEqual(await resolveHost('node.example', new AbortController().signal), [
+    { address: '127.0.0.1', family: 4 },
+  ]);
+});

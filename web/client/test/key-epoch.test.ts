@@ -147,19 +147,22 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     },
   );
 
-  it('another mirror reveals the recovery after 5 minutes, without a request to the origin', async () => {
-    const { fleet, recoverKey, lookupKeyEpoch } = createDevice(200);
-    await lookupKeyEpoch(0);
-    const { intercept: serveForged } = fleet;
-    fleet.intercept = (request) =>
-      ['/v1/root', '/v1/trust'].includes(request.path) ? undefined : serveForged(request);
-    recoverKey();
-    await lookupKeyEpoch(6);
-    assert.ok(
-      fleet.listRequests('/v1/root').filter(({ nodeId }) => nodeId === 'origin').length <= 1,
-    );
-    assert.equal(await lookupKeyEpoch(6), 2n);
-  });
+  for (const delayMs of [0, 1500])
+    it(`another mirror reveals the recovery after 5 minutes, without a request to the origin, delayMs=${delayMs}`, async () => {
+      const { fleet, recoverKey, lookupKeyEpoch } = createDevice(200);
+      await lookupKeyEpoch(0);
+      const { intercept: serveForged } = fleet;
+      fleet.intercept = (request) =>
+        ['/v1/root', '/v1/trust'].includes(request.path)
+          ? sleep(delayMs, undefined)
+          : serveForged(request);
+      recoverKey();
+      await lookupKeyEpoch(6);
+      assert.ok(
+        fleet.listRequests('/v1/root').filter(({ nodeId }) => nodeId === 'origin').length <= 1,
+      );
+      assert.equal(await lookupKeyEpoch(6), 2n);
+    });
 
   it('a slow origin delays no lookup of the next process', async () => {
     const fleet = new FakeFleet(1);
@@ -167,9 +170,10 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
     let rootResponseCount = 0;
     fleet.intercept = ({ path, init }) =>
       path === '/v1/root'
-        ? sleep(4000, undefined, { signal: init.signal ?? undefined }).then(
-            () => void rootResponseCount++,
-          )
+        ? sleep(4000, undefined, { signal: init.signal ?? undefined }).then(() => {
+            rootResponseCount++;
+            return undefined;
+          })
         : undefined;
     await fleet.lookupOnce({ store });
     rootResponseCount = 0;

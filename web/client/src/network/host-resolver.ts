@@ -5,15 +5,12 @@ import { isIP } from 'node:net';
 import { KeyedMutex } from '../state/keyed-mutex.js';
 import { awaitWithTimeout } from '../wait.js';
 import { isPrivateUrl } from './address-policy.js';
-import { raceAttempts } from './staggered-race.js';
 
 const RESOLVER_OPTIONS = { timeout: 2000, tries: 3 };
 /** Some networks drop the queries of one address family. */
 const SECOND_FAMILY_TIMEOUT_MS = 500;
 /** After these, the system's resolver would block on the same name server. */
 const SERVER_FAILURE_CODES = ['ETIMEOUT', 'ESERVFAIL', 'ECANCELLED'];
-/** A name of the search list has precedence over the next one for this time. */
-const NEXT_NAME_DELAY_MS = 1000;
 
 const systemMutex = new KeyedMutex<'getaddrinfo'>();
 
@@ -41,17 +38,19 @@ async function listQueryNames(hostname: string): Promise<string[]> {
 }
 
 async function querySearchList(hostname: string, signal: AbortSignal): Promise<string[]> {
-  const names = await listQueryNames(hostname);
-  try {
-    return await raceAttempts(names, NEXT_NAME_DELAY_MS, signal, queryNameServers);
-  } catch (error) {
-    if (!(error instanceof AggregateError)) throw error;
-    const failure = (error.errors as AggregateError[])
-      .flatMap(({ errors }) => errors as NodeJS.ErrnoException[])
-      .find(({ code = '' }) => SERVER_FAILURE_CODES.includes(code));
-    if (failure) throw failure;
-    return [];
+  const errors: NodeJS.ErrnoException[] = [];
+  for (const name of await listQueryNames(hostname)) {
+    signal.throwIfAborted();
+    try {
+      return await queryNameServers(name, signal);
+    } catch (error) {
+      if (!(error instanceof AggregateError)) throw error;
+      errors.push(...(error.errors as NodeJS.ErrnoException[]));
+    }
   }
+  const failure = errors.find(({ code = '' }) => SERVER_FAILURE_CODES.includes(code));
+  if (failure) throw failure;
+  return [];
 }
 
 async function searchHostsFile(hostname: string): Promise<string[]> {

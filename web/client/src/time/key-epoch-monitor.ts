@@ -89,10 +89,13 @@ export class KeyEpochMonitor {
     const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source.url));
     const mirrorOutcomes = [this.#askNodes(mirrors.slice(0, 1))];
     const askSecondMirror = () => mirrorOutcomes.push(this.#askNodes(mirrors.slice(1, 2)));
-    const awaitMirror = () => awaitWithTimeout(awaitSuccess(mirrorOutcomes), HEDGE_DELAY_MS);
+    const awaitMirror = (timeoutMs: number) =>
+      awaitWithTimeout(awaitSuccess(mirrorOutcomes), timeoutMs);
     if (includesOrigin) await this.#askOrigins(askSecondMirror);
-    else if (!(await awaitMirror())) askSecondMirror();
-    await awaitMirror();
+    else if (!(await awaitMirror(HEDGE_DELAY_MS))) askSecondMirror();
+    await awaitMirror(
+      includesOrigin && this.#lastCheck?.hasSucceeded ? HEDGE_DELAY_MS : CHECK_TIMEOUT_MS,
+    );
   }
 
   async #askOrigins(onHedge: () => void): Promise<void> {

@@ -166,7 +166,9 @@ public final class KeyEpochMonitor {
         } else if (!awaitSuccess(mirrorRequests, 1, HEDGE_DELAY)) {
             askSecondMirror.run();
         }
-        var _ = awaitSuccess(mirrorRequests, 1, HEDGE_DELAY);
+        Check originCheck = includesOrigin ? lastCheck : null;
+        var _ = awaitSuccess(
+                mirrorRequests, 1, originCheck != null && originCheck.hasSucceeded() ? HEDGE_DELAY : CHECK_TIMEOUT);
     }
 
     private void askOrigins(LongSupplier provenTimeMillis, Runnable onHedge) throws InterruptedException {
