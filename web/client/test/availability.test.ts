@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { type FinchpostClient, MemoryStateStore } from '../src/index.js';
+import { BROWSER_PARAMETERS } from '../src/policy/policy-parameters.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import {
   createAddress,
@@ -90,6 +91,17 @@ describe('availability', { concurrency: true }, () => {
     assert.equal(await lookupRegion(client), 'far');
     const requests = fleet.listRequests('/v1/lookup');
     assert.ok(requests.filter(({ nodeId }) => nodeId.startsWith('near')).length < 5);
+  });
+
+  it("a proxy's block page in response to a preflight demotes no mirror", async (context) => {
+    const fleet = new FakeFleet(16);
+    const page = new TextEncoder().encode('<html>Blocked</html>'.repeat(1000));
+    fleet.intercept = ({ nodeId }) => (nodeId === 'origin' ? undefined : createResponse(page));
+    const parameters = { ...BROWSER_PARAMETERS, preflightThreshold: 1, raceWidth: 2 };
+    const client = await fleet.openClient({ parameters });
+    context.after(() => client.close());
+    assert.equal(await lookupRegion(client), 'origin');
+    assert.deepEqual(new Set(fleet.failures.map(({ reason }) => reason)), new Set(['unreachable']));
   });
 
   it("a proxy's block page demotes no mirror", async () => {

@@ -104,7 +104,8 @@ export class NodeConnection {
 
   /** Resolves once the node has responded to a small request, with any status. */
   async sendPreflight(): Promise<void> {
-    await this.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH).catch((error: unknown) => {
+    const response = requireSignedNote(() => this.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH));
+    await response.catch((error: unknown) => {
       if (!(error instanceof TransportError && error.status)) throw error;
     });
   }
