@@ -11,7 +11,11 @@ Searches of the same age retried together, and their requests timed out in the c
 A refused search also retains its permit for one attempt at each node that is known to respond; otherwise a fast refusal beside a slower answer lifted the bound.
 All 5,000 lookups then had answers in 31 s. In the earlier bug's case, 40 of 40 lookups succeeded within 181 ms.
 
+Requests to a silent origin hold no permit, so thousands can be pending. Mirror selection and connect timeouts no longer visit their searches; the decisions are unchanged.
+With in-memory nodes, a silent origin and 200 refused lookups a second, on overloaded cores, 81 of 90 other lookups missed a 10 s deadline before both changes,
+50 with the permits alone, and 6 with both (one run each).
+
 **Cost.** At most 32 retries per round trip, so a backlog of refused searches ends later.
 
 **Tests.** `ConcurrentLookupTest.burstOfRefusedSearchesRetries32AtATime` and `refusedSearchRetainsPermitWhileItAwaitsAnsweringNode`;
-`client.test.ts`, "a burst of refused searches retries" and "a refused search retains its permit".
+`client.test.ts`, "a burst of refused searches retries", "a refused search retains its permit" and "mirror selection does not visit".

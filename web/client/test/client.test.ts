@@ -3,6 +3,7 @@ import { describe, it, type TestContext } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import { LookupError, MemoryStateStore } from '../src/index.js';
 import { BROWSER_PARAMETERS } from '../src/policy/policy-parameters.js';
+import { Search } from '../src/policy/search.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import {
@@ -392,6 +393,42 @@ it('a refused search retains its permit while it awaits an answering node', asyn
   );
   assert.equal(requestCount, 32);
 });
+
+/** Starts 200 lookups that the only mirror refuses, and resolves once it has refused as many requests. */
+async function startLookupsWithSilentOrigin(context: TestContext): Promise<FakeFleet> {
+  const fleet = new FakeFleet(1);
+  const client = await fleet.openClient();
+  context.after(() => client.close());
+  fleet.intercept = ({ nodeId, path }) =>
+    nodeId === 'origin' && path === '/v1/lookup' ? new Promise(() => undefined) : undefined;
+  await client.lookupCompanies(SHOP);
+  fleet.intercept = ({ nodeId }) =>
+    nodeId === 'origin' ? new Promise(() => undefined) : new Response(null, { status: 429 });
+  for (let index = 0; index < 200; index++) {
+    client.lookupCompanies([`shop-${index}.example`]).catch(() => undefined);
+  }
+  await waitUntil(() => fleet.failures.length >= 200);
+  return fleet;
+}
+
+it('mirror selection does not visit the searches that await only the origin', async (context) => {
+  const { mock } = context.mock.method(Search.prototype, 'listAttempts');
+  const fleet = await startLookupsWithSilentOrigin(context);
+  // The first two rounds of a search select no further mirror.
+  await waitUntil(() => fleet.failures.length >= 400);
+  const visitsPerRequest = mock.callCount() / fleet.requests.length;
+  assert.ok(visitsPerRequest < 32, `${visitsPerRequest} visits per request`);
+});
+
+it(
+  'refused searches have at most 64 pending requests to a silent origin',
+  { todo: 'a request to a node that is not known to respond holds no permit' },
+  async (context) => {
+    const fleet = await startLookupsWithSilentOrigin(context);
+    const requests = fleet.listRequests('/v1/lookup').filter(({ nodeId }) => nodeId === 'origin');
+    assert.ok(requests.length <= 64, `${requests.length} pending requests`);
+  },
+);
 
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {

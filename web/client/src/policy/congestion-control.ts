@@ -30,6 +30,7 @@ export class CongestionControl {
   suspectsCongestion(search: Search, node: NodeEntry): boolean {
     const { nowMillis, parameters } = this.context;
     if (this.#exclusive || nowMillis < this.#cooldownEndMillis || !search.isLookup) return false;
+    if (!search.connectedUrls.has(node.url)) return false;
     // An attempt that has only just started cannot have starved this one.
     const competitors = this.context
       .listActiveLookups()
@@ -41,7 +42,6 @@ export class CongestionControl {
     // Connections that were merely assumed open also time out together when their mirrors are lost.
     return (
       !competitors.every(({ wasConnected }) => wasConnected) &&
-      search.connectedUrls.has(node.url) &&
       nodeCount >= parameters.congestionNodeCount
     );
   }

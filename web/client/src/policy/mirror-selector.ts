@@ -78,9 +78,8 @@ export class MirrorSelector {
     const { context } = this;
     const isUsable: NodeFilter = (node) => search.isUntried(node) && isEligible(node);
     return (
-      [...context.listPreferred(), ...context.listLookupNodes()].find(
-        (node) =>
-          isUsable(node) && !context.directory.isOrigin(node) && !context.getPenaltyMillis(node),
+      [...context.listPreferred(), ...context.listLookupMirrors()].find(
+        (node) => isUsable(node) && !context.getPenaltyMillis(node),
       ) ??
       this.#drawMirror(mirrors, (node) =>
         isUsable(node) && !context.isDemoted(node) ? this.#rankMirror(node) : EXCLUDED,

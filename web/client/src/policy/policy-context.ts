@@ -24,6 +24,8 @@ export class PolicyContext {
   readonly timeSearches = new Set<Search>();
   /** Includes every lookup with a pending attempt. */
   readonly #activeLookups = new Set<Search>();
+  /** Includes every lookup that awaits a mirror. Thousands of refused ones can await a silent origin alone. */
+  readonly #mirrorLookups = new Set<Search>();
   readonly actions: PolicyAction[] = [];
 
   constructor(
@@ -108,6 +110,7 @@ export class PolicyContext {
     this.searchesById.delete(search.id);
     (search.isLookup ? this.lookups : this.timeSearches).delete(search);
     this.#activeLookups.delete(search);
+    this.#mirrorLookups.delete(search);
   }
 
   /** The lookups with a pending attempt, oldest first. */
@@ -123,6 +126,17 @@ export class PolicyContext {
     return this.listActiveLookups().flatMap((search) =>
       search.listAttempts().map(({ node }) => node),
     );
+  }
+
+  /** The mirrors that lookups are waiting for, oldest lookup first. */
+  listLookupMirrors(): NodeEntry[] {
+    const mirrors: NodeEntry[] = [];
+    for (const search of [...this.#mirrorLookups].sort((left, right) => left.id - right.id)) {
+      const attempts = search.listAttempts().filter(({ node }) => !this.directory.isOrigin(node));
+      if (attempts.length === 0) this.#mirrorLookups.delete(search);
+      mirrors.push(...attempts.map(({ node }) => node));
+    }
+    return mirrors;
   }
 
   /** Starts an attempt without consulting the budget. */
@@ -154,6 +168,7 @@ export class PolicyContext {
     else search.connectedUrls.delete(node.url);
     search.attemptCount++;
     if (search.isLookup) this.#activeLookups.add(search);
+    if (search.isLookup && !this.directory.isOrigin(node)) this.#mirrorLookups.add(search);
     this.actions.push({
       type: 'StartAttempt',
       searchId: search.id,

@@ -39,6 +39,9 @@ final class CongestionControl {
         if (exclusive != null || context.nowMillis < cooldownEndMillis || !search.isLookup) {
             return false;
         }
+        if (!search.connectedUrls.contains(node.url())) {
+            return false;
+        }
         // An attempt that has only just started cannot have starved this one.
         List<Search.Attempt> competitors = context.listActiveLookups().stream()
                 .flatMap(other -> other.attemptsByUrl.values().stream()
@@ -52,7 +55,6 @@ final class CongestionControl {
                 .count();
         // Connections that were merely assumed open also time out together when their mirrors are lost.
         return !competitors.stream().allMatch(Search.Attempt::wasConnected)
-                && search.connectedUrls.contains(node.url())
                 && nodeCount >= parameters.congestionNodeCount();
     }
 

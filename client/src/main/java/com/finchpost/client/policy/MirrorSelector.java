@@ -84,12 +84,9 @@ final class MirrorSelector {
     private @Nullable NodeAddress selectUntried(
             Search search, List<NodeAddress> mirrors, Predicate<NodeAddress> isEligible) {
         List<NodeAddress> known = context.listPreferred();
-        known.addAll(context.listLookupNodes());
+        known.addAll(context.listLookupMirrors());
         for (NodeAddress node : known) {
-            if (search.isUntried(node)
-                    && isEligible.test(node)
-                    && !context.directory.isOrigin(node)
-                    && context.getPenaltyMillis(node) == 0) {
+            if (search.isUntried(node) && isEligible.test(node) && context.getPenaltyMillis(node) == 0) {
                 return node;
             }
         }

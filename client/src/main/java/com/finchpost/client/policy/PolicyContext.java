@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,9 @@ final class PolicyContext {
 
     /** Includes every lookup with a pending attempt. */
     private final Set<Search> activeLookups = new LinkedHashSet<>();
+
+    /** Includes every lookup that awaits a mirror. Thousands of refused ones can await a silent origin alone. */
+    private final Set<Search> mirrorLookups = new TreeSet<>(Comparator.comparingInt(search -> search.id));
 
     final List<PolicyAction> actions = new ArrayList<>();
     NodeDirectory directory;
@@ -142,6 +146,7 @@ final class PolicyContext {
         searchesById.remove(search.id);
         (search.isLookup ? lookups : timeSearches).remove(search);
         activeLookups.remove(search);
+        mirrorLookups.remove(search);
     }
 
     /** Returns the lookups with a pending attempt, oldest first. */
@@ -149,6 +154,17 @@ final class PolicyContext {
         activeLookups.removeIf(search -> search.attemptsByUrl.isEmpty());
         return activeLookups.stream()
                 .sorted(Comparator.comparingInt(search -> search.id))
+                .toList();
+    }
+
+    /** Returns the mirrors that lookups are waiting for, oldest lookup first. */
+    List<NodeAddress> listLookupMirrors() {
+        mirrorLookups.removeIf(search ->
+                search.attemptsByUrl.values().stream().map(Attempt::node).allMatch(directory::isOrigin));
+        return mirrorLookups.stream()
+                .flatMap(search -> search.attemptsByUrl.values().stream())
+                .map(Attempt::node)
+                .filter(node -> !directory.isOrigin(node))
                 .toList();
     }
 
@@ -189,6 +205,9 @@ final class PolicyContext {
         search.attemptCount++;
         if (search.isLookup) {
             activeLookups.add(search);
+            if (!directory.isOrigin(node)) {
+                mirrorLookups.add(search);
+            }
         }
         actions.add(new StartAttempt(search.id, node, timeoutMillis, needsPreflight));
     }
