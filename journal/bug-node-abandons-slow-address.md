@@ -6,8 +6,8 @@
 
 **Cause.** Node's `autoSelectFamily` cancels every attempt but the last after 250 ms. The resolver tried the search list in sequence, and stopped at a timeout.
 
-**Fix.** The next address starts after 250 ms and the next name after 1 s, while earlier attempts continue. This replaces the filter for addresses without a route.
+**Fix.** The next address starts after 250 ms, while earlier attempts continue. The search list continues after a timeout. This replaces the filter for addresses without a route.
 
-**Cost.** At most 8 addresses per family are tried. A later name of the search list wins if an earlier one takes over 1 s.
+**Cost.** At most 8 addresses per family are tried.
 
 **Tests.** `host-resolver.test.ts`, "connects despite refusing AAAA records" and "despite a timeout".
