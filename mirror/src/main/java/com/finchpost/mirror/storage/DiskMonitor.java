@@ -1,5 +1,6 @@
 package com.finchpost.mirror.storage;
 
+import com.finchpost.store.DiskQuota;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.FileStore;
@@ -25,6 +26,7 @@ final class DiskMonitor {
     private final Ticker ticker;
     private @Nullable String failure;
     private long lastFailureNanos;
+    private long requiredQuotaBytes;
 
     DiskMonitor(Path dataDirectory, Ticker ticker) {
         this.dataDirectory = dataDirectory;
@@ -48,6 +50,16 @@ final class DiskMonitor {
             LOG.error("{}. The mirror forwards lookups and retries by itself.", failure);
         }
         lastFailureNanos = ticker.read();
+        if (cause instanceof DiskQuota.ExceededException exceeded) {
+            requiredQuotaBytes = Math.max(requiredQuotaBytes, exceeded.getRequiredBytes());
+        }
+    }
+
+    /** Returns the quota that would have admitted each write refused since the last call, or 0 if there was none. */
+    synchronized long pollRequiredQuotaBytes() {
+        long bytes = requiredQuotaBytes;
+        requiredQuotaBytes = 0;
+        return bytes;
     }
 
     /** Returns the first failure of the current series, or null if writes succeed. */

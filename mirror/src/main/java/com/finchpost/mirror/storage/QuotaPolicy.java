@@ -1,15 +1,24 @@
 package com.finchpost.mirror.storage;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.ShardSet;
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which shards fit in a disk quota, so that the store rarely has to refuse a write. The origin normally
@@ -28,16 +37,32 @@ final class QuotaPolicy {
     /** The store needs time to erase or download a shard. */
     private static final long CHANGE_INTERVAL_NANOS = MINUTES.toNanos(10);
 
+    /** Limits the downloads of changed shards that still do not fit. */
+    private static final long MAX_RETRY_INTERVAL_NANOS = HOURS.toNanos(24);
+
     private final long quotaBytes;
+    private final IntFunction<@Nullable Hash> shardHashLookup;
 
     /** The size of each dropped shard when it was last held. A lower bound if its download was unfinished. */
     private Map<Integer, Long> bytesByDroppedShard = new HashMap<>();
 
+    /** The hash of each dropped shard when its size was measured, oldest first. */
+    private final Map<Integer, @Nullable Hash> hashByDroppedShard = new LinkedHashMap<>();
+
+    /** Restored shards whose download is unfinished. They displace no other shard. */
+    private final Set<Integer> restoringShards = new HashSet<>();
+
+    private long retryIntervalNanos = CHANGE_INTERVAL_NANOS;
+    private long nextRetryNanos;
+    private long refusalExpiryNanos;
     private long nextDropNanos;
     private long nextAddNanos;
 
-    QuotaPolicy(long quotaBytes, long nowNanos) {
+    QuotaPolicy(long quotaBytes, IntFunction<@Nullable Hash> shardHashLookup, long nowNanos) {
         this.quotaBytes = quotaBytes;
+        this.shardHashLookup = shardHashLookup;
+        this.nextRetryNanos = nowNanos;
+        this.refusalExpiryNanos = nowNanos;
         this.nextDropNanos = nowNanos + MIN_FULL_NANOS;
     }
 
@@ -47,11 +72,17 @@ final class QuotaPolicy {
         bytesByDroppedShard.forEach((shard, bytes) -> ShardSet.streamOverlapping(shard, oldCount, newCount)
                 .forEach(part -> bytesByPart.put(part, bytes * oldCount / newCount)));
         bytesByDroppedShard = bytesByPart;
+        // No part's size was measured, so each counts as changed.
+        hashByDroppedShard.clear();
+        bytesByPart.keySet().forEach(part -> hashByDroppedShard.put(part, null));
+        restoringShards.clear();
     }
 
     /** Returns the {@code assignedShards} that are not dropped, and forgets the dropped shards that are unassigned. */
     Set<Integer> selectShards(Set<Integer> assignedShards) {
         bytesByDroppedShard.keySet().retainAll(assignedShards);
+        hashByDroppedShard.keySet().retainAll(assignedShards);
+        restoringShards.retainAll(assignedShards);
         return Set.copyOf(Sets.difference(assignedShards, bytesByDroppedShard.keySet()));
     }
 
@@ -62,18 +93,39 @@ final class QuotaPolicy {
      * @param bytesByShard the stored size of each owned shard
      * @param otherBytes the size of the files in the data directory that belong to neither the store nor the cache
      * @param reservedBytes the size of all files in the data directory, plus the space that compactions can need
+     * @param requiredBytes the quota that the writes refused since the last call needed, or 0 if there was none
      */
     void updateDroppedShards(
             Map<Integer, Long> bytesByShard,
             Set<Integer> readyShards,
             long otherBytes,
             long reservedBytes,
+            long requiredBytes,
             long nowNanos) {
+        restoringShards.removeAll(readyShards);
+        if (bytesByDroppedShard.isEmpty() && restoringShards.isEmpty() && nowNanos - nextRetryNanos >= 0) {
+            retryIntervalNanos = CHANGE_INTERVAL_NANOS;
+            nextRetryNanos = nowNanos;
+        }
         long maxBytes = (long) (MAX_SHARD_FILL * quotaBytes);
         long availableBytes = maxBytes - otherBytes;
         long maxReservedBytes = (long) (MAX_RESERVED_FILL * quotaBytes);
+        if (requiredBytes > 0) {
+            refusalExpiryNanos = nowNanos + MIN_FULL_NANOS;
+            if (nowNanos - nextDropNanos >= 0 && !bytesByShard.isEmpty()) {
+                dropBlockedShards(
+                        bytesByShard,
+                        readyShards,
+                        quotaBytes - maxReservedBytes,
+                        Math.max(0, requiredBytes - reservedBytes));
+                deferChanges(nowNanos);
+                return;
+            }
+        }
         if (reservedBytes <= maxReservedBytes) {
-            nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
+            if (nowNanos - refusalExpiryNanos >= 0) {
+                nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
+            }
         } else if (nowNanos - nextDropNanos >= 0) {
             // Bytes beyond the quota do not count, because they may belong to shards that await erasure.
             long excessBytes = Math.min(reservedBytes, quotaBytes) - maxReservedBytes;
@@ -82,10 +134,35 @@ final class QuotaPolicy {
             availableBytes = Math.min(availableBytes, storedBytes - excessBytes);
         }
         if (dropExcessShards(bytesByShard, readyShards, availableBytes)) {
-            nextDropNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+            deferChanges(nowNanos);
+        } else if (nowNanos - nextAddNanos >= 0
+                && reservedBytes < maxBytes
+                && (restoreFittingShards(maxBytes - reservedBytes) || retryChangedShard(nowNanos))) {
             nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
-        } else if (nowNanos - nextAddNanos >= 0 && restoreFittingShards(maxBytes - reservedBytes)) {
-            nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+        }
+    }
+
+    private void deferChanges(long nowNanos) {
+        nextDropNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+        nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+    }
+
+    /**
+     * Drops the smallest shards until {@code excessBytes} are freed. If any is unready, the refused write is its repair,
+     * so the ready ones stay. The last one dropped returns only with space for {@code writeBytes} too.
+     */
+    private void dropBlockedShards(
+            Map<Integer, Long> bytesByShard, Set<Integer> readyShards, long excessBytes, long writeBytes) {
+        Map<Integer, Long> bytesByUnreadyShard = Maps.filterKeys(bytesByShard, shard -> !readyShards.contains(shard));
+        var candidates = sortBySize(bytesByUnreadyShard.isEmpty() ? bytesByShard : bytesByUnreadyShard)
+                .iterator();
+        long freedBytes = 0;
+        boolean isLast = false;
+        while (!isLast) {
+            Map.Entry<Integer, Long> shard = candidates.next();
+            freedBytes += shard.getValue();
+            isLast = freedBytes >= excessBytes || !candidates.hasNext();
+            dropShard(shard.getKey(), shard.getValue() + (isLast ? writeBytes : 0));
         }
     }
 
@@ -93,10 +170,13 @@ final class QuotaPolicy {
     private boolean dropExcessShards(Map<Integer, Long> bytesByShard, Set<Integer> readyShards, long availableBytes) {
         long remainingBytes = availableBytes;
         boolean hasDropped = false;
-        for (Map.Entry<Integer, Long> shard : sortBySize(bytesByShard).reversed()) {
+        List<Map.Entry<Integer, Long>> shardsByPriority = sortBySize(bytesByShard).reversed().stream()
+                .sorted(Comparator.comparing(shard -> restoringShards.contains(shard.getKey())))
+                .toList();
+        for (Map.Entry<Integer, Long> shard : shardsByPriority) {
             // An unfinished download would exceed the limit next.
             if (shard.getValue() > remainingBytes || (hasDropped && !readyShards.contains(shard.getKey()))) {
-                bytesByDroppedShard.put(shard.getKey(), shard.getValue());
+                dropShard(shard.getKey(), shard.getValue());
                 hasDropped = true;
             } else {
                 remainingBytes -= shard.getValue();
@@ -112,11 +192,42 @@ final class QuotaPolicy {
         for (Map.Entry<Integer, Long> shard : sortBySize(bytesByDroppedShard)) {
             remainingBytes -= shard.getValue();
             if (remainingBytes > 0) {
-                bytesByDroppedShard.remove(shard.getKey());
+                restoreShard(shard.getKey());
                 hasRestored = true;
             }
         }
         return hasRestored;
+    }
+
+    /**
+     * Restores the first dropped shard that has changed since, and returns whether there was one. Only a download shows
+     * whether it has shrunk, so retries have an exponential backoff.
+     */
+    private boolean retryChangedShard(long nowNanos) {
+        if (nowNanos - nextRetryNanos < 0 || !restoringShards.isEmpty()) {
+            return false;
+        }
+        for (int shard : hashByDroppedShard.keySet()) {
+            if (!Objects.equals(hashByDroppedShard.get(shard), shardHashLookup.apply(shard))) {
+                restoreShard(shard);
+                retryIntervalNanos = Math.min(2 * retryIntervalNanos, MAX_RETRY_INTERVAL_NANOS);
+                nextRetryNanos = nowNanos + retryIntervalNanos;
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void dropShard(int shard, long bytes) {
+        bytesByDroppedShard.put(shard, bytes);
+        hashByDroppedShard.put(shard, shardHashLookup.apply(shard));
+        restoringShards.remove(shard);
+    }
+
+    private void restoreShard(int shard) {
+        bytesByDroppedShard.remove(shard);
+        hashByDroppedShard.remove(shard);
+        restoringShards.add(shard);
     }
 
     private static List<Map.Entry<Integer, Long>> sortBySize(Map<Integer, Long> bytesByShard) {

@@ -33,7 +33,9 @@ public final class ShardOwnership {
     public ShardOwnership(Path dataDirectory, @Nullable Long quotaBytes, MirrorStore store) {
         this.dataDirectory = dataDirectory;
         this.store = store;
-        this.quotaPolicy = quotaBytes == null ? null : new QuotaPolicy(quotaBytes, System.nanoTime());
+        this.quotaPolicy = quotaBytes == null
+                ? null
+                : new QuotaPolicy(quotaBytes, shard -> store.getShardHash(shardCount, shard), System.nanoTime());
     }
 
     /** Returns whether a directory has assigned shards, possibly none, since the start. Thread-safe. */
@@ -78,6 +80,7 @@ public final class ShardOwnership {
                         getProgress().readyShards(),
                         measureOtherBytes(),
                         reservedBytes,
+                        store.pollRequiredQuotaBytes(),
                         now);
             } catch (StoreException _) {
                 // A closed store does not grow, so the last selection remains valid.

@@ -3,6 +3,7 @@ package com.finchpost.mirror.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.mirror.peer.CapturedLog;
+import com.finchpost.store.DiskQuota;
 import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskMonitorTest {
     private long nowNanos;
+
+    @Test
+    void onlyRefusalsForSizeReportARequiredQuota(@TempDir Path directory) {
+        var monitor = new DiskMonitor(directory, Ticker.systemTicker());
+        var quota = new DiskQuota(directory, 1_000);
+
+        monitor.reportFailure(new DiskQuota.ExceededException(quota, 1_050));
+        assertThat(monitor.pollRequiredQuotaBytes()).isEqualTo(1_050);
+
+        monitor.reportFailure(new DiskQuota.ExceededException(quota, "has 30 files that await compaction"));
+        monitor.reportFailure(new IOException("No space left on device"));
+        assertThat(monitor.pollRequiredQuotaBytes()).isZero();
+    }
 
     @Test
     void eachSeriesOfFailuresIsLoggedOnceAndNamesTheDisk(@TempDir Path directory) throws IOException {

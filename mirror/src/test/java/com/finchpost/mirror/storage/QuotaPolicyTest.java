@@ -5,14 +5,22 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.store.TopTree;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class QuotaPolicyTest {
-    private final QuotaPolicy policy = new QuotaPolicy(1_000, 0);
+    private static final Hash CHANGED_HASH = TopTree.createEmpty(5).getRootHash();
+
+    private Hash shardHash = TopTree.createEmpty(4).getRootHash();
+    private final QuotaPolicy policy = new QuotaPolicy(1_000, _ -> shardHash, 0);
+
+    private long requiredBytes;
 
     private Set<Integer> readyShards = Set.of(0, 1, 2, 3, 4, 5, 6);
 
@@ -89,6 +97,68 @@ class QuotaPolicyTest {
         assertThat(policy.selectShards(Set.of(0, 1, 2, 3))).containsOnly(2, 3);
     }
 
+    @Test
+    void repeatedlyRefusedDownloadIsDroppedWithThePendingOnes() {
+        readyShards = Set.of(0, 1);
+        List<Integer> sizes = List.of(20, 20, 250, 0);
+
+        assertThat(refuseWrites(sizes, 0, 29)).hasSize(4);
+        assertThat(refuseWrites(sizes, 30, 30)).containsOnly(0, 1);
+        assertThat(updateShards(sizes, 500, 590, MINUTES.toNanos(11))).containsOnly(0, 1, 3);
+    }
+
+    @Test
+    void refusedWritesDropOneShardIfAllAreUnready() {
+        readyShards = Set.of();
+
+        assertThat(refuseWrites(nCopies(4, 80), 0, 120)).hasSize(3);
+    }
+
+    @Test
+    void transientRefusalsDropNoShard() {
+        refuseWrites(nCopies(4, 80), 0, 20);
+        for (int second = 21; second < 60; second++) {
+            assertThat(updateShards(nCopies(4, 80), 500, 900, SECONDS.toNanos(second)))
+                    .hasSize(4);
+        }
+        assertThat(refuseWrites(nCopies(4, 80), 60, 80)).hasSize(4);
+    }
+
+    @Test
+    void droppedShardReturnsAfterItHasShrunk() {
+        assertThat(updateShards(List.of(440, 10), 500, 990, 0)).containsOnly(1);
+        shardHash = CHANGED_HASH;
+
+        assertThat(updateShards(List.of(2, 10), 500, 540, MINUTES.toNanos(10))).hasSize(2);
+        assertThat(updateShards(List.of(2, 10), 500, 540, MINUTES.toNanos(11))).hasSize(2);
+    }
+
+    @Test
+    void changedShardThatStillDoesNotFitDisplacesNoOtherAndBacksOff() {
+        readyShards = Set.of(1);
+        assertThat(updateShards(List.of(440, 10), 500, 990, 0)).containsOnly(1);
+        shardHash = CHANGED_HASH;
+        List<Integer> sizes = List.of(345, 10);
+
+        assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(10))).hasSize(2);
+        assertThat(updateShards(sizes, 500, 950, MINUTES.toNanos(11))).containsOnly(1);
+        shardHash = TopTree.createEmpty(6).getRootHash();
+        assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(29))).containsOnly(1);
+        assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(30))).hasSize(2);
+    }
+
+    /** Checks once per second, with a refused write in every tenth, and returns the shards that are held at the end. */
+    @CanIgnoreReturnValue
+    private Set<Integer> refuseWrites(List<Integer> sizes, int firstSecond, int lastSecond) {
+        Set<Integer> heldShards = Set.of();
+        for (int second = firstSecond; second <= lastSecond; second++) {
+            requiredBytes = second % 10 == 0 ? 1_050 : 0;
+            heldShards = updateShards(sizes, 500, 900, SECONDS.toNanos(second));
+        }
+        requiredBytes = 0;
+        return heldShards;
+    }
+
     /** Assigns one shard per element of {@code sizes}, and returns those that are held after one check. */
     private Set<Integer> updateShards(List<Integer> sizes, long otherBytes, long reservedBytes, long nowNanos) {
         Set<Integer> assignedShards = ContiguousSet.closedOpen(0, sizes.size());
@@ -97,6 +167,7 @@ class QuotaPolicyTest {
                 readyShards,
                 otherBytes,
                 reservedBytes,
+                requiredBytes,
                 nowNanos);
         return policy.selectShards(assignedShards);
     }

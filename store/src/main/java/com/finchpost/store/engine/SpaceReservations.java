@@ -79,8 +79,7 @@ final class SpaceReservations {
             measureSpace(database, batchBytes);
             long requiredBytes = reservedBytes + batchBytes;
             if (requiredBytes > quota.maxBytes() && batch.hasDataRecords()) {
-                throw new DiskQuota.ExceededException(
-                        quota, "would need " + requiredBytes + " bytes, with space for compaction");
+                throw new DiskQuota.ExceededException(quota, requiredBytes);
             }
             if (level0FileCount >= MAX_LEVEL_0_FILES && batch.hasDataRecords()) {
                 throw new DiskQuota.ExceededException(quota, "has " + level0FileCount + " files that await compaction");
