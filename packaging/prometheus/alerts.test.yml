@@ -85,6 +85,29 @@ tests:
         eval_time: 7m
         exp_samples: [{value: 1}]
 
+  - name: signing stays stopped from a node's return until its first signature
+    interval: 15s
+    input_series:
+      - {series: 'up{job="finchpost-origin"}', values: 1x4 0x7 1x20}
+      - {series: 'finchpost_origin_signing_age_seconds', values: 0x4 stale _x7 5+15x3 0x16}
+      - {series: 'finchpost_origin_signed_version', values: 1+15x4 stale _x7 0x3 70+15x16}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 195s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 210s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 225s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 240s
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostSigningStopped"})
+        eval_time: 255s
+        exp_samples: []
+
   - name: an isolated node fires only its own alert
     interval: 15s
     input_series:

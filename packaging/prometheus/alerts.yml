@@ -5,11 +5,13 @@ groups:
     rules:
       # A root lasts 300 s. The second condition covers a crash loop, in which each restart resets the signing age.
       # The third covers the loss of every node, which ends the other series.
+      # The fourth covers a node that has returned from that loss and has not signed yet.
       - alert: FinchpostSigningStopped
         expr: >-
           min(finchpost_origin_signing_age_seconds) > 30
           or max(finchpost_origin_signed_version) <= max(finchpost_origin_signed_version offset 45s)
           or max_over_time(max(up{job="finchpost-origin"})[30s:15s]) == 0
+          or (max(finchpost_origin_signed_version) == 0 and max(up{job="finchpost-origin"} offset 45s) == 0)
         labels: {severity: critical}
         annotations:
           summary: No origin node signs. Every lookup fails 5 minutes after the last signature.
