@@ -50,7 +50,7 @@ final class VersionApplier implements Runnable {
     /** After trailing the released root for this long, versions are published first and their deltas are stored late. */
     private static final Duration MAX_LAG_DURATION = Duration.ofSeconds(20);
 
-    /** Bounds how long one commit of late deltas delays the next version. */
+    /** Bounds how long one commit of late deltas delays the next version, and how far a complete store is left behind. */
     private static final int MAX_VERSIONS_PER_COMMIT = 8;
 
     private final Scheduler scheduler;
@@ -162,7 +162,7 @@ final class VersionApplier implements Runnable {
         if (applied == null || range.first() > applied.getVersion() + 1 || range.last() < applied.getVersion()) {
             return resynchronize(range);
         }
-        boolean defersDeltas = checkLagExpired(applied.getVersion(), range);
+        boolean defersDeltas = checkLagExpired(applied.getVersion(), range) && !isCommitDue(applied.getVersion());
         DeltaCursors lateCursors = defersDeltas ? cursors : advanceCursors(applied.getVersion(), range);
         if (!lateCursors.equals(cursors)) {
             sink.applyLateDeltas(takeDeltas(lateCursors, applied.getVersion()));
@@ -203,6 +203,15 @@ final class VersionApplier implements Runnable {
             caughtUpNanos = scheduler.getNowNanos();
         }
         return scheduler.getNowNanos() - caughtUpNanos > MAX_LAG_DURATION.toNanos();
+    }
+
+    /** A superseded version soon stops being servable, so a complete store defers the deltas of one commit at most. */
+    private boolean isCommitDue(long appliedVersion) {
+        if (cursors.nextVersions().isEmpty()) {
+            return false;
+        }
+        long storedVersion = Collections.min(cursors.nextVersions().values()) - 1;
+        return appliedVersion - storedVersion >= MAX_VERSIONS_PER_COMMIT && sink.holdsCompleteVersion(storedVersion);
     }
 
     /** Returns false if there is no {@link #targetHeader}, or if it has been reached. */
@@ -284,7 +293,8 @@ final class VersionApplier implements Runnable {
 
     /**
      * Returns {@link #cursors} as they will be after the next commit. A store that holds a whole version advances
-     * all shards together, one version at a time, so that it can answer every query however late a delta is.
+     * all shards together, so that it can answer every query however late a delta is. It skips no version from the
+     * released one on, because a later one may never get a root.
      */
     private DeltaCursors advanceCursors(long lastVersion, VersionRange manifests) {
         Map<Integer, Long> current = cursors.nextVersions();
@@ -297,7 +307,9 @@ final class VersionApplier implements Runnable {
         if (available.equals(current) || !sink.holdsCompleteVersion(Collections.min(current.values()) - 1)) {
             return new DeltaCursors(cursors.shardCount(), available);
         }
-        long commonVersion = Math.min(Collections.min(available.values()), Collections.min(current.values()) + 1);
+        SignedRoot root = releasedRoot.get();
+        long maxStoredVersion = Math.max(Collections.min(current.values()), root == null ? 0 : root.getVersion());
+        long commonVersion = Math.min(Collections.min(available.values()), maxStoredVersion + 1);
         return new DeltaCursors(
                 cursors.shardCount(),
                 Maps.transformValues(current, nextVersion -> Math.max(nextVersion, commonVersion)));

@@ -25,8 +25,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -424,6 +426,26 @@ class SynchronizerTest {
 
         subject.editDelay = Duration.ZERO;
         subject.awaitVersion(network.getVersion() - 1);
+        subject.assertEditsAreExact();
+    }
+
+    @Test
+    void slowCompleteStoreTrailsThePublishedVersionByOneCommitAtMost() throws IOException {
+        RecordingMirror subject = network.addRelay();
+        subject.complete = true;
+        awaitNewVersions(1, List.of(subject));
+        network.stopSealing();
+        List<Long> versionLags = new CopyOnWriteArrayList<>();
+        subject.commitHook = () -> versionLags.add(
+                subject.appliedVersion - subject.listEditVersions(0).getLast());
+        subject.editDelay = Duration.ofSeconds(1);
+        for (int index = 0; index < 50; index++) {
+            network.sealVersion();
+        }
+
+        subject.awaitVersion(network.getVersion() - 1);
+
+        assertThat(Collections.max(versionLags)).isEqualTo(8);
         subject.assertEditsAreExact();
     }
 
