@@ -52,6 +52,24 @@ class RestartedMirrorTest extends FleetTestBase {
         }
     }
 
+    @Test
+    void servedBucketsAreReplaceableOnlyIfAPeerHasEveryChangedOne() throws Exception {
+        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
+        TestMirror full = startHolder("full", "europe");
+        VersionHeader available =
+                origin.sealVersion(List.of(createPut(1, "new"))).header();
+        TestMirror partial = startMirror("partial", "europe", List.of(1));
+        waitUntilRepaired(partial);
+        VersionHeader unavailable =
+                origin.sealVersion(List.of(createPut(0, "new"))).header();
+        resynchronizeMirror(partial);
+        full.peers().setDirectory(List.of(full.entry(), partial.entry()), List.of());
+
+        assertThat(full.store().canReplaceServedBuckets(available)).isTrue();
+        assertThat(full.store().canReplaceServedBuckets(unavailable)).isFalse();
+        assertThat(full.isRepaired()).isTrue();
+    }
+
     /** Runs a holder of {@code shards} until it has stored only {@code deltas} of a version that changes both shards. */
     private void stopWithLateDelta(List<Integer> shards, List<Mutation> deltas) throws Exception {
         TestMirror mirror = startMirror("mirror", "europe", shards);
