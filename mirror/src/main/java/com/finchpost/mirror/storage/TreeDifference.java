@@ -16,8 +16,12 @@ final class TreeDifference {
     private TreeDifference() {}
 
     static void writeChanges(OutputStream output, TopTree base, TopTree topTree) throws IOException {
-        Iterable<byte[]> parts = VersionSummary.encodeInParts(
-                topTree.findDifferingBuckets(base, 0, topTree.getBucketCount()), topTree::getBucketHash, List.of());
+        writeBucketHashes(output, topTree.findDifferingBuckets(base, 0, topTree.getBucketCount()), topTree);
+    }
+
+    /** {@code bucketIndexes} is in ascending order. */
+    static void writeBucketHashes(OutputStream output, int[] bucketIndexes, TopTree topTree) throws IOException {
+        Iterable<byte[]> parts = VersionSummary.encodeInParts(bucketIndexes, topTree::getBucketHash, List.of());
         int byteCount = Streams.stream(parts).mapToInt(part -> part.length).sum();
         output.write(new ByteWriter().writeVarint(byteCount).toByteArray());
         for (byte[] part : parts) {

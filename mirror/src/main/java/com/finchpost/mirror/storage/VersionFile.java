@@ -14,16 +14,24 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.store.TopTree;
+import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +51,7 @@ final class VersionFile {
     /** The file is rewritten when the appended bytes exceed both this and the size of the bucket hashes. */
     private static final long MIN_APPENDED_BYTES = 8L << 20;
 
-    private static final int PADDING_BYTES = 64 << 10;
+    private static final int MAX_VARINT_BYTES = 5;
 
     /** Has either a {@code root} or a {@code manifest}, whose signature is unverified. */
     record SavedVersion(@Nullable SignedRoot root, @Nullable VersionManifest manifest, TopTree topTree) {
@@ -67,13 +75,25 @@ final class VersionFile {
         }
     }
 
+    @FunctionalInterface
+    interface FileOpener {
+        RandomAccessFile openFile() throws IOException;
+    }
+
     private final Path file;
+    private final FileOpener opener;
 
     /** Weak, so that the replica's budget decides how long the tree stays on the heap. */
     private WeakReference<TopTree> writtenTree = new WeakReference<>(null);
 
     VersionFile(Path file) {
+        // An interrupt would close a FileChannel in the middle of a write.
+        this(file, () -> new RandomAccessFile(file.toFile(), "rw"));
+    }
+
+    VersionFile(Path file, FileOpener opener) {
         this.file = file;
+        this.opener = opener;
     }
 
     /** Returns the last completely written version, or null if the file is missing or damaged. */
@@ -98,48 +118,143 @@ final class VersionFile {
         TopTree base = writtenTree.get();
         // After a failure, the file may end in a partial record.
         writtenTree.clear();
-        long hashBytes = computeOffset(topTree.getBucketCount());
-        if (base == null || file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
-            rewriteFile(version);
+        if (base == null) {
+            resumeFile(version);
         } else {
-            try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file, APPEND))) {
-                writeRecord(output, version, base);
+            appendRecord(version, topTree.findDifferingBuckets(base, 0, topTree.getBucketCount()));
+            long hashBytes = computeOffset(topTree.getBucketCount());
+            if (file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
+                rewriteFile(version);
             }
         }
         writtenTree = new WeakReference<>(topTree);
     }
 
+    /** Saves {@code version} in a file of unknown content, without loading the saved tree onto the heap. */
+    private void resumeFile(SavedVersion version) throws IOException {
+        try (RandomAccessFile target = opener.openFile()) {
+            Bytes savedNote = mergeRecords(target, version.topTree().getBucketBits());
+            if (savedNote == null) {
+                rewriteFile(version);
+                return;
+            }
+            int bucketCount = version.topTree().getBucketCount();
+            replaceRecords(target, bucketCount, savedNote);
+            int[] bucketIndexes = findChangedBuckets(version.topTree());
+            if (bucketIndexes.length == 0) {
+                replaceRecords(target, bucketCount, version.getEncodedNote());
+            } else {
+                appendRecord(version, bucketIndexes);
+            }
+        }
+    }
+
     /**
-     * Overwrites the file, because a second copy could exceed the disk quota. A crash meanwhile costs one download. The
-     * file gets its final size first and releases no block that it needs, so a full disk leaves the saved version intact.
+     * Copies the hashes of the complete records into the bucket hashes, which does not change the decoded version.
+     * Returns the last note, or null if the file has no record for a tree of {@code bucketBits}.
+     */
+    private @Nullable Bytes mergeRecords(RandomAccessFile target, int bucketBits) throws IOException {
+        Bytes lastNote = null;
+        try (DataInputStream input = openInput()) {
+            if (input.read() != FORMAT || input.read() != bucketBits) {
+                return null;
+            }
+            input.skipNBytes((long) Hash.BYTES << bucketBits);
+            while (input.available() > 0) {
+                input.mark(MAX_VARINT_BYTES);
+                var prefix = new ByteReader(input.readNBytes(MAX_VARINT_BYTES));
+                byte[] summary = new byte[prefix.readVarint(input.available())];
+                input.reset();
+                input.skipNBytes(prefix.getPosition());
+                input.readFully(summary);
+                TreeDifference.checkChanges(summary, bucketBits);
+                byte[] note = new byte[input.readUnsignedShort()];
+                input.readFully(note);
+                var _ = VersionNote.decodeNote(note);
+                VersionSummary.decodeInParts(summary, part -> overwriteHashes(target, part));
+                lastNote = Bytes.wrap(note);
+            }
+        } catch (EOFException | VerificationException e) {
+            LOG.debug("Dropping the incomplete last record of {}: {}", FILE_NAME, e.toString());
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+        return lastNote;
+    }
+
+    private static void overwriteHashes(RandomAccessFile target, Map<Integer, Hash> hashesByBucket) {
+        try {
+            for (Map.Entry<Integer, Hash> entry : hashesByBucket.entrySet()) {
+                target.seek(computeOffset(entry.getKey()));
+                target.write(entry.getValue().toByteArray());
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Compares {@code topTree} with the file's bucket hashes, and ignores the records. */
+    private int[] findChangedBuckets(TopTree topTree) throws IOException {
+        IntStream.Builder bucketIndexes = IntStream.builder();
+        try (DataInputStream input = openInput()) {
+            input.skipNBytes(HEADER_BYTES);
+            byte[] hash = new byte[Hash.BYTES];
+            for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
+                input.readFully(hash);
+                if (!Hash.read(hash, 0).equals(topTree.getBucketHash(bucketIndex))) {
+                    bucketIndexes.add(bucketIndex);
+                }
+            }
+        }
+        return bucketIndexes.build().toArray();
+    }
+
+    private DataInputStream openInput() throws IOException {
+        return new DataInputStream(new BufferedInputStream(new FileInputStream(file.toFile())));
+    }
+
+    /**
+     * Overwrites the file, because a second copy could exceed the disk quota. The file must hold {@code version} or no
+     * version: its records then cover every hash that changes, so a crash loses nothing.
      */
     private void rewriteFile(SavedVersion version) throws IOException {
         TopTree topTree = version.topTree();
-        var firstRecord = new ByteArrayOutputStream();
-        writeRecord(firstRecord, version, topTree);
-        long fileBytes = (long) computeOffset(topTree.getBucketCount()) + firstRecord.size();
-        // An interrupt would close a FileChannel in the middle of the write.
-        try (var target = new RandomAccessFile(file.toFile(), "rw");
+        try (RandomAccessFile target = opener.openFile();
                 OutputStream output = new BufferedOutputStream(new FileOutputStream(target.getFD()))) {
-            target.seek(target.length());
-            byte[] padding = new byte[PADDING_BYTES];
-            while (target.getFilePointer() < fileBytes) {
-                target.write(padding, 0, (int) Math.min(padding.length, fileBytes - target.getFilePointer()));
-            }
-            target.setLength(fileBytes);
-            target.seek(0);
             output.write(FORMAT);
             output.write(topTree.getBucketBits());
             for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
                 output.write(topTree.getBucketHash(bucketIndex).toByteArray());
             }
-            firstRecord.writeTo(output);
+            output.flush();
+            replaceRecords(target, topTree.getBucketCount(), version.getEncodedNote());
         }
     }
 
-    private static void writeRecord(OutputStream output, SavedVersion version, TopTree base) throws IOException {
-        TreeDifference.writeChanges(output, base, version.topTree());
-        output.write(new ByteWriter().writeU16Prefixed(version.getEncodedNote()).toByteArray());
+    /** Replaces all records with one that has no changes. The bucket hashes must match {@code note}. */
+    private static void replaceRecords(RandomAccessFile target, int bucketCount, Bytes note) throws IOException {
+        byte[] summary = new VersionSummary(Map.of(), List.of()).encode();
+        byte[] encoded = new ByteWriter()
+                .writeVarint(summary.length)
+                .writeBytes(summary)
+                .writeU16Prefixed(note)
+                .toByteArray();
+        long fileBytes = (long) computeOffset(bucketCount) + encoded.length;
+        // Allocates first, so that a full disk cannot cause a partial overwrite.
+        target.seek(target.length());
+        target.write(new byte[(int) Math.max(0, fileBytes - target.length())]);
+        // A zero length in the same write invalidates the old records until they are truncated.
+        target.seek(computeOffset(bucketCount));
+        target.write(Arrays.copyOf(encoded, encoded.length + (target.length() > fileBytes ? 1 : 0)));
+        target.setLength(fileBytes);
+    }
+
+    private void appendRecord(SavedVersion version, int[] bucketIndexes) throws IOException {
+        try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file, APPEND))) {
+            TreeDifference.writeBucketHashes(output, bucketIndexes, version.topTree());
+            output.write(
+                    new ByteWriter().writeU16Prefixed(version.getEncodedNote()).toByteArray());
+        }
     }
 
     private static SavedVersion decodeVersion(byte[] content) throws VerificationException {

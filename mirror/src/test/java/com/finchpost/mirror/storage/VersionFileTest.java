@@ -2,10 +2,14 @@ package com.finchpost.mirror.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -60,6 +64,75 @@ class VersionFileTest extends OriginTestBase {
 
         assertThat(minFileBytes).isGreaterThanOrEqualTo(rewrites.get());
         assertThat(file.readVersion().root().getVersion()).isEqualTo(3);
+    }
+
+    @Test
+    void crashDuringTheFirstSaveKeepsTheSavedVersion() throws Exception {
+        List<Long> versions = new ArrayList<>();
+
+        writeNextVersion(createObservedFile(versions));
+
+        assertThat(versions).containsOnly(3L);
+        assertThat(file.readVersion().root().getVersion()).isEqualTo(4);
+    }
+
+    @Test
+    void crashDuringCompactionKeepsTheSavedVersion() throws Exception {
+        List<Long> versions = new ArrayList<>();
+        VersionFile observed = createObservedFile(versions);
+        writeNextVersion(observed);
+        writeNextVersion(observed);
+        VersionFile.SavedVersion saved = file.readVersion();
+        versions.clear();
+
+        while (versions.isEmpty() && Files.size(path) < 16 << 20) {
+            observed.writeVersion(saved);
+        }
+
+        assertThat(versions).containsOnly(5L);
+    }
+
+    @Test
+    void firstSaveRepairsATruncatedOrCorruptFile() throws Exception {
+        byte[] content = Files.readAllBytes(path);
+        content[10] ^= 1;
+        long expectedVersion = 3;
+        for (int length : List.of(0, 1, 2, 40, content.length - 1, content.length)) {
+            Files.write(path, Arrays.copyOf(content, length));
+
+            writeNextVersion(new VersionFile(path));
+
+            expectedVersion++;
+            assertThat(file.readVersion().root().getVersion()).isEqualTo(expectedVersion);
+        }
+    }
+
+    private void writeNextVersion(VersionFile target) throws Exception {
+        String score = Long.toString(origin.getReplica().getLatest().getVersion() + 1);
+        SignedRoot root = origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, score)));
+        target.writeVersion(root, origin.getReplica().getLatest().topTree());
+    }
+
+    /** After each overwrite or truncation, adds the version that a restart would read to {@code versions}; 0 for none. */
+    private VersionFile createObservedFile(List<Long> versions) {
+        return new VersionFile(path, () -> new RandomAccessFile(path.toFile(), "rw") {
+            @Override
+            public void write(byte[] bytes) throws IOException {
+                super.write(bytes);
+                recordVersion();
+            }
+
+            @Override
+            public void setLength(long length) throws IOException {
+                super.setLength(length);
+                recordVersion();
+            }
+
+            private void recordVersion() {
+                VersionFile.SavedVersion saved = file.readVersion();
+                versions.add(saved == null ? 0 : saved.getHeader().version());
+            }
+        });
     }
 
     @Test
