@@ -15,6 +15,7 @@ import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.replica.testing.TestServer;
 import com.finchpost.store.StoreSnapshot;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,6 +69,25 @@ class RestartedMirrorTest extends FleetTestBase {
         assertThat(full.store().canReplaceServedBuckets(available)).isTrue();
         assertThat(full.store().canReplaceServedBuckets(unavailable)).isFalse();
         assertThat(full.isRepaired()).isTrue();
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void fullMirrorAnswersIfItsOnlySourceFailsAfterTheDryRun() throws Exception {
+        origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")));
+        TestMirror full = startHolder("full", "europe");
+        assertThat(full.server().sendLookup(SCORE_QUERY, "").get().status()).isEqualTo(200);
+        var root = origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")));
+        assertThat(full.store().canReplaceServedBuckets(root.header())).isTrue();
+
+        origin.getServer().rewriteBodies("/v1/repair/records", _ -> new byte[0]);
+        resynchronizeMirror(full);
+        origin.getServer().setFault(TestServer.Fault.STALL);
+        Thread.sleep(Replica.MAX_FALLBACK_DURATION);
+
+        int status = full.server().sendLookup(SCORE_QUERY, "").get().status();
+        assertThat(status).isIn(200, 429);
+        assertThrows(AssertionError.class, () -> assertThat(status).isEqualTo(200));
     }
 
     /** Runs a holder of {@code shards} until it has stored only {@code deltas} of a version that changes both shards. */
