@@ -17,6 +17,7 @@ import com.finchpost.replica.TrustHistory;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -76,21 +77,21 @@ public final class FanOutClient {
 
     /** Returns the newest version that each mirror has applied, by URL. Its root may never have been released. */
     public Map<String, VersionHeader> fetchAppliedVersions(List<TrustRoot> trustRoots) throws InterruptedException {
-        return fetchManifestHeaders(ReadPaths.MANIFEST, trustRoots);
+        return Maps.transformValues(fetchManifests(ReadPaths.MANIFEST, trustRoots), VersionManifest::header);
     }
 
     /** Returns each mirror's newest retained version up to {@code maxVersion}, by URL. Release 0.5.0 ignores that bound. */
-    public Map<String, VersionHeader> fetchRetainedVersions(List<TrustRoot> trustRoots, long maxVersion)
+    public Map<String, VersionManifest> fetchRetainedVersions(List<TrustRoot> trustRoots, long maxVersion)
             throws InterruptedException {
-        return fetchManifestHeaders(ReadPaths.MANIFEST + "?max_version=" + maxVersion, trustRoots);
+        return fetchManifests(ReadPaths.MANIFEST + "?max_version=" + maxVersion, trustRoots);
     }
 
-    private Map<String, VersionHeader> fetchManifestHeaders(String target, List<TrustRoot> trustRoots)
+    private Map<String, VersionManifest> fetchManifests(String target, List<TrustRoot> trustRoots)
             throws InterruptedException {
         return fetchFromAll(target, response -> {
             VersionManifest manifest = VersionManifest.decode(response.body());
             selectTrustRoot(trustRoots, manifest.header()).verifyManifest(manifest);
-            return manifest.header();
+            return manifest;
         });
     }
 

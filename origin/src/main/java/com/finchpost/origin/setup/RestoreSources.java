@@ -9,6 +9,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.StoreSnapshot;
@@ -19,6 +20,7 @@ import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,13 +60,16 @@ final class RestoreSources implements AutoCloseable {
     /** The results of {@link #fetchOlderOffers} by URL. */
     private final SetMultimap<String, VersionHeader> olderHeaders = HashMultimap.create();
 
+    /** The manifests of {@link #olderHeaders}. */
+    private final Map<Hash, VersionManifest> manifestsByHash = new HashMap<>();
+
     /** The mirrors for which {@link #awaitOffers} has timed out. */
     private final Set<String> timedOutUrls = new HashSet<>();
 
     /** The offers at which signing was last found to have stopped. */
     private @Nullable List<VersionHeader> finalHeaders;
 
-    /** The versions of the newest key epoch that mirrors offer, newest first, and the mirrors that offer any version. */
+    /** The offered versions of the newest key epoch and their ancestors, newest first, and the mirrors that offer any version. */
     record Offers(List<VersionHeader> headers, List<String> sourceUrls) {
         long getNewestVersion() {
             return headers.isEmpty() ? -1 : headers.getFirst().version();
@@ -137,23 +142,59 @@ final class RestoreSources implements AutoCloseable {
      * one window of versions and its active one, so that replayed manifests cannot prolong a search indefinitely.
      */
     Offers fetchOlderOffers(long maxVersion) throws InterruptedException {
-        new FanOutClient(transport, List.copyOf(sourceUrls))
-                .fetchRetainedVersions(trustRoots, maxVersion)
-                .forEach((url, header) -> {
-                    if (olderHeaders.get(url).size() <= Replica.WINDOW_SIZE) {
-                        olderHeaders.put(url, header);
-                        offeredHeaders.add(header);
-                    }
-                });
+        boolean needsSuccessors = !fetchRetainedManifests(maxVersion);
+        long version = Long.MAX_VALUE;
+        while (needsSuccessors && version > maxVersion) {
+            var _ = fetchRetainedManifests(version);
+            long predecessorVersion = collectAuthenticHeaders().stream()
+                    .filter(header -> header.version() > maxVersion)
+                    .mapToLong(header -> header.version() - 1)
+                    .reduce(version, Math::min);
+            needsSuccessors = predecessorVersion < version;
+            version = predecessorVersion;
+        }
         return getOffers();
     }
 
-    /** A version of an earlier key epoch is no offer, whatever its number: that key may have signed on after a rotation. */
+    /** Returns whether {@link #collectAuthenticHeaders} covers every response. */
+    private boolean fetchRetainedManifests(long maxVersion) throws InterruptedException {
+        Map<String, VersionManifest> manifests =
+                new FanOutClient(transport, List.copyOf(sourceUrls)).fetchRetainedVersions(trustRoots, maxVersion);
+        manifests.forEach((url, manifest) -> {
+            if (olderHeaders.get(url).size() <= Replica.WINDOW_SIZE) {
+                olderHeaders.put(url, manifest.header());
+                offeredHeaders.add(manifest.header());
+                manifestsByHash.put(manifest.computeHash(), manifest);
+            }
+        });
+        return manifests.values().stream().map(VersionManifest::header).allMatch(collectAuthenticHeaders()::contains);
+    }
+
+    /** Returns the headers of the fetched manifests of the newest key epoch, and of their ancestors by {@code previousHash}. */
+    private Set<VersionHeader> collectAuthenticHeaders() {
+        Set<VersionHeader> headers = new HashSet<>();
+        for (VersionManifest manifest : manifestsByHash.values()) {
+            VersionManifest ancestor = hasNewestKeyEpoch(manifest.header()) ? manifest : null;
+            while (ancestor != null && headers.add(ancestor.header())) {
+                ancestor = manifestsByHash.get(ancestor.previousHash());
+            }
+        }
+        return headers;
+    }
+
+    private boolean hasNewestKeyEpoch(VersionHeader header) {
+        return header.keyEpoch() == trustRoots.getLast().getKeyEpoch();
+    }
+
+    /**
+     * A version of an earlier key epoch is an offer only if the manifests' hash chain links it to the newest epoch. Its
+     * signature and number prove nothing: that key may have signed on after a rotation.
+     */
     Offers getOffers() {
+        Set<VersionHeader> authenticHeaders = collectAuthenticHeaders();
         return new Offers(
                 offeredHeaders.stream()
-                        .filter(header ->
-                                header.keyEpoch() == trustRoots.getLast().getKeyEpoch())
+                        .filter(header -> hasNewestKeyEpoch(header) || authenticHeaders.contains(header))
                         .sorted(Comparator.comparingLong(VersionHeader::version).reversed())
                         .toList(),
                 List.copyOf(sourceUrls));

@@ -21,6 +21,7 @@ import com.finchpost.origin.state.LogEntry;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
@@ -29,6 +30,7 @@ import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
@@ -622,6 +624,23 @@ class RestoreTest {
     }
 
     @Test
+    void lastCompleteVersionBeforeARotationIsAdvisedAndRecovered() throws Exception {
+        String option = " --discard-after-version " + loseOriginAfterIncompleteRotation(true);
+
+        assertThat(executeCommand(CONFIRMED_RESTORE).errors().strip()).endsWith(option);
+        runCommand(RESTORE + option);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void lowerVersionOfARotatedOutKeyIsRefusedUnlessItIsAnAncestor() throws Exception {
+        String option = " --discard-after-version " + loseOriginAfterIncompleteRotation(false);
+
+        OriginFixture.assertFails(executeCommand(RESTORE + option), "the nearest available version is");
+    }
+
+    @Test
     void afterARestoreNewMirrorsAndAuditsRejectTheOldSigner() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         spec = writeSpec("other-run");
@@ -814,13 +833,34 @@ class RestoreTest {
         awaitMirror("first", 1);
     }
 
+    /**
+     * Returns the last version of key epoch 1, which two incomplete versions of epoch 2 follow.
+     *
+     * @param isAncestor whether the first manifest of epoch 2 has the hash of that version's manifest
+     */
+    private long loseOriginAfterIncompleteRotation(boolean isAncestor) throws Exception {
+        SigningKey key = proposeKnownKey();
+        loseOriginAfterTakedown();
+        restartFirstMirror();
+        Replica replica = mirrors.get("first").getReplica();
+        VersionManifest complete = replica.getNewestManifest();
+        replica.addTrustRoot(TrustRoot.decode(Files.readAllBytes(directory.resolve("next.trust"))));
+        publishVersionWithoutDeltas(replica, key, isAncestor ? complete.computeHash() : VersionManifest.NO_PREVIOUS);
+        publishVersionWithoutDeltas(replica, key);
+        return complete.getVersion();
+    }
+
     /** Publishes the next version, which changes one bucket, and whose timestamp is over one fallback duration later. */
     private static VersionHeader publishVersionWithoutDeltas(Replica replica, SigningKey key) {
+        return publishVersionWithoutDeltas(replica, key, replica.getNewestManifest().computeHash());
+    }
+
+    private static VersionHeader publishVersionWithoutDeltas(Replica replica, SigningKey key, Hash previousHash) {
         VersionHeader previous = replica.getLatest().header();
         TopTree topTree = replica.getLatest().topTree().withBucketHashes(Map.of(0, previous.dataRoot()));
         VersionHeader header = new VersionHeader(
                 previous.networkId(),
-                previous.keyEpoch(),
+                replica.getTrustRoot().getKeyEpoch(),
                 previous.version() + 1,
                 previous.timestampMillis() + Replica.MAX_FALLBACK_DURATION.toMillis() + 1,
                 previous.bucketBits(),
@@ -829,7 +869,7 @@ class RestoreTest {
         replica.publish(header, topTree, replica.acquireLatestSnapshot());
         replica.offerManifest(VersionManifest.sign(
                 header,
-                VersionManifest.NO_PREVIOUS,
+                previousHash,
                 VersionSummary.EMPTY_DIGEST,
                 List.of(ShardDelta.EMPTY_DIGEST),
                 key));
@@ -853,13 +893,19 @@ class RestoreTest {
     }
 
     private SigningKey rotateToKnownKey() throws IOException {
+        SigningKey key = proposeKnownKey();
+        runCommand("keys rotate --trust-root @next.trust --online-key @online.key" + ADMIN);
+        await().atMost(TIMEOUT).until(() -> getServedHeader("first").keyEpoch() == 2);
+        return key;
+    }
+
+    /** Writes the signed trust root of key epoch 2 to {@code next.trust}, and returns its online key. */
+    private SigningKey proposeKnownKey() throws IOException {
         String verifier =
                 runCommand("keys generate --name online-2 --output @online.key").strip();
         runCommand("keys propose --client-config @network/client.json --offline-key @network/offline/offline-1.key"
                 + " --output @next.trust --online-verifier " + verifier);
         runCommand("keys sign --offline-key @network/offline/offline-2.key @next.trust");
-        runCommand("keys rotate --trust-root @next.trust --online-key @online.key" + ADMIN);
-        await().atMost(TIMEOUT).until(() -> getServedHeader("first").keyEpoch() == 2);
         return KeyFiles.readKey(directory.resolve("online.key"));
     }
 
