@@ -2,6 +2,7 @@ package com.finchpost.replica;
 
 import static com.finchpost.replica.feed.FeedServer.VERSION_ORDER;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.finchpost.protocol.Limits;
@@ -16,7 +17,9 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.google.common.base.Ticker;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -85,8 +88,12 @@ public final class Replica implements AutoCloseable {
     private volatile @Nullable PublishedVersion active;
     private volatile @Nullable PublishedVersion newestComplete;
     private volatile @Nullable VersionManifest newestManifest;
+    private volatile @Nullable RestorePoint restorePoint;
     private volatile TrustHistory trustHistory;
     private volatile CorruptionListener corruptionListener = (_, _) -> {};
+
+    /** The last version that a full mirror held whole. It outlives the window, for repair only. */
+    private record RestorePoint(PublishedVersion version, VersionManifest manifest) {}
 
     private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
 
@@ -265,6 +272,13 @@ public final class Replica implements AutoCloseable {
         if (offered == null || VERSION_ORDER.compare(manifest.header(), offered.header()) >= 0) {
             newestManifest = manifest;
         }
+        updateRestorePoint();
+    }
+
+    /** Lets the next publication close the snapshot of the last complete version, if it has left the window. */
+    public synchronized void releaseRestorePoint() {
+        restorePoint = null;
+        var _ = snapshots.pinSnapshot(null);
     }
 
     public @Nullable VersionManifest getNewestManifest() {
@@ -273,9 +287,10 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the newest offered manifest up to {@code maxVersion}, whether or not clients may still read its version. */
     public @Nullable VersionManifest findManifest(long maxVersion) {
-        return Stream.concat(
+        return Streams.concat(
                         Stream.ofNullable(newestManifest),
-                        versions.stream().map(version -> manifests.get(version.header())))
+                        versions.stream().map(version -> manifests.get(version.header())),
+                        Stream.ofNullable(restorePoint).map(RestorePoint::manifest))
                 .filter(manifest -> manifest != null && manifest.getVersion() <= maxVersion)
                 .findFirst()
                 .orElse(null);
@@ -295,6 +310,7 @@ public final class Replica implements AutoCloseable {
         if (next.policy().recovery()) {
             forkDetector.recordRecovery(next.getKeyEpoch());
             pendingRoots.clear();
+            releaseRestorePoint();
             setVersions(versions.stream()
                     .filter(version -> version.header().keyEpoch() >= next.getKeyEpoch())
                     .toList());
@@ -317,6 +333,12 @@ public final class Replica implements AutoCloseable {
     /** Returns the window, newest first. */
     public List<PublishedVersion> getVersions() {
         return versions;
+    }
+
+    /** Returns the window, followed by the last version that a full mirror held whole. */
+    public Iterable<PublishedVersion> getRepairVersions() {
+        RestorePoint point = restorePoint;
+        return point == null ? versions : Iterables.concat(versions, List.of(point.version()));
     }
 
     public @Nullable PublishedVersion getLatest() {
@@ -387,7 +409,17 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the newest hash that a bucket has in the window and that {@code filter} accepts. */
     public @Nullable Hash findBucketHash(TreeId tree, int bucketIndex, Predicate<Hash> filter) {
-        for (PublishedVersion version : versions) {
+        return searchBucketHashes(versions, tree, bucketIndex, filter);
+    }
+
+    /** Like {@link #findBucketHash}, but searches {@link #getRepairVersions}. */
+    public @Nullable Hash findRepairBucketHash(TreeId tree, int bucketIndex, Predicate<Hash> filter) {
+        return searchBucketHashes(getRepairVersions(), tree, bucketIndex, filter);
+    }
+
+    private static @Nullable Hash searchBucketHashes(
+            Iterable<PublishedVersion> candidates, TreeId tree, int bucketIndex, Predicate<Hash> filter) {
+        for (PublishedVersion version : candidates) {
             if (bucketIndex >>> version.header().getBucketBits(tree) == 0) {
                 Hash hash = version.getBucketHash(tree, bucketIndex);
                 if (filter.test(hash)) {
@@ -433,6 +465,7 @@ public final class Replica implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         setVersions(List.of());
+        releaseRestorePoint();
         snapshots.retainEntries(_ -> false);
     }
 
@@ -453,6 +486,30 @@ public final class Replica implements AutoCloseable {
                 updated.stream().filter(version -> version.root() != null).toList();
         newestComplete = holdsAllShards ? findNewestComplete(released) : null;
         active = released.isEmpty() ? null : released.getFirst();
+        updateRestorePoint();
+    }
+
+    @GuardedBy("this")
+    private void updateRestorePoint() {
+        if (!holdsAllShards) {
+            releaseRestorePoint();
+            return;
+        }
+        VersionManifest complete = Stream.concat(
+                        versions.stream().map(version -> manifests.get(version.header())),
+                        Stream.ofNullable(restorePoint).map(RestorePoint::manifest))
+                .filter(manifest -> manifest != null
+                        && snapshots.containsDataRoot(manifest.header().dataRoot()))
+                .findFirst()
+                .orElse(null);
+        if (complete == null) {
+            releaseRestorePoint();
+            return;
+        }
+        // The snapshot's tree, because the heap budget counts that one.
+        TopTree topTree = requireNonNull(snapshots.pinSnapshot(complete.header().dataRoot()));
+        restorePoint =
+                new RestorePoint(new PublishedVersion(complete.header(), topTree, null, ticker.read(), null), complete);
     }
 
     /** Ignores the versions before a gap or a new key epoch. */

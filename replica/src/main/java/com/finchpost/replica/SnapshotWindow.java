@@ -23,15 +23,29 @@ final class SnapshotWindow {
     /** Ordered from newest to oldest. */
     private volatile List<Entry> entries = List.of();
 
+    /** The entry that {@link #addSnapshot} does not evict. */
+    private @Nullable Entry pinnedEntry;
+
+    /** Pins the newest snapshot with {@code dataRoot} instead of the pinned one, and returns its tree. Null pins none. */
+    @Nullable
+    TopTree pinSnapshot(@Nullable Hash dataRoot) {
+        pinnedEntry = entries.stream()
+                .filter(entry -> dataRoot != null && hasDataRoot(entry, dataRoot))
+                .findFirst()
+                .orElse(null);
+        return pinnedEntry == null ? null : pinnedEntry.getTopTree();
+    }
+
     List<Entry> getEntries() {
         return entries;
     }
 
-    /** Adds the newest snapshot, and closes the oldest ones beyond {@code windowSize}. */
+    /** Adds the newest snapshot, and closes the unpinned ones beyond {@code windowSize}. */
     void addSnapshot(StoreSnapshot snapshot, long version, int windowSize) {
-        replaceEntries(Stream.concat(Stream.of(new Entry(snapshot, version)), entries.stream())
-                .limit(windowSize)
-                .toList());
+        Stream<Entry> window = Stream.concat(Stream.of(new Entry(snapshot, version)), entries.stream())
+                .limit(windowSize);
+        Stream<Entry> pinned = entries.stream().skip(windowSize - 1).filter(entry -> entry.equals(pinnedEntry));
+        replaceEntries(Stream.concat(window, pinned).toList());
     }
 
     /** Replaces the newest snapshot if it was added at {@code version}. */

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
@@ -71,6 +76,42 @@ class ReplicaTest extends OriginTestBase {
 
         assertThat(origin.getReplica().getActiveRoot()).isEqualTo(root);
         assertThat(origin.getReplica().getVersions()).hasSize(Replica.WINDOW_SIZE + 1);
+    }
+
+    @Test
+    void snapshotOfLastCompleteVersionOutlivesTheWindowUntilReleased() throws Exception {
+        Replica replica = createReplica(InstantSource.system());
+        replica.setHoldsAllShards(true);
+        RecordKey key = RecordKey.of("shop.example", "score");
+        VersionHeader complete =
+                origin.sealVersion(List.of(TestOrigin.createPut(key, "4"))).header();
+        publishLatest(replica);
+        replica.offerManifest(VersionManifest.sign(
+                complete,
+                VersionManifest.NO_PREVIOUS,
+                VersionSummary.EMPTY_DIGEST,
+                List.of(ShardDelta.EMPTY_DIGEST),
+                TestNetwork.deriveKey("online")));
+        int bucketIndex = key.partitionHash().getBucketIndex(complete.bucketBits());
+        Hash bucketHash = replica.getLatest().getBucketHash(TreeId.DATA, bucketIndex);
+
+        for (int index = 0; index < 2 * Replica.WINDOW_SIZE; index++) {
+            origin.sealVersion(List.of(TestOrigin.createPut(key, "5")));
+            publishLatest(replica);
+        }
+
+        assertThat(replica.findBucketHash(TreeId.DATA, bucketIndex, bucketHash::equals))
+                .isNull();
+        assertThat(replica.findRepairBucketHash(TreeId.DATA, bucketIndex, bucketHash::equals))
+                .isNotNull();
+        try (StoreSnapshot snapshot = replica.acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash)) {
+            assertThat(snapshot).isNotNull();
+        }
+        replica.releaseRestorePoint();
+        origin.sealVersion(List.of());
+        publishLatest(replica);
+        assertThat(replica.acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash))
+                .isNull();
     }
 
     @Test

@@ -151,6 +151,11 @@ public final class MerkleStore implements AutoCloseable {
         return state.purgeScheduler().getPurgedVersion();
     }
 
+    /** Returns whether a purge is running or requested. It cannot finish while an older snapshot is open. */
+    public boolean isPurgePending() {
+        return state.purgeScheduler().isPurgePending();
+    }
+
     /** Returns the size of all files, including the write-ahead log and unfinished compaction output. */
     public long getDiskUsageBytes() {
         return state.engine().getDiskUsageBytes();

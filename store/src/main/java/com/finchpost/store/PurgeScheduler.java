@@ -74,6 +74,10 @@ final class PurgeScheduler {
         return purgedVersion;
     }
 
+    synchronized boolean isPurgePending() {
+        return running || purgedVersion < requestedVersion;
+    }
+
     synchronized void recordVersion(long sequence, long version, long newRequestedVersion) {
         if (version
                 < Math.max(

@@ -339,6 +339,10 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private void publishVersion(VersionHeader header, TopTree topTree) {
         resynchronizing = false;
         newestTree = topTree.shareNodes(getStoredTree(TreeId.DATA));
+        if (recovering || store.isPurgePending()) {
+            // An open snapshot keeps deleted records on disk.
+            replica.releaseRestorePoint();
+        }
         replica.publish(header, newestTree, store.openSnapshot());
     }
 

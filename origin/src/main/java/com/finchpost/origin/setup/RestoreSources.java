@@ -139,7 +139,7 @@ final class RestoreSources implements AutoCloseable {
 
     /**
      * Asks every source for its newest version up to {@code maxVersion}, and returns all offers. A source can add at most
-     * one window of versions and its active one, so that replayed manifests cannot prolong a search indefinitely.
+     * one window of versions, its active one and its last complete one, so that replayed manifests cannot prolong a search.
      */
     Offers fetchOlderOffers(long maxVersion) throws InterruptedException {
         boolean needsSuccessors = !fetchRetainedManifests(maxVersion);
@@ -161,7 +161,7 @@ final class RestoreSources implements AutoCloseable {
         Map<String, VersionManifest> manifests =
                 new FanOutClient(transport, List.copyOf(sourceUrls)).fetchRetainedVersions(trustRoots, maxVersion);
         manifests.forEach((url, manifest) -> {
-            if (olderHeaders.get(url).size() <= Replica.WINDOW_SIZE) {
+            if (olderHeaders.get(url).size() < Replica.WINDOW_SIZE + 2) {
                 olderHeaders.put(url, manifest.header());
                 offeredHeaders.add(manifest.header());
                 manifestsByHash.put(manifest.computeHash(), manifest);

@@ -63,7 +63,7 @@ final class RangeServer {
     /** Calls {@code reader} with a snapshot that has the requested bucket state, or returns false if none has. */
     @CanIgnoreReturnValue
     private boolean readBucket(RangeRequest request, Consumer<StoreSnapshot> reader) {
-        Hash bucketHash = replica.findBucketHash(
+        Hash bucketHash = replica.findRepairBucketHash(
                 request.tree(),
                 request.bucketIndex(),
                 hash -> fingerprinter.computeFingerprint(hash) == request.bucketFingerprint());

@@ -13,6 +13,7 @@ import com.finchpost.server.Response;
 import com.finchpost.server.Router;
 import com.finchpost.server.admission.ClientKey;
 import com.finchpost.store.TopTree;
+import com.google.common.collect.Streams;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -104,7 +105,7 @@ public final class RepairEndpoints {
     }
 
     private Optional<TopTree> findTopTree(Hash dataRoot) {
-        return replica.getVersions().stream()
+        return Streams.stream(replica.getRepairVersions())
                 .map(PublishedVersion::topTree)
                 .filter(tree -> tree.getRootHash().equals(dataRoot))
                 .findFirst();

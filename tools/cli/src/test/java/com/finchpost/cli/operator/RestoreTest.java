@@ -641,6 +641,34 @@ class RestoreTest {
     }
 
     @Test
+    void lastCompleteVersionIsAdvisedAndRecoveredAfterItHasLeftTheWindow() throws Exception {
+        SigningKey key = rotateToKnownKey();
+        loseOriginAfterTakedown();
+        restartFirstMirror();
+        Replica replica = mirrors.get("first").getReplica();
+        String option = " --discard-after-version " + replica.getLatestVersion();
+        publishVersionWithoutDeltas(replica, key);
+        fillWindowWithEmptyVersions();
+
+        assertThat(executeCommand(CONFIRMED_RESTORE).errors().strip()).endsWith(option);
+        runCommand(RESTORE + option);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    /** Expected failure, for a known issue: the manifests that link the version to key epoch 2 have left the window. */
+    @Test
+    void lastCompleteVersionBeforeARotationIsAdvisedAfterItHasLeftTheWindow() throws Exception {
+        String option = " --discard-after-version " + loseOriginAfterIncompleteRotation(true);
+        fillWindowWithEmptyVersions();
+
+        String errors = executeCommand(CONFIRMED_RESTORE).errors().strip();
+
+        assertThat(errors).contains("--discard-after-version");
+        assertThrows(AssertionError.class, () -> assertThat(errors).endsWith(option));
+    }
+
+    @Test
     void afterARestoreNewMirrorsAndAuditsRejectTheOldSigner() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         spec = writeSpec("other-run");
@@ -852,12 +880,33 @@ class RestoreTest {
 
     /** Publishes the next version, which changes one bucket, and whose timestamp is over one fallback duration later. */
     private static VersionHeader publishVersionWithoutDeltas(Replica replica, SigningKey key) {
-        return publishVersionWithoutDeltas(replica, key, replica.getNewestManifest().computeHash());
+        return publishVersionWithoutDeltas(
+                replica, key, replica.getNewestManifest().computeHash());
     }
 
     private static VersionHeader publishVersionWithoutDeltas(Replica replica, SigningKey key, Hash previousHash) {
+        TopTree topTree = replica.getLatest().topTree();
+        return publishNextVersion(
+                replica, key, previousHash, topTree.withBucketHashes(Map.of(0, topTree.getRootHash())));
+    }
+
+    private void fillWindowWithEmptyVersions() throws Exception {
+        Replica replica = mirrors.get("first").getReplica();
+        SigningKey key = KeyFiles.readKey(directory.resolve("online.key"));
+        // A restarted mirror sets this when it applies its first version, and these versions bypass that code.
+        replica.setHoldsAllShards(true);
+        for (int index = 0; index < Replica.WINDOW_SIZE; index++) {
+            Hash previousHash = replica.getNewestManifest().computeHash();
+            replica.activate(SignedRoot.sign(
+                    publishNextVersion(
+                            replica, key, previousHash, replica.getLatest().topTree()),
+                    key));
+        }
+    }
+
+    private static VersionHeader publishNextVersion(
+            Replica replica, SigningKey key, Hash previousHash, TopTree topTree) {
         VersionHeader previous = replica.getLatest().header();
-        TopTree topTree = replica.getLatest().topTree().withBucketHashes(Map.of(0, previous.dataRoot()));
         VersionHeader header = new VersionHeader(
                 previous.networkId(),
                 replica.getTrustRoot().getKeyEpoch(),
@@ -868,11 +917,7 @@ class RestoreTest {
                 previous.directoryRoot());
         replica.publish(header, topTree, replica.acquireLatestSnapshot());
         replica.offerManifest(VersionManifest.sign(
-                header,
-                previousHash,
-                VersionSummary.EMPTY_DIGEST,
-                List.of(ShardDelta.EMPTY_DIGEST),
-                key));
+                header, previousHash, VersionSummary.EMPTY_DIGEST, List.of(ShardDelta.EMPTY_DIGEST), key));
         return header;
     }
 
