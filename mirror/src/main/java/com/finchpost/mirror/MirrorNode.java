@@ -96,6 +96,7 @@ public final class MirrorNode implements AutoCloseable {
         resources.register(holders::close);
         var store = new MirrorStore(
                 replica,
+                trustStore::getSavedKeyEpoch,
                 config.resolvePath(ShardOwnership.STORE_DIRECTORY_NAME),
                 config.createDiskQuota(),
                 holders,

@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -97,17 +98,19 @@ public final class MirrorStore implements AutoCloseable {
 
     public MirrorStore(
             Replica replica,
+            LongSupplier savedKeyEpoch,
             Path storeDirectory,
             @Nullable DiskQuota quota,
             HolderTable holders,
             HttpTransport transport,
             Metrics metrics) {
-        this(replica, storeDirectory, quota, holders, transport, metrics, SCRUB_PERIOD);
+        this(replica, savedKeyEpoch, storeDirectory, quota, holders, transport, metrics, SCRUB_PERIOD);
     }
 
     /** Creates a store that reads every record once per {@code scrubPeriod}. */
     public MirrorStore(
             Replica replica,
+            LongSupplier savedKeyEpoch,
             Path storeDirectory,
             @Nullable DiskQuota quota,
             HolderTable holders,
@@ -140,6 +143,7 @@ public final class MirrorStore implements AutoCloseable {
                 versionFile,
                 new ManifestFile(storeDirectory.resolveSibling(ManifestFile.FILE_NAME)),
                 replica,
+                savedKeyEpoch,
                 diskMonitor,
                 this::tryPublishSavedVersions);
         savedVersions = saver.readSavedVersions();

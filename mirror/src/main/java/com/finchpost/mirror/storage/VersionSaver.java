@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +51,7 @@ final class VersionSaver implements Runnable {
     private final VersionFile versionFile;
     private final ManifestFile manifestFile;
     private final Replica replica;
+    private final LongSupplier savedKeyEpoch;
     private final DiskMonitor diskMonitor;
     private final Publisher publisher;
     private @Nullable VersionHeader savedHeader;
@@ -59,11 +61,13 @@ final class VersionSaver implements Runnable {
             VersionFile versionFile,
             ManifestFile manifestFile,
             Replica replica,
+            LongSupplier savedKeyEpoch,
             DiskMonitor diskMonitor,
             Publisher publisher) {
         this.versionFile = versionFile;
         this.manifestFile = manifestFile;
         this.replica = replica;
+        this.savedKeyEpoch = savedKeyEpoch;
         this.diskMonitor = diskMonitor;
         this.publisher = publisher;
     }
@@ -197,13 +201,17 @@ final class VersionSaver implements Runnable {
 
     private boolean trySaveVersions() {
         PublishedVersion served = replica.selectVersion(0);
+        VersionManifest manifest = replica.getNewestManifest();
+        // A restart could not verify the version, and the one that it replaces would be lost.
+        if (replica.getTrustRoot().getKeyEpoch() > savedKeyEpoch.getAsLong()) {
+            return true;
+        }
         try {
             if (served != null && !served.header().equals(savedHeader)) {
                 versionFile.writeVersion(requireNonNull(served.root()), served.topTree());
                 savedHeader = served.header();
                 savedManifests = List.of();
             }
-            VersionManifest manifest = replica.getNewestManifest();
             PublishedVersion applied = manifest == null ? null : replica.findVersion(manifest.getVersion());
             if (manifest == null || applied == null || !applied.header().equals(manifest.header())) {
                 return true;

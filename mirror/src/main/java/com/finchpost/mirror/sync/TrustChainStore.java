@@ -38,6 +38,7 @@ public final class TrustChainStore {
     private final Listener listener;
     private final List<TrustRoot> roots = new ArrayList<>();
     private boolean hasUnsavedRoots;
+    private volatile long savedKeyEpoch;
 
     /** Loads the successors of {@code configuredRoot} from {@code file}, if it exists. */
     public TrustChainStore(Path file, TrustRoot configuredRoot, Listener listener) throws IOException {
@@ -57,6 +58,12 @@ public final class TrustChainStore {
                 LOG.warn("Ignoring {}; the trust chain will be downloaded again: {}", file, e.getMessage());
             }
         }
+        savedKeyEpoch = getKeyEpoch();
+    }
+
+    /** Returns the newest key epoch that a restart would load. Thread-safe. */
+    public long getSavedKeyEpoch() {
+        return savedKeyEpoch;
     }
 
     long getKeyEpoch() {
@@ -108,6 +115,7 @@ public final class TrustChainStore {
                     roots.stream().map(root -> root.getEncoded().toUtf8()).toList();
             JsonFiles.writeFile(file, new TrustFile(TrustFile.FORMAT, texts));
             hasUnsavedRoots = false;
+            savedKeyEpoch = getKeyEpoch();
         } catch (IOException e) {
             if (!hasUnsavedRoots) {
                 LOG.warn("Cannot write {}; the write will be retried: {}", file, e.toString());

@@ -52,8 +52,15 @@ public record TestMirror(
         Replica replica = new Replica(List.of(TestOrigin.NETWORK.trustRoot()), runtime.getClock());
         PeerTable peers = new PeerTable(id, region, List.of(), List.of(), Scheduler.of(runtime.getScheduler()));
         HolderTable holders = new HolderTable(peers, replica::getLatestVersionOfCurrentEpoch, transport);
-        MirrorStore store =
-                new MirrorStore(replica, directory.resolve("store"), null, holders, transport, metrics, scrubPeriod);
+        MirrorStore store = new MirrorStore(
+                replica,
+                () -> Long.MAX_VALUE,
+                directory.resolve("store"),
+                null,
+                holders,
+                transport,
+                metrics,
+                scrubPeriod);
         var timeRouter = new TimeRouter(new TimeRelay(peers, holders, replica, transport, metrics), transport);
         NodeCache cache = NodeCache.start(directory, NodeCache.Limits.ofFile(8 << 20), replica, runtime.getClock());
         SectionLoader sections = ReplicaEndpoints.registerMirror(

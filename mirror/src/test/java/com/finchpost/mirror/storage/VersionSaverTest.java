@@ -24,6 +24,7 @@ class VersionSaverTest extends OriginTestBase {
 
     private VersionHeader header;
     private Replica restarted;
+    private long savedKeyEpoch = 2;
 
     @BeforeEach
     void publishVersionOfRecoveryEpoch() throws Exception {
@@ -63,6 +64,18 @@ class VersionSaverTest extends OriginTestBase {
         assertThat(restarted.getNewestManifest().getEncoded()).isEqualTo(manifest.getEncoded());
         assertThat(restarted.getLatest().header()).isEqualTo(header);
         assertThat(restarted.getActiveRoot()).isNull();
+    }
+
+    @Test
+    void versionOfAnUnsavedKeyEpochDoesNotReplaceTheSavedOne() throws Exception {
+        savedKeyEpoch = 1;
+        origin.getReplica().activate(SignedRoot.sign(header, RECOVERY.onlineKey()));
+        saveVersions();
+        assertThat(createVersionFile().readVersion().getHeader().keyEpoch()).isEqualTo(1);
+
+        savedKeyEpoch = 2;
+        saveVersions();
+        assertThat(createVersionFile().readVersion().getHeader()).isEqualTo(header);
     }
 
     @Test
@@ -113,6 +126,7 @@ class VersionSaverTest extends OriginTestBase {
                 createVersionFile(),
                 new ManifestFile(directory.resolve(ManifestFile.FILE_NAME)),
                 replica,
+                () -> savedKeyEpoch,
                 new DiskMonitor(directory, Ticker.systemTicker()),
                 versions -> {
                     versions.forEach((saved, topTree) ->
