@@ -207,6 +207,25 @@ class ReplicationTest {
     }
 
     @Test
+    void leaderThatCannotOpenConnectionsReplicatesALargeEntry() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            // Closes the connections that carried the first checkpoints.
+            for (Node node : group.nodes) {
+                node.stop();
+            }
+            group.startStoppedNodes();
+            group.awaitIdenticalEntries();
+            group.refuseConnectionsFrom(group.awaitLeader());
+
+            String entry = "x".repeat(600_000);
+            group.append(entry);
+
+            assertThat(group.awaitIdenticalEntries().contains(entry)).isTrue();
+        }
+    }
+
+    @Test
     void changeFromAnOutdatedMembershipFails() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

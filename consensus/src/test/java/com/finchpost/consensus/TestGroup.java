@@ -246,6 +246,15 @@ public final class TestGroup implements AutoCloseable {
         proxies.forEach((link, proxy) -> proxy.setBlocked(link.source().equals(node)));
     }
 
+    /** Keeps the established connections. */
+    void refuseConnectionsFrom(Node node) throws IOException {
+        for (var entry : proxies.entrySet()) {
+            if (entry.getKey().source().equals(node)) {
+                entry.getValue().close();
+            }
+        }
+    }
+
     void limitLinks(long bytesPerSecond) {
         proxies.values().forEach(proxy -> proxy.bytesPerSecond = bytesPerSecond);
     }

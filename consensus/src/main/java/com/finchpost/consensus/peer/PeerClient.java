@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -84,6 +86,9 @@ public final class PeerClient implements AutoCloseable {
     private final ChannelCredentials credentials;
     private final Map<String, String> advertisedAddresses = new HashMap<>();
     private final Map<Route, Connection> connections = new HashMap<>();
+    /** The members whose last large call failed without an established connection. */
+    private final Set<String> unconnectedBulkIds = ConcurrentHashMap.newKeySet();
+
     private final TransferTimeouts transferTimeouts = new TransferTimeouts();
     private boolean closed;
     private volatile boolean appendsSuspended;
@@ -110,8 +115,19 @@ public final class PeerClient implements AutoCloseable {
     public CompletableFuture<byte[]> call(String memberId, PeerMethod method, byte[] request, Duration timeout) {
         Route route = new Route(memberId, method == PeerMethod.READ_CHECKPOINT || request.length > BULK_REQUEST_BYTES);
         return route.bulk()
-                ? transferTimeouts.startTransfer(memberId, timeout, scaled -> sendCall(route, method, request, scaled))
+                ? transferTimeouts.startTransfer(
+                        memberId, timeout, scaled -> sendBulkCall(route, method, request, scaled))
                 : sendCall(route, method, request, timeout);
+    }
+
+    /** Uses the heartbeats' connection while no other can be opened. They would keep a leader that replicates nothing. */
+    private CompletableFuture<byte[]> sendBulkCall(Route route, PeerMethod method, byte[] request, Duration timeout) {
+        String memberId = route.memberId();
+        if (unconnectedBulkIds.contains(memberId) && !isConnected(route) && isConnected(memberId)) {
+            return sendCall(new Route(memberId, false), method, request, timeout);
+        }
+        unconnectedBulkIds.remove(memberId);
+        return sendCall(route, method, request, timeout);
     }
 
     /** Whether {@code request} has an entry that ends its log segment with zeros. Other requests are not worth compressing. */
@@ -126,6 +142,11 @@ public final class PeerClient implements AutoCloseable {
         try {
             checkState(!appendsSuspended || method != PeerMethod.APPEND_ENTRIES, "appends are suspended");
             Connection connection = getConnection(route);
+            var _ = reply.whenComplete((_, failure) -> {
+                if (failure != null && route.bulk() && connection.channel.getState(false) != ConnectivityState.READY) {
+                    unconnectedBulkIds.add(route.memberId());
+                }
+            });
             CallOptions options =
                     CallOptions.DEFAULT.withDeadlineAfter(timeout).withCompression(isPadded(request) ? "gzip" : null);
             // The root context detaches this call from the deadline of any call that the thread is serving.
@@ -146,8 +167,12 @@ public final class PeerClient implements AutoCloseable {
 
     /** Starts connecting if the answer is false. */
     public boolean isConnected(String memberId) {
+        return isConnected(new Route(memberId, false));
+    }
+
+    private boolean isConnected(Route route) {
         try {
-            return getConnection(new Route(memberId, false)).channel.getState(true) == ConnectivityState.READY;
+            return getConnection(route).channel.getState(true) == ConnectivityState.READY;
         } catch (IllegalArgumentException | IllegalStateException _) {
             return false;
         }

@@ -10,9 +10,11 @@ import com.finchpost.consensus.Member;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
 import com.finchpost.consensus.peer.RaftSender;
 import com.finchpost.consensus.storage.LogDirectory;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +47,9 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     volatile Predicate<AppendEntriesRequestProto> appendFilter = _ -> true;
     /** Vote requests wait for it. */
     volatile CompletableFuture<Void> votesReleased = CompletableFuture.completedFuture(null);
+
+    /** Delays the reply to a vote, as a slow disk does. A pre-vote writes nothing. */
+    volatile Duration voteDelay = Duration.ZERO;
 
     private final UUID historyId = UUID.randomUUID();
     private final Path root;
@@ -149,7 +154,9 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         votesReleased.join();
-        return getReceiver(request.getServerRequest()).requestVote(request);
+        RequestVoteReplyProto reply = getReceiver(request.getServerRequest()).requestVote(request);
+        Uninterruptibles.sleepUninterruptibly(request.getPreVote() ? Duration.ZERO : voteDelay);
+        return reply;
     }
 
     @Override
