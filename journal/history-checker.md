@@ -383,3 +383,16 @@ The 24,741 failures of confined clients, which have one possibly faulty mirror a
 
 One of the eleven runs first failed before its workload began: a mirror's port was taken, because that machine's ephemeral range
 started at 16,384. We reserved the harness's ports on all machines, and started that run again with the same seed.
+
+## Schedules during the work on 0.6.0
+
+All ran on one busy machine, with both clients. None lost an acknowledged write.
+
+| Seed | Commit | Schedule | History | Answers compared | Result |
+|---|---|---|--:|--:|---|
+| 3101 | 78985359 | Fixed, 3 nodes, full mirrors | 2,186 s | 201,340 | Passed |
+| 3104 | 5ba9b098 | Fixed, 5 nodes, partial mirrors | 2,586 s | 220,431 | Failed: the recorder omitted the directory's new partition. Not repeated |
+| 3105 | 5ba9b098 | Random, 3 nodes | 1,555 s | 107,240 | Failed likewise, and on two lookups: [a wrong `Date`](bug-origin-date-from-wrong-clock.md) and [an early rotation](bug-past-recovery-adopts-rotation.md) |
+| 3105 | 5c82fbd4 | The same, with those fixes | 124 s | 2,307 | Aborted: a paused mirror process disappeared without a log line. Cause unknown |
+| 3105 | 5c82fbd4 | The same again | 1,659 s | 113,103 | Passed |
+| 3109 | 5c82fbd4 | `random-nodes`, 5 nodes, 100 partial mirrors | 510 s | 30,881 | Passed |
