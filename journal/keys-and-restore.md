@@ -32,7 +32,8 @@ later. Restore therefore also reads each mirror's newest manifest, and takes the
 A restore always starts a new key epoch. The backup has no usable key, and the new epoch fences an old origin that turns out to be
 alive. It also voids all credentials, since the backup would bring revoked ones back.
 
-Rolling forward is refused together with `--recovery`. With a stolen key, the newest signed version on a mirror may be the thief's.
+With a stolen key, the newest signed version on a mirror may be the thief's. `--recovery` therefore rolls forward only
+[on the operator's evidence](bug-recovery-drops-writes-since-backup.md).
 
 ## How 0.4.0 undid takedowns
 

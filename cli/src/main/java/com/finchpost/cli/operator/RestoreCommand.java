@@ -5,8 +5,14 @@ import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.origin.setup.NetworkRestorer;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.version.SignedRoot;
 import java.io.Console;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -75,6 +81,13 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
             description = "Restore although the old origin runs or signs, because you cannot stop it.")
     private boolean supersedeRunningOrigin;
 
+    @Option(
+            names = "--origin-root",
+            paramLabel = "FILE",
+            description =
+                    "For a recovery: roll forward to this response to GET /v1/root of your own origin node, never of a mirror.")
+    private @Nullable Path originRootFile;
+
     @Mixin
     private NextEpochOptions epochOptions;
 
@@ -89,7 +102,8 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
                         minVersion,
                         discardAfterVersion,
                         minKeyEpoch,
-                        supersedeRunningOrigin)
+                        supersedeRunningOrigin,
+                        originRootFile == null ? null : readSignedRoot(originRootFile))
                 .restoreNetwork(directory, epochOptions.loadFactory(), RestoreCommand::confirmVersion);
         getOutput()
                 .printf(
@@ -101,6 +115,17 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
         getOutput().println("Earlier credentials and invitations are void; use the new admin.json.");
         NetworkCommand.printStartInstructions(network, new NetworkFiles(directory), getOutput());
         return 0;
+    }
+
+    private static SignedRoot readSignedRoot(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            String text = new String(input.readNBytes(SignedNote.MAX_BYTES), StandardCharsets.UTF_8);
+            String note = text.replace("\uFEFF", "").replace("\r", "").strip() + "\n";
+            return SignedRoot.decode(note.getBytes(StandardCharsets.UTF_8));
+        } catch (VerificationException e) {
+            throw new IOException(
+                    "--origin-root " + file + " is not a response to GET /v1/root in UTF-8: " + e.getMessage(), e);
+        }
     }
 
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 the console is again null without a terminal.

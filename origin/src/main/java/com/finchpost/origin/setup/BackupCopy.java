@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.state.RemovalJournal;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.StoreSnapshot;
@@ -30,10 +32,16 @@ import org.jspecify.annotations.Nullable;
 /** A temporary copy of a backup, which can be rolled forward from mirrors. The backup itself is only read. */
 final class BackupCopy implements AutoCloseable {
     private final StagingDirectory staging;
-    private final StateStore store;
+    private StateStore store;
     private final StateHead backupHead;
     private final TrustRoot backupTrustRoot;
     private @Nullable VersionHeader recovered;
+
+    /** If not null, the only version that {@link #rollForward} may adopt. */
+    private @Nullable VersionHeader trustedHeader;
+
+    /** The versions that {@link #replayLog} has sealed, oldest first. */
+    private List<VersionHeader> replayedHeaders = List.of();
 
     /** The records before the unfinished {@link #rollForward}, or null if there is none. */
     private @Nullable StoreSnapshot baseSnapshot;
@@ -111,6 +119,39 @@ final class BackupCopy implements AutoCloseable {
         }
     }
 
+    /** Like {@link #rollForward}, but to {@code header}. No offer supplies a root hash, not even the directory's. */
+    void rollForwardToHeader(RestoreSources sources, VersionHeader header) throws IOException, InterruptedException {
+        trustedHeader = header;
+        rollForward(sources, null);
+    }
+
+    /** Applies {@code log} up to its first gap. {@link #getVersion} advances only with {@link #adoptCommittedVersion}. */
+    void replayLog(SurvivorLog log, ClusterSecret secret) throws IOException {
+        store.close();
+        replayedHeaders = LogReplay.replayLog(log, staging.getPath(), secret);
+        store = StateStore.open(staging.getPath());
+    }
+
+    /** Adopts the newest replayed version that is known to be committed. Another leader can have reused later numbers. */
+    void adoptCommittedVersion(SurvivorLog log, RestoreSources.Offers offers) {
+        recovered = replayedHeaders.reversed().stream()
+                .filter(header -> header.version() <= log.getCommittedVersion()
+                        || offers.headers().contains(header))
+                .findFirst()
+                .orElse(recovered);
+    }
+
+    /** Returns the newest offer that is later than {@link #getVersion} and has other records than the store. */
+    Optional<VersionHeader> findOfferWithLaterWrites(RestoreSources.Offers offers) {
+        try (StoreSnapshot snapshot = store.records().openSnapshot()) {
+            Hash dataRoot = snapshot.getTopTree(TreeId.DATA).getRootHash();
+            return offers.headers().stream()
+                    .filter(header ->
+                            isNewerVersion(header) && !header.dataRoot().equals(dataRoot))
+                    .findFirst();
+        }
+    }
+
     /**
      * After a failed {@link #rollForward}, returns the newest version other than {@code failed} that {@code sources} can
      * complete, or else {@link #getVersion}. It repairs the store to each candidate, so the copy can only be closed afterwards.
@@ -133,11 +174,10 @@ final class BackupCopy implements AutoCloseable {
 
     /** Returns the newest offer up to {@code maxVersion}, if it is later than the records. */
     Optional<VersionHeader> findNewerOffer(RestoreSources.Offers offers, @Nullable Long maxVersion) {
-        long heldKeyEpoch = recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
-        return offers.headers().stream()
+        return selectTrustedHeaders(offers).stream()
                 .filter(header -> maxVersion == null || header.version() <= maxVersion)
                 .findFirst()
-                .filter(header -> header.keyEpoch() > heldKeyEpoch || header.version() > getVersion());
+                .filter(this::isNewerVersion);
     }
 
     /** Closes the store, and makes it the directory {@code target}. */
@@ -151,6 +191,15 @@ final class BackupCopy implements AutoCloseable {
         closeBaseSnapshot();
         store.close();
         staging.close();
+    }
+
+    private boolean isNewerVersion(VersionHeader header) {
+        long heldKeyEpoch = recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
+        return header.keyEpoch() > heldKeyEpoch || header.version() > getVersion();
+    }
+
+    private List<VersionHeader> selectTrustedHeaders(RestoreSources.Offers offers) {
+        return trustedHeader == null ? offers.headers() : List.of(trustedHeader);
     }
 
     private void closeBaseSnapshot() {
@@ -175,7 +224,7 @@ final class BackupCopy implements AutoCloseable {
 
     private void restoreVersion(RestoreSources sources, VersionHeader target) throws IOException, InterruptedException {
         RestoreSources.Offers offers = sources.getOffers();
-        List<VersionHeader> laterHeaders = offers.headers().reversed().stream()
+        List<VersionHeader> laterHeaders = selectTrustedHeaders(offers).reversed().stream()
                 .filter(header -> header.version() > target.version())
                 .toList();
         new StoreRestorer(sources.getTransport(), offers.sourceUrls())
@@ -185,7 +234,7 @@ final class BackupCopy implements AutoCloseable {
     private void recoverNewestOffer(RestoreSources sources, @Nullable Long maxVersion)
             throws IOException, InterruptedException {
         for (RestoreSources.Offers offers = sources.getOffers(); ; offers = sources.fetchOffers()) {
-            if (offers.headers().isEmpty()) {
+            if (selectTrustedHeaders(offers).isEmpty()) {
                 throw new IOException("no mirror supplied a signed version of key epoch "
                         + sources.getTrustRoots().getLast().getKeyEpoch()
                         + ", so the writes since the backup cannot be recovered");

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.NodeFiles;
+import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
@@ -15,14 +17,18 @@ import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.replica.TrustHistory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param discardAfterVersion the version to recover although mirrors or the survivor's log have later writes
  * @param minKeyEpoch the oldest key epoch to continue from; null requires an offer from every mirror
  * @param supersedeRunningOrigin whether to proceed although the old origin runs or signs
+ * @param originRoot a root that the operator took from their own origin node, up to which a recovery rolls forward
  */
 public record NetworkRestorer(
         Path backupDirectory,
@@ -47,7 +54,8 @@ public record NetworkRestorer(
         @Nullable Long minVersion,
         @Nullable Long discardAfterVersion,
         @Nullable Long minKeyEpoch,
-        boolean supersedeRunningOrigin) {
+        boolean supersedeRunningOrigin,
+        @Nullable SignedRoot originRoot) {
     /**
      * Each version is at least 1 ms later than the one before, so {@code version <= timestamp + margin} holds for all of
      * history. Continuing at {@code now + margin} therefore reuses no number, even one that no mirror saw.
@@ -77,26 +85,87 @@ public record NetworkRestorer(
                 copy.checkNetwork(spec);
                 sources.addListedNodes(copy.getStore());
                 // Reports unusable keys before the long steps. Rolling forward can reveal a later epoch.
-                createNextEpoch(sources.getTrustRoots(), nextEpochFactory);
+                boolean isRecovery = createNextEpoch(sources.getTrustRoots(), nextEpochFactory)
+                        .trustRoot()
+                        .policy()
+                        .recovery();
+                checkArgument(
+                        originRoot == null || (isRecovery && rollForward),
+                        "--origin-root requires a recovery, and excludes --accept-data-loss");
                 checkOriginStopped(sources);
                 copy.verifyContents((_, _) -> {});
                 SurvivorLog log =
                         new SurvivorLog(backupDirectory, copy.getStore().readHead());
+                boolean replaysLog = isRecovery && rollForward && originRoot == null && log.hasContiguousEntries();
+                if (replaysLog) {
+                    copy.replayLog(log, readSurvivorSecret());
+                    sources.addListedNodes(copy.getStore());
+                }
                 do {
-                    if (rollForward) {
+                    if (rollForward && isRecovery) {
+                        recoverTrustedVersion(copy, sources, log);
+                    } else if (rollForward) {
                         rollCopyForward(copy, sources, log);
                     } else {
                         var _ = sources.fetchOffers();
                     }
                     checkNothingNewer(copy, sources);
-                    checkLogRecovered(copy, sources, log);
+                    if (!replaysLog || log.hasGap()) {
+                        checkLogRecovered(copy, sources, log);
+                    }
                     confirmVersion(copy, confirmation);
                     checkOriginStopped(sources);
-                } while (!supersedeRunningOrigin && isBehindOffers(copy, sources.getOffers()));
+                } while (!supersedeRunningOrigin
+                        && (isRecovery
+                                ? findUnrecoveredOffer(copy, sources).isPresent()
+                                : isBehindOffers(copy, sources.getOffers())));
                 return writeNetwork(
                         copy, directory, sources, createNextEpoch(sources.getTrustRoots(), nextEpochFactory));
             }
         }
+    }
+
+    private ClusterSecret readSurvivorSecret() throws IOException {
+        // Normalised, because data/ can be a symbolic link to another file system.
+        Path secretFile =
+                new NodeFiles(backupDirectory.toAbsolutePath().resolve("../..").normalize()).getClusterSecretFile();
+        checkArgument(
+                Files.exists(secretFile),
+                "a recovery replays the log beside %s, which needs that node's cluster secret at %s",
+                backupDirectory,
+                secretFile);
+        return ClusterSecret.readFile(secretFile);
+    }
+
+    /** The stolen key can have signed any offer, so only the survivor's log or {@code originRoot} selects the records. */
+    private void recoverTrustedVersion(BackupCopy copy, RestoreSources sources, SurvivorLog log)
+            throws IOException, InterruptedException {
+        copy.adoptCommittedVersion(log, sources.awaitOffers());
+        if (originRoot != null) {
+            try {
+                new TrustHistory(sources.getTrustRoots()).verifyRoot(originRoot);
+            } catch (VerificationException e) {
+                throw new IOException("--origin-root is not a valid root of this network: " + e.getMessage(), e);
+            }
+            copy.rollForwardToHeader(sources, originRoot.header());
+            // The recovered directory can list more mirrors.
+            var _ = sources.awaitOffers();
+        }
+        Optional<VersionHeader> offer = findUnrecoveredOffer(copy, sources);
+        if (offer.isPresent()) {
+            throw new IOException(
+                    ("a mirror offers version %d with writes after version %d, which either the origin or the stolen key"
+                                    + " signed. To keep the origin's, pass the data/store of the most current surviving node as"
+                                    + " --backup, or the origin's last root as --origin-root%s")
+                            .formatted(offer.get().version(), copy.getVersion(), describeDiscard(copy.getVersion())));
+        }
+    }
+
+    /** Returns an offer whose writes a recovery would lose without the operator's consent. */
+    private Optional<VersionHeader> findUnrecoveredOffer(BackupCopy copy, RestoreSources sources) {
+        return discardAfterVersion == null && rollForward
+                ? copy.findOfferWithLaterWrites(sources.getOffers())
+                : Optional.empty();
     }
 
     private void rollCopyForward(BackupCopy copy, RestoreSources sources, SurvivorLog log)
@@ -178,8 +247,8 @@ public record NetworkRestorer(
     private void confirmVersion(BackupCopy copy, BiPredicate<Long, Instant> confirmation) throws IOException {
         long version = copy.getVersion();
         if (minVersion != null && version < minVersion) {
-            throw new IOException(
-                    "the newest version that a mirror offers is " + version + ", but --min-version is " + minVersion);
+            throw new IOException("the newest version that the backup or a mirror confirms is " + version
+                    + ", but --min-version is " + minVersion);
         }
         if (discardAfterVersion != null && version != discardAfterVersion) {
             throw new IOException("the nearest available version is " + version + ", but --discard-after-version is "
@@ -231,9 +300,6 @@ public record NetworkRestorer(
     private NextEpoch createNextEpoch(List<TrustRoot> trustRoots, Function<TrustRoot, NextEpoch> nextEpochFactory) {
         NextEpoch next = nextEpochFactory.apply(trustRoots.getLast());
         KeyEpoch.checkSuccessor(trustRoots, next.trustRoot());
-        checkArgument(
-                !(rollForward && next.trustRoot().policy().recovery()),
-                "a recovery cannot roll forward, because mirrors may hold versions that the stolen key signed");
         return next;
     }
 
@@ -263,7 +329,8 @@ public record NetworkRestorer(
         }
         LostVersions.recordRange(store, copy.getVersion(), version);
         // The timestamp is not this machine's, which would hold cluster time ahead if its clock were fast.
-        store.writeInitialState(control, version, recoveredMillis);
+        store.writeInitialState(
+                control, version, Math.max(recoveredMillis, store.readHead().timestampMillis()));
         creator.writeNetwork(control, firstNode -> {
             copy.moveTo(firstNode.getStoreDirectory());
             return firstNode;

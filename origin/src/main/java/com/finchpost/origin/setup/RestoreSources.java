@@ -108,9 +108,9 @@ final class RestoreSources implements AutoCloseable {
                 .distinct()
                 .toList();
         int knownEpochCount = trustRoots.size();
-        trustRoots = createFanOutClient()
-                .extendTrustChain(
-                        trustRoots.isEmpty() ? store.readControlState().listTrustRoots() : trustRoots);
+        List<TrustRoot> storedRoots = store.readControlState().listTrustRoots();
+        trustRoots =
+                createFanOutClient().extendTrustChain(storedRoots.size() > knownEpochCount ? storedRoots : trustRoots);
         return added || trustRoots.size() > knownEpochCount;
     }
 

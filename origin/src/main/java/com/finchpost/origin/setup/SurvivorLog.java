@@ -19,8 +19,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The writes and operator commands that a stopped node's log has beyond its store. They are not replayed, because a
- * log's last entries can be uncommitted. Seals by size have no entry, so versions are identified by their timestamps.
+ * The writes and operator commands that a stopped node's log has beyond its store. The last entries can be
+ * uncommitted. Seals by size have no entry, so versions are identified by their timestamps.
  */
 final class SurvivorLog {
     /** The transaction ids of each batch, by the value of {@code sealedMillis} before it. */
@@ -28,6 +28,12 @@ final class SurvivorLog {
 
     /** Each value of {@code replayedMillis} after a seal. */
     private final Set<Long> sealTimestamps = new HashSet<>();
+
+    private final Path logDirectory;
+    private final StateHead head;
+
+    /** The index of the last entry before the first gap. */
+    private long contiguousIndex;
 
     private long lastIndex;
     private boolean hasGapSinceSeal;
@@ -54,10 +60,34 @@ final class SurvivorLog {
         committedVersion = head.version();
         replayedVersion = head.version();
         replayedMillis = head.timestampMillis();
-        Path logDirectory = storeDirectory.resolve("../log");
+        this.head = head;
+        contiguousIndex = lastIndex;
+        logDirectory = storeDirectory.resolve("../log");
         if (Files.exists(logDirectory.resolve("identity.json"))) {
             LogReader.readEntries(logDirectory, lastIndex, this::addEntry);
         }
+    }
+
+    /** Whether the log continues directly after the store's last entry. */
+    boolean hasContiguousEntries() {
+        return contiguousIndex > head.position().index();
+    }
+
+    /** Visits the entries between the store and the first gap. */
+    void readContiguousEntries(LogReader.EntryVisitor visitor) throws IOException {
+        LogReader.readEntries(logDirectory, head.position().index(), (index, entry) -> {
+            if (index <= contiguousIndex) {
+                visitor.visitEntry(index, entry);
+            }
+        });
+    }
+
+    boolean hasGap() {
+        return hasGap;
+    }
+
+    long getLastIndex() {
+        return lastIndex;
     }
 
     /** Whether {@code version}, whose records {@code store} has, may lack a change of the log. */
@@ -98,6 +128,9 @@ final class SurvivorLog {
         hasGapSinceSeal |= index > lastIndex + 1;
         hasGap |= hasGapSinceSeal;
         lastIndex = index;
+        if (!hasGap) {
+            contiguousIndex = index;
+        }
         if (encoded == null) {
             return;
         }

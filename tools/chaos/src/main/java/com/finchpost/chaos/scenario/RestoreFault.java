@@ -179,7 +179,8 @@ record RestoreFault(
                         minimum == null || recovery ? null : minimum.version(),
                         null,
                         minimum == null ? null : minimum.keyEpoch(),
-                        false)
+                        false,
+                        null)
                 .restoreNetwork(
                         target.directory(),
                         current -> NextEpoch.generate(current, offlineKeys, recovery),

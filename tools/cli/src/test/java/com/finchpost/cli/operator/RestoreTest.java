@@ -346,14 +346,7 @@ class RestoreTest {
         long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
         writeEdit("later", PUT.replace("shop", "other"), ADMIN);
         origin.stopNodes();
-        List<byte[]> entries = new ArrayList<>();
-        LogReader.readEntries(directory.resolve("network/origin/data/log"), 0, (_, entry) -> entries.add(entry));
-        long lastVersion = 0;
-        for (byte[] entry : entries) {
-            if (entry != null && LogEntry.decode(entry) instanceof LogEntry.Seal seal) {
-                lastVersion = Math.max(lastVersion, seal.proposerVersion() + 1);
-            }
-        }
+        long lastVersion = readLastSealedVersion();
         replaceStoreWithBackup("network");
         String restore = SURVIVOR_RESTORE + " --min-key-epoch 1 --min-version ";
         startMirror("first", Duration.ZERO);
@@ -394,16 +387,74 @@ class RestoreTest {
         runCommand("review spread --wait 90 " + keptVersion + " --config @second/admin.json");
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
     @Test
     void keyRecoveryKeepsATakedownSinceTheBackup() throws Exception {
+        SigningKey stolenKey = rotateToKnownKey();
+        runCommand("backup --output @backup" + ADMIN);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        HttpRequest request = HttpRequest.get(origin.nodes.get("origin").getUrl() + ReadPaths.ROOT);
+        SignedRoot root = await().atMost(TIMEOUT)
+                .until(
+                        () -> SignedRoot.decode(transport.fetchResponse(request).body()),
+                        served -> served.getVersion() >= takedownVersion);
+        awaitMirror("first", root.getVersion());
+        origin.stopNodes();
+        Path rootFile = directory.resolve("root.txt");
+        String recovery = CONFIRMED_RESTORE + " --recovery";
+        OriginFixture.assertFails(executeCommand(recovery), "either the origin or the stolen key", "--origin-root");
+        recovery += " --origin-root @root.txt";
+        Files.writeString(rootFile, "404 Not Found");
+        OriginFixture.assertFails(executeCommand(recovery), "is not a response to GET /v1/root");
+        Files.writeString(rootFile, root.getEncoded().toUtf8().replace(" " + root.getVersion() + " ", " 1000000 "));
+        OriginFixture.assertFails(executeCommand(recovery), "is not a valid root of this network");
+        Files.writeString(rootFile, "\uFEFF" + root.getEncoded().toUtf8().replace("\n", "\r\n") + "\r\n");
+        recovery += " --mirror " + startServerThatReplaysBackup(stolenKey);
+        String option = " --discard-after-version " + root.getVersion();
+        OriginFixture.assertFails(executeCommand(recovery), "offers version 1000000", option);
+
+        runCommand(recovery + option);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+        assertThat(writeEdit("takedown", DELETE, RESTORED_ADMIN)).isEqualTo(takedownVersion);
+    }
+
+    @Test
+    void keyRecoveryReplaysASurvivorsLogThatNoMirrorReceived() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        mirrors.get("first").close(Duration.ZERO);
+        runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        var _ = origin.admin.requestPurge();
+        writeEdit("last", PUT.replace("10", "11").replace("defamatory", "fair"), ADMIN);
+        origin.stopNodes();
+        long lastVersion = readLastSealedVersion();
+        replaceStoreWithBackup("network");
+        startMirror("first", Duration.ZERO);
+        String recovery = SURVIVOR_RESTORE + " --recovery --min-version ";
+        // The last seal may be uncommitted.
+        OriginFixture.assertFails(executeCommand(recovery + lastVersion), "but --min-version is");
+
+        runCommand(recovery + takedownVersion);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5", "fair").doesNotContain("defamatory");
+        assertThat(origin.admin.fetchOverview().trustRoots()).hasSize(3);
+        assertThat(writeEdit("takedown", DELETE, RESTORED_ADMIN)).isEqualTo(takedownVersion);
+    }
+
+    @Test
+    void keyRecoveryFromASurvivorNeitherAdoptsNorSilentlyDropsALaterOffer() throws Exception {
+        SigningKey stolenKey = rotateToKnownKey();
         loseOriginAfterTakedown();
-        OriginFixture.assertFails(executeCommand(CONFIRMED_RESTORE + " --recovery"), "cannot roll forward");
+        String recovery = SURVIVOR_RESTORE + " --recovery --mirror " + startServerThatReplaysBackup(stolenKey);
+        replaceStoreWithBackup("network");
 
-        runCommand(RESTORE + " --recovery --accept-data-loss");
+        CommandResult refusal = executeCommand(recovery + " --min-version 1");
+        OriginFixture.assertFails(refusal, "offers version 1000000", "--discard-after-version");
+        OriginFixture.assertFails(
+                executeCommand(recovery + " --discard-after-version 1000000"), "the nearest available version is");
+        runCommand(recovery + " --discard-after-version " + parseVersion(refusal.errors()));
 
-        String page = startRestoredOriginAndLookUp();
-        assertThrows(AssertionError.class, () -> assertThat(page).doesNotContain("defamatory"));
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
     }
 
     @Test
@@ -791,6 +842,37 @@ class RestoreTest {
                 .contains("damaged", "differs from its signed root");
         assertThat(MoreFiles.listFiles(directory.resolve("backups")))
                 .containsExactly(directory.resolve("backups/daily"));
+    }
+
+    private long readLastSealedVersion() throws Exception {
+        List<byte[]> entries = new ArrayList<>();
+        LogReader.readEntries(directory.resolve("network/origin/data/log"), 0, (_, entry) -> entries.add(entry));
+        long lastVersion = 0;
+        for (byte[] entry : entries) {
+            if (entry != null && LogEntry.decode(entry) instanceof LogEntry.Seal seal) {
+                lastVersion = Math.max(lastVersion, seal.proposerVersion() + 1);
+            }
+        }
+        return lastVersion;
+    }
+
+    /** Returns the URL of a node that offers the backup's records as version 1,000,000. */
+    private String startServerThatReplaysBackup(SigningKey stolenKey) throws IOException {
+        VersionHeader served = getServedHeader("first");
+        try (StateStore store = StateStore.open(directory.resolve("backup"));
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            SignedRoot forged = SignedRoot.sign(
+                    new VersionHeader(
+                            served.networkId(),
+                            served.keyEpoch(),
+                            1_000_000,
+                            served.timestampMillis(),
+                            served.bucketBits(),
+                            snapshot.getTopTree(TreeId.DATA).getRootHash(),
+                            served.directoryRoot()),
+                    stolenKey);
+            return startRootServer(() -> forged);
+        }
     }
 
     /** After a power loss or a burst, a store is several versions behind its log. */
