@@ -19,6 +19,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSender {
     public static final Duration BATCH_TIMEOUT = Duration.ofSeconds(20);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+    /** A vote follows two fsyncs. A later one would have expired; see {@code Acknowledgements}. */
+    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(3);
 
     public record CheckpointOffer(String leaderId, long term, long firstLogIndex) {}
 
@@ -26,7 +28,7 @@ public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSen
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         String voterId = request.getServerRequest().getReplyId().toStringUtf8();
         return RequestVoteReplyProto.parseFrom(
-                Futures.awaitResult(peers.call(voterId, PeerMethod.REQUEST_VOTE, request.toByteArray(), CALL_TIMEOUT)));
+                Futures.awaitResult(peers.call(voterId, PeerMethod.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT)));
     }
 
     @Override

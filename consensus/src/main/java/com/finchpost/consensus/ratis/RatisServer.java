@@ -104,6 +104,7 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 .build();
         try {
             division = server.getDivision(groupId);
+            ElectionBackoff.installBackoff(division);
             server.start();
             restoreCommitIndex(division.getRaftLog(), commitMarker.readPosition());
         } catch (IOException | RuntimeException e) {

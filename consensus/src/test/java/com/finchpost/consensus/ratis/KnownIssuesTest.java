@@ -13,15 +13,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Expected failures for the README's known issues. Each test passes only while its last assertion fails. */
 class KnownIssuesTest {
     @Test
-    void majorityWithSlowDisksElectsALeader(@TempDir Path root) throws Exception {
+    void majorityWhoseVotesOutlastTheirLifetimeElectsALeader(@TempDir Path root) throws Exception {
         try (UnguardedGroup group = new UnguardedGroup(root, "first", "second", "lost")) {
-            group.voteDelay = Duration.ofMillis(1_800);
+            group.voteDelay = Duration.ofMillis(3_200);
             List<RatisServer> servers = List.of(group.startServer("first"), group.startServer("second"));
 
             awaitCondition()
                     .until(() -> servers.stream()
                             .anyMatch(server -> server.isLeader()
-                                    || server.getDivision().getInfo().getCurrentTerm() > 4));
+                                    || server.getDivision().getInfo().getCurrentTerm() > 7));
 
             assertThrows(AssertionError.class, () -> assertThat(servers).anyMatch(RatisServer::isLeader));
         }
