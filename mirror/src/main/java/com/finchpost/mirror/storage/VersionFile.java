@@ -31,6 +31,8 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,8 +40,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The last served root and its top tree: all bucket hashes, followed by each later version's changes. While no version
- * has a root, as after a key recovery, the newest manifest replaces the root. The file is never
- * fsynced, because the tree is checked against the root when it is read. One thread writes; any may read.
+ * has a root, as after a key recovery, the newest manifest replaces the root. Appends are not fsynced, because
+ * the tree is checked against the root when it is read; fsyncs order the overwrites. One thread writes; any may read.
  */
 final class VersionFile {
     static final String FILE_NAME = "top-tree";
@@ -53,10 +55,17 @@ final class VersionFile {
 
     private static final int MAX_VARINT_BYTES = 5;
 
+    /** The largest aligned write that a power loss cannot tear. */
+    private static final int SECTOR_BYTES = 512;
+
     /** Has either a {@code root} or a {@code manifest}, whose signature is unverified. */
     record SavedVersion(@Nullable SignedRoot root, @Nullable VersionManifest manifest, TopTree topTree) {
         VersionHeader getHeader() {
             return root != null ? root.header() : requireNonNull(manifest).header();
+        }
+
+        private boolean matchesRoot() {
+            return topTree.getRootHash().equals(getHeader().dataRoot());
         }
 
         private Bytes getEncodedNote() {
@@ -78,6 +87,10 @@ final class VersionFile {
     @FunctionalInterface
     interface FileOpener {
         RandomAccessFile openFile() throws IOException;
+
+        default void syncFile(RandomAccessFile target) throws IOException {
+            target.getFD().sync();
+        }
     }
 
     private final Path file;
@@ -100,7 +113,13 @@ final class VersionFile {
     @Nullable
     SavedVersion readVersion() {
         try {
-            return decodeVersion(Files.readAllBytes(file));
+            try {
+                return decodeVersion(Files.readAllBytes(file), Integer.MAX_VALUE);
+            } catch (VerificationException _) {
+                // A torn record can be well-formed. The file is read again because decodeVersion modifies its argument.
+                int recordCount = countIntactRecords(Files.readAllBytes(file));
+                return decodeVersion(Files.readAllBytes(file), recordCount);
+            }
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException | VerificationException e) {
@@ -122,10 +141,10 @@ final class VersionFile {
             resumeFile(version);
         } else {
             appendRecord(version, topTree.findDifferingBuckets(base, 0, topTree.getBucketCount()));
-            long hashBytes = computeOffset(topTree.getBucketCount());
-            if (file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
-                rewriteFile(version);
-            }
+        }
+        long hashBytes = computeOffset(topTree.getBucketCount());
+        if (file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
+            rewriteFile(version);
         }
         writtenTree = new WeakReference<>(topTree);
     }
@@ -133,15 +152,18 @@ final class VersionFile {
     /** Saves {@code version} in a file of unknown content, without loading the saved tree onto the heap. */
     private void resumeFile(SavedVersion version) throws IOException {
         try (RandomAccessFile target = opener.openFile()) {
+            opener.syncFile(target);
             Bytes savedNote = mergeRecords(target, version.topTree().getBucketBits());
             if (savedNote == null) {
                 rewriteFile(version);
                 return;
             }
             int bucketCount = version.topTree().getBucketCount();
-            replaceRecords(target, bucketCount, savedNote);
+            if (fitsInSector(savedNote)) {
+                replaceRecords(target, bucketCount, savedNote);
+            }
             int[] bucketIndexes = findChangedBuckets(version.topTree());
-            if (bucketIndexes.length == 0) {
+            if (bucketIndexes.length == 0 && fitsInSector(version.getEncodedNote())) {
                 replaceRecords(target, bucketCount, version.getEncodedNote());
             } else {
                 appendRecord(version, bucketIndexes);
@@ -151,10 +173,11 @@ final class VersionFile {
 
     /**
      * Copies the hashes of the complete records into the bucket hashes, which does not change the decoded version.
-     * Returns the last note, or null if the file has no record for a tree of {@code bucketBits}.
+     * Truncates an incomplete record. Returns the last note, or null if the file has no record for a tree of {@code bucketBits}.
      */
     private @Nullable Bytes mergeRecords(RandomAccessFile target, int bucketBits) throws IOException {
         Bytes lastNote = null;
+        long completeBytes = target.length();
         try (DataInputStream input = openInput()) {
             if (input.read() != FORMAT || input.read() != bucketBits) {
                 return null;
@@ -173,12 +196,14 @@ final class VersionFile {
                 var _ = VersionNote.decodeNote(note);
                 VersionSummary.decodeInParts(summary, part -> overwriteHashes(target, part));
                 lastNote = Bytes.wrap(note);
+                completeBytes = target.length() - input.available();
             }
         } catch (EOFException | VerificationException e) {
             LOG.debug("Dropping the incomplete last record of {}: {}", FILE_NAME, e.toString());
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
+        target.setLength(completeBytes);
         return lastNote;
     }
 
@@ -221,6 +246,7 @@ final class VersionFile {
         TopTree topTree = version.topTree();
         try (RandomAccessFile target = opener.openFile();
                 OutputStream output = new BufferedOutputStream(new FileOutputStream(target.getFD()))) {
+            opener.syncFile(target);
             output.write(FORMAT);
             output.write(topTree.getBucketBits());
             for (int bucketIndex = 0; bucketIndex < topTree.getBucketCount(); bucketIndex++) {
@@ -231,21 +257,32 @@ final class VersionFile {
         }
     }
 
-    /** Replaces all records with one that has no changes. The bucket hashes must match {@code note}. */
-    private static void replaceRecords(RandomAccessFile target, int bucketCount, Bytes note) throws IOException {
+    /** Returns whether {@link #replaceRecords} is atomic for {@code note}. A manifest is usually too long. */
+    private static boolean fitsInSector(Bytes note) {
+        return HEADER_BYTES + encodeEmptyRecord(note).length < SECTOR_BYTES;
+    }
+
+    private static byte[] encodeEmptyRecord(Bytes note) {
         byte[] summary = new VersionSummary(Map.of(), List.of()).encode();
-        byte[] encoded = new ByteWriter()
+        return new ByteWriter()
                 .writeVarint(summary.length)
                 .writeBytes(summary)
                 .writeU16Prefixed(note)
                 .toByteArray();
+    }
+
+    /** Replaces all records with one that has no changes. The bucket hashes must match {@code note}. */
+    private void replaceRecords(RandomAccessFile target, int bucketCount, Bytes note) throws IOException {
+        byte[] encoded = encodeEmptyRecord(note);
         long fileBytes = (long) computeOffset(bucketCount) + encoded.length;
         // Allocates first, so that a full disk cannot cause a partial overwrite.
         target.seek(target.length());
         target.write(new byte[(int) Math.max(0, fileBytes - target.length())]);
+        opener.syncFile(target);
         // A zero length in the same write invalidates the old records until they are truncated.
         target.seek(computeOffset(bucketCount));
         target.write(Arrays.copyOf(encoded, encoded.length + (target.length() > fileBytes ? 1 : 0)));
+        opener.syncFile(target);
         target.setLength(fileBytes);
     }
 
@@ -257,36 +294,67 @@ final class VersionFile {
         }
     }
 
-    private static SavedVersion decodeVersion(byte[] content) throws VerificationException {
+    /** Returns the length of the longest prefix of the records whose hashes yield its last note's root. */
+    private static int countIntactRecords(byte[] content) throws VerificationException {
         ByteReader reader = new ByteReader(content);
+        int bucketBits = skipToRecords(reader);
+        var topTree = new AtomicReference<>(buildTree(bucketBits, content));
+        int intactCount = 0;
+        try {
+            for (int recordCount = 1; reader.getRemaining() > 0; recordCount++) {
+                VersionNote note = applyRecord(
+                        reader, bucketBits, part -> topTree.updateAndGet(tree -> tree.withBucketHashes(part)));
+                if (new SavedVersion(note.root(), note.manifest(), requireNonNull(topTree.get())).matchesRoot()) {
+                    intactCount = recordCount;
+                }
+            }
+        } catch (VerificationException e) {
+            LOG.debug("{} has an unreadable record: {}", FILE_NAME, e.getMessage());
+        }
+        return intactCount;
+    }
+
+    /** Returns the file's {@code bucket_bits}. */
+    private static int skipToRecords(ByteReader reader) throws VerificationException {
         reader.expectFormat("version file", FORMAT);
         int bucketBits = reader.readVarint(Limits.MAX_BUCKET_BITS);
         reader.skipBytes(Hash.BYTES << bucketBits);
-        VersionNote note = applyRecord(reader, bucketBits, content);
+        return bucketBits;
+    }
+
+    private static TopTree buildTree(int bucketBits, byte[] content) {
+        return TopTree.build(bucketBits, bucketIndex -> Hash.read(content, computeOffset(bucketIndex)));
+    }
+
+    /** Overwrites the bucket hashes at the start of {@code content}. Applies at least one record. */
+    private static SavedVersion decodeVersion(byte[] content, int maxRecordCount) throws VerificationException {
+        ByteReader reader = new ByteReader(content);
+        int bucketBits = skipToRecords(reader);
+        Consumer<Map<Integer, Hash>> hashWriter =
+                part -> part.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex)));
+        VersionNote note = applyRecord(reader, bucketBits, hashWriter);
         try {
-            while (reader.getRemaining() > 0) {
-                note = applyRecord(reader, bucketBits, content);
+            for (int recordCount = 1; recordCount < maxRecordCount && reader.getRemaining() > 0; recordCount++) {
+                note = applyRecord(reader, bucketBits, hashWriter);
             }
         } catch (VerificationException e) {
             LOG.debug("The last record of {} is incomplete: {}", FILE_NAME, e.getMessage());
         }
-        TopTree topTree = TopTree.build(bucketBits, bucketIndex -> Hash.read(content, computeOffset(bucketIndex)));
-        var saved = new SavedVersion(note.root(), note.manifest(), topTree);
-        if (!topTree.getRootHash().equals(saved.getHeader().dataRoot())) {
+        var saved = new SavedVersion(note.root(), note.manifest(), buildTree(bucketBits, content));
+        if (!saved.matchesRoot()) {
             throw VerificationException.badProof("bucket hashes do not match the root of version "
                     + saved.getHeader().version());
         }
         return saved;
     }
 
-    /** Overwrites the bucket hashes at the start of {@code content}, if the whole record can be read. */
-    private static VersionNote applyRecord(ByteReader reader, int bucketBits, byte[] content)
+    /** Passes the next record's bucket hashes to {@code hashConsumer}, if the whole record can be read. */
+    private static VersionNote applyRecord(ByteReader reader, int bucketBits, Consumer<Map<Integer, Hash>> hashConsumer)
             throws VerificationException {
-        byte[] summary = reader.readVarintPrefixed(content.length).array();
+        byte[] summary = reader.readVarintPrefixed(reader.getRemaining()).array();
         TreeDifference.checkChanges(summary, bucketBits);
         VersionNote note = VersionNote.decodeNote(reader.readU16Prefixed().array());
-        VersionSummary.decodeInParts(
-                summary, part -> part.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex))));
+        VersionSummary.decodeInParts(summary, hashConsumer);
         return note;
     }
 
