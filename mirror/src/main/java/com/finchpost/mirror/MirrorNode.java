@@ -228,7 +228,10 @@ public final class MirrorNode implements AutoCloseable {
         return NodeCache.start(Path.of(config.dataDirectory()), limits, replica, runtime.getClock());
     }
 
-    /** On a read-only disk, takes a shared lock, which conflicts with that of a mirror that starts on the writable disk. */
+    /**
+     * On a read-only disk, takes a shared lock, which conflicts with that of a mirror that starts on the writable disk. A
+     * {@link DirectoryLock} then excludes the other mirrors that start on the read-only disk.
+     */
     static void lockDataDirectory(Path dataDirectory, Closer resources) throws IOException {
         Path lockPath = dataDirectory.resolve("lock");
         FileChannel channel;
@@ -243,7 +246,8 @@ public final class MirrorNode implements AutoCloseable {
             channel = FileChannel.open(lockPath, StandardOpenOption.READ);
             isReadOnly = true;
         }
-        if (resources.register(channel).tryLock(0, Long.MAX_VALUE, isReadOnly) == null) {
+        if (resources.register(channel).tryLock(0, Long.MAX_VALUE, isReadOnly) == null
+                || (isReadOnly && !DirectoryLock.tryLockDirectory(dataDirectory, resources))) {
             throw new IOException("another mirror is running in " + dataDirectory);
         }
     }
