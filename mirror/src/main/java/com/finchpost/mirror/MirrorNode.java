@@ -100,6 +100,7 @@ public final class MirrorNode implements AutoCloseable {
                 config.resolvePath(ShardOwnership.STORE_DIRECTORY_NAME),
                 config.createDiskQuota(),
                 holders,
+                directory::addStoredMirrors,
                 transport,
                 server.getMetrics());
         resources.register(store::close);

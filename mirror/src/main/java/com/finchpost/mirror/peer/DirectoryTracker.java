@@ -76,6 +76,33 @@ public final class DirectoryTracker {
                 .toList());
     }
 
+    /**
+     * Adds the mirrors of a stored directory, so that lookups can be forwarded before {@link #replaceDirectory}. That
+     * directory may be incomplete, so every seed remains, at its own URL.
+     */
+    public void addStoredMirrors(Map<RecordKey, Bytes> records) {
+        records.forEach((key, value) -> applyMutation(new Mutation.Put(key, value)));
+        Map<String, DirectoryEntry> mirrorsById = new LinkedHashMap<>();
+        peers.getMirrors().forEach(seed -> mirrorsById.put(seed.id(), seed));
+        for (DirectoryEntry stored : listEntries(DirectoryEntry.MIRROR_PARTITION)) {
+            mirrorsById.put(
+                    stored.id(),
+                    new DirectoryEntry(
+                            stored.id(),
+                            stored.region(),
+                            mirrorsById.getOrDefault(stored.id(), stored).url(),
+                            stored.weight(),
+                            stored.status(),
+                            stored.key(),
+                            stored.operator(),
+                            stored.shardCount(),
+                            stored.shards()));
+        }
+        // The mirror's own entry determines its status and its origin slots, which need the current directory.
+        mirrorsById.remove(peers.getOwnId());
+        peers.setDirectory(List.copyOf(mirrorsById.values()), peers.getOrigins());
+    }
+
     public void applyMutations(List<? extends Mutation> mutations) {
         if (!mutations.isEmpty()) {
             mutations.forEach(this::applyMutation);

@@ -25,6 +25,7 @@ import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreOptions;
+import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Ticker;
@@ -40,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,7 @@ public final class MirrorStore implements AutoCloseable {
     private final Path storeDirectory;
     private final @Nullable DiskQuota quota;
     private final HolderTable holders;
+    private final Consumer<Map<RecordKey, Bytes>> storedDirectoryListener;
     private final RepairRunner runner;
 
     private final Resynchronizer resynchronizer;
@@ -102,18 +105,34 @@ public final class MirrorStore implements AutoCloseable {
             Path storeDirectory,
             @Nullable DiskQuota quota,
             HolderTable holders,
+            Consumer<Map<RecordKey, Bytes>> storedDirectoryListener,
             HttpTransport transport,
             Metrics metrics) {
-        this(replica, savedKeyEpoch, storeDirectory, quota, holders, transport, metrics, SCRUB_PERIOD);
+        this(
+                replica,
+                savedKeyEpoch,
+                storeDirectory,
+                quota,
+                holders,
+                storedDirectoryListener,
+                transport,
+                metrics,
+                SCRUB_PERIOD);
     }
 
-    /** Creates a store that reads every record once per {@code scrubPeriod}. */
+    /**
+     * Creates a store that reads every record once per {@code scrubPeriod}.
+     *
+     * @param storedDirectoryListener receives the stored directory if a fresh saved version is published, which precedes
+     *     any resynchronisation
+     */
     public MirrorStore(
             Replica replica,
             LongSupplier savedKeyEpoch,
             Path storeDirectory,
             @Nullable DiskQuota quota,
             HolderTable holders,
+            Consumer<Map<RecordKey, Bytes>> storedDirectoryListener,
             HttpTransport transport,
             Metrics metrics,
             Duration scrubPeriod) {
@@ -121,6 +140,7 @@ public final class MirrorStore implements AutoCloseable {
         this.storeDirectory = storeDirectory;
         this.quota = quota;
         this.holders = holders;
+        this.storedDirectoryListener = storedDirectoryListener;
         this.scrubPeriod = scrubPeriod;
         runner = new RepairRunner(transport, metrics);
         diskMonitor =
@@ -302,7 +322,20 @@ public final class MirrorStore implements AutoCloseable {
         for (Map.Entry<VersionHeader, TopTree> version : versions.entrySet()) {
             openWriter(version.getKey().bucketBits()).restartAtVersion(version.getKey(), version.getValue());
         }
+        if (replica.getVersions().stream().anyMatch(replica::isFresh)) {
+            loadStoredDirectory(requireNonNull(writer));
+        }
         return true;
+    }
+
+    private void loadStoredDirectory(StoreWriter opened) {
+        try (StoreSnapshot snapshot = opened.getStore().openSnapshot()) {
+            storedDirectoryListener.accept(snapshot.readRecords(TreeId.DIRECTORY, 0));
+            holders.updateRanking();
+        } catch (StoreException e) {
+            LOG.warn("Cannot read the stored directory: {}", e.getMessage());
+            opened.reportStoreFailure();
+        }
     }
 
     private synchronized StoreWriter openWriter(int bucketBits) throws IOException {

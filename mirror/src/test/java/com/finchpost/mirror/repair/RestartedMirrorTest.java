@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.storage.DeltaBatch;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeId;
@@ -51,6 +52,28 @@ class RestartedMirrorTest extends FleetTestBase {
                 restarted.acquireSnapshot(TreeId.DATA, bucketIndex, previous.getBucketHash(TreeId.DATA, bucketIndex))) {
             assertThrows(AssertionError.class, () -> assertThat(snapshot).isNotNull());
         }
+    }
+
+    @Test
+    void mirrorOnItsSavedRootForwardsToAHolderOfItsStoredDirectoryAndKeepsItsSeeds() throws Exception {
+        origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")));
+        TestMirror holder = startHolder("holder", "europe");
+        origin.getReplica()
+                .activate(origin.publishVersion(
+                        TreeId.DIRECTORY, List.of(holder.entry().toMutation(DirectoryEntry.MIRROR_PARTITION))));
+        stopMirror(startMirror("mirror", "europe", List.of()));
+        origin.getServer().setFault(TestServer.Fault.STALL);
+
+        TestMirror restarted = addMirror("mirror", "europe", List.of());
+        DirectoryEntry seed = TestMirror.createEntry("seed", "europe", origin.getServer(), List.of());
+        List<DirectoryEntry> origins = restarted.peers().getOrigins();
+        restarted.peers().setDirectory(List.of(seed), origins);
+        await().atMost(TIMEOUT).until(() -> restarted.replica().getServedRoot() != null);
+
+        assertThat(restarted.server().sendLookup(SCORE_QUERY, "").get().status())
+                .isEqualTo(200);
+        assertThat(restarted.peers().getMirrors()).containsExactly(seed, holder.entry());
+        assertThat(restarted.peers().getOrigins()).isEqualTo(origins);
     }
 
     @Test

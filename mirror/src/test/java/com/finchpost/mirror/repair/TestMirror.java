@@ -2,6 +2,7 @@ package com.finchpost.mirror.repair;
 
 import com.finchpost.mirror.forward.BatchSender;
 import com.finchpost.mirror.forward.Forwarder;
+import com.finchpost.mirror.peer.DirectoryTracker;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Scheduler;
@@ -50,7 +51,14 @@ public record TestMirror(
         HttpTransport transport = server.getTransport();
         Metrics metrics = server.getHttpServer().getMetrics();
         Replica replica = new Replica(List.of(TestOrigin.NETWORK.trustRoot()), runtime.getClock());
-        PeerTable peers = new PeerTable(id, region, List.of(), List.of(), Scheduler.of(runtime.getScheduler()));
+        var tracker = new DirectoryTracker(
+                directory.resolve("peers.json"),
+                id,
+                region,
+                List.of(),
+                List.of(),
+                Scheduler.of(runtime.getScheduler()));
+        PeerTable peers = tracker.getPeerTable();
         HolderTable holders = new HolderTable(peers, replica::getLatestVersionOfCurrentEpoch, transport);
         MirrorStore store = new MirrorStore(
                 replica,
@@ -58,6 +66,7 @@ public record TestMirror(
                 directory.resolve("store"),
                 null,
                 holders,
+                tracker::addStoredMirrors,
                 transport,
                 metrics,
                 scrubPeriod);
