@@ -50,7 +50,10 @@ final class VersionApplier implements Runnable {
     /** After trailing the released root for this long, versions are published first and their deltas are stored late. */
     private static final Duration MAX_LAG_DURATION = Duration.ofSeconds(20);
 
-    /** Bounds how long one commit of late deltas delays the next version, and how far a complete store is left behind. */
+    /**
+     * Bounds how long one commit of late deltas delays the next version, and how far a complete store is left behind.
+     * {@link #computeCommitVersionCount} raises it for a complete store that could not catch up otherwise.
+     */
     private static final int MAX_VERSIONS_PER_COMMIT = 8;
 
     private final Scheduler scheduler;
@@ -67,6 +70,11 @@ final class VersionApplier implements Runnable {
 
     /** When the log last had no released version that awaited its turn. */
     private long caughtUpNanos;
+
+    /** The number of versions that the log received during the last commit of deltas, and during the one before it. */
+    private long lastArrivalCount;
+
+    private long previousArrivalCount;
 
     /** The last version that was reached without its manifest. The log's earlier versions are ignored. */
     private @Nullable VersionHeader minHeader;
@@ -166,6 +174,7 @@ final class VersionApplier implements Runnable {
         DeltaCursors lateCursors = defersDeltas ? cursors : advanceCursors(applied.getVersion(), range);
         if (!lateCursors.equals(cursors)) {
             sink.applyLateDeltas(takeDeltas(lateCursors, applied.getVersion()));
+            recordArrivals(range);
             return true;
         }
         Payload payload = log.getPayload(Topics.GLOBAL, applied.getVersion() + 1);
@@ -185,11 +194,13 @@ final class VersionApplier implements Runnable {
             return resynchronize(range);
         }
 
+        DeltaCursors endCursors = defersDeltas ? cursors : advanceCursors(manifest.getVersion(), range);
+        boolean storesDeltas = !endCursors.equals(cursors);
         sink.applyVersion(
-                manifest,
-                payload.verifyContent(manifest.summary()),
-                takeDeltas(
-                        defersDeltas ? cursors : advanceCursors(manifest.getVersion(), range), manifest.getVersion()));
+                manifest, payload.verifyContent(manifest.summary()), takeDeltas(endCursors, manifest.getVersion()));
+        if (storesDeltas) {
+            recordArrivals(range);
+        }
         finishVersion(manifest);
         appliedListener.accept(manifest.header());
 
@@ -211,7 +222,20 @@ final class VersionApplier implements Runnable {
             return false;
         }
         long storedVersion = Collections.min(cursors.nextVersions().values()) - 1;
-        return appliedVersion - storedVersion >= MAX_VERSIONS_PER_COMMIT && sink.holdsCompleteVersion(storedVersion);
+        return appliedVersion - storedVersion >= computeCommitVersionCount()
+                && sink.holdsCompleteVersion(storedVersion);
+    }
+
+    /** Exceeds the number of versions that arrive per commit, so that the backlog shrinks. Ignores a single slow commit. */
+    private long computeCommitVersionCount() {
+        long arrivalCount = Math.min(lastArrivalCount, previousArrivalCount);
+        return Math.max(MAX_VERSIONS_PER_COMMIT, arrivalCount + MAX_VERSIONS_PER_COMMIT / 2);
+    }
+
+    private void recordArrivals(VersionRange rangeBeforeCommit) {
+        VersionRange range = log.getRange(Topics.GLOBAL);
+        previousArrivalCount = lastArrivalCount;
+        lastArrivalCount = range == null ? 0 : range.last() - rangeBeforeCommit.last();
     }
 
     /** Returns false if there is no {@link #targetHeader}, or if it has been reached. */
@@ -302,13 +326,14 @@ final class VersionApplier implements Runnable {
      */
     private DeltaCursors advanceCursors(long lastVersion, VersionRange manifests) {
         Map<Integer, Long> current = cursors.nextVersions();
+        boolean isComplete = !current.isEmpty() && sink.holdsCompleteVersion(Collections.min(current.values()) - 1);
+        long maxVersionCount = isComplete ? computeCommitVersionCount() : MAX_VERSIONS_PER_COMMIT;
         Map<Integer, Long> available = new HashMap<>();
         current.forEach((shard, nextVersion) -> {
-            long endVersion =
-                    Math.min(lastVersion + 1, Math.max(nextVersion, manifests.first()) + MAX_VERSIONS_PER_COMMIT);
+            long endVersion = Math.min(lastVersion + 1, Math.max(nextVersion, manifests.first()) + maxVersionCount);
             available.put(shard, Math.min(findMissingVersion(shard, nextVersion, manifests), endVersion));
         });
-        if (available.equals(current) || !sink.holdsCompleteVersion(Collections.min(current.values()) - 1)) {
+        if (available.equals(current) || !isComplete) {
             return new DeltaCursors(cursors.shardCount(), available);
         }
         SignedRoot root = releasedRoot.get();
