@@ -149,6 +149,22 @@ class ShardSizeTest {
     }
 
     @Test
+    void overwritesBeforeTheEnrolmentWithholdNoShard() throws Exception {
+        writeAndFlush("review/1");
+        long liveBytes = estimateTotalBytes();
+        try (var _ = state.openCurrentSnapshot()) {
+            writeAndFlush("review/1");
+            enrolOnlineMirror(2 * liveBytes);
+
+            rebalanceShards();
+            rebalanceShards();
+
+            assertThat(getAssignedShards()).hasSize(getLayout().shardCount());
+            assertThat(estimateTotalBytes()).isLessThan(liveBytes * 3 / 2);
+        }
+    }
+
+    @Test
     void recordsDeletedSinceTheMeasurementCauseNoSplit() throws Exception {
         int initialCount = getLayout().shardCount();
         writeAndFlush("review/1");

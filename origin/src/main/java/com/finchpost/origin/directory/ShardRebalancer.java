@@ -5,6 +5,7 @@ import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.ShardSizes;
 import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
@@ -52,11 +53,22 @@ public final class ShardRebalancer {
                     state.commitCommand(new ControlCommand.AssignShards(
                             changes, control.sharding().shardCount()));
                 }
+                if (hasPartialMirror(control, budget.shardCount())) {
+                    // Overwritten data in the file sizes may be why no more shards fit. The next round uses the result.
+                    sizes.measureMissingRanges();
+                }
                 return;
             }
             sizes.measureShards(state.requireLayout(control), unmeasuredShards);
             measuredShards.addAll(unmeasuredShards);
         }
         outgrownRoundCount = 0;
+    }
+
+    private static boolean hasPartialMirror(ControlState control, int shardCount) {
+        return control.mirrors().values().stream()
+                .anyMatch(mirror -> mirror.enrolment() != null
+                        && mirror.entry().status() == DirectoryEntry.Status.ONLINE
+                        && mirror.entry().shards().size() < shardCount);
     }
 }
