@@ -10,9 +10,13 @@ import com.finchpost.store.TopTree;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QuotaPolicyTest {
     private static final Hash CHANGED_HASH = TopTree.createEmpty(5).getRootHash();
@@ -48,6 +52,34 @@ class QuotaPolicyTest {
         readyShards = Set.of(0, 1);
 
         assertThat(updateShards(List.of(400, 400, 60, 1, 0), 0, 960, 0)).containsOnly(0, 1);
+    }
+
+    /** Downloads 16 equal shards in order, 10 bytes per second, and continues for an hour. */
+    @ParameterizedTest
+    @CsvSource({"10, 16", "120, 7"})
+    void downloadsEndBeforeTheQuotaIsReachedAndNoCompleteShardIsDropped(int shardBytes, int expectedShardCount) {
+        readyShards = new HashSet<>();
+        List<Integer> sizes = new ArrayList<>(nCopies(16, 0));
+        int downloadedBytes = 0;
+        Set<Integer> heldShards = Set.of();
+        for (int second = 0; second < 3_600; second++) {
+            int storedBytes = heldShards.stream().mapToInt(sizes::get).sum();
+            heldShards = updateShards(sizes, 0, storedBytes + 10, SECONDS.toNanos(second));
+            assertThat(readyShards).isSubsetOf(heldShards);
+            int shard = readyShards.size();
+            if (heldShards.contains(shard)) {
+                downloadedBytes += 10;
+                sizes.set(shard, sizes.get(shard) + 10);
+                if (sizes.get(shard) == shardBytes) {
+                    readyShards.add(shard);
+                }
+            }
+        }
+
+        assertThat(heldShards).hasSize(expectedShardCount).isEqualTo(readyShards);
+        assertThat(downloadedBytes)
+                .as("85% of the quota, plus one check interval")
+                .isLessThanOrEqualTo(860);
     }
 
     @Test
