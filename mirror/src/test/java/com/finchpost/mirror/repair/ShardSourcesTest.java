@@ -2,13 +2,17 @@ package com.finchpost.mirror.repair;
 
 import static com.finchpost.mirror.peer.SimulatedFleet.ORIGIN_URL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.replica.PeerOutcome;
+import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.replica.repair.RepairSource;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -118,6 +122,31 @@ class ShardSourcesTest {
                             stepIndex % 3 == 0 ? PeerOutcome.VERIFIED : PeerOutcome.BUSY, 1L << 19, ""));
             fleet.scheduler.advanceTime(Duration.ofSeconds(2));
         }
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void anotherSourceIsTriedWhileFourHoldersSupply256KibPer7Seconds() {
+        for (int index = 0; index <= RepairRunner.MAX_PARALLEL_STEPS; index++) {
+            var _ = addHolder(true);
+        }
+        ShardSources sources = createSources(true);
+        Set<String> selectedUrls = new HashSet<>();
+        for (int round = 0; round < 100; round++) {
+            List<RepairSource> steps = Stream.generate(() -> sources.acquireSource(SHARD, /* nearlyComplete= */ false))
+                    .limit(RepairRunner.MAX_PARALLEL_STEPS)
+                    .toList();
+            fleet.scheduler.advanceTime(Duration.ofSeconds(7));
+            for (RepairSource source : steps) {
+                selectedUrls.add(source.url());
+                source.release().accept(new RepairSource.StepResult(PeerOutcome.VERIFIED, 64 << 10, ""));
+            }
+        }
+
+        assertThat(selectedUrls).hasSizeGreaterThanOrEqualTo(RepairRunner.MAX_PARALLEL_STEPS);
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(selectedUrls).hasSizeGreaterThan(RepairRunner.MAX_PARALLEL_STEPS));
     }
 
     /** Adds holders that have a version but no buckets, until {@code count} precede this mirror in the seeding order. */
