@@ -63,6 +63,15 @@ public final class AdmissionController {
     /** The share of the uplink for the overhead of one client behind a reverse proxy, which is only estimated. */
     private static final double MAX_FORWARDED_OVERHEAD_SHARE = 0.25;
 
+    /** Above the levels that lookups cause, and below the band of the next higher class. */
+    private static final double HIGHER_CLASS_LOAD = 0.8;
+
+    /** One client's overhead above that level, where all overhead is taken from the share reserved for lookups. */
+    private static final double MAX_RESERVED_OVERHEAD_SHARE = 0.02;
+
+    /** Allows several handshakes on an uplink of which one would exceed that share. */
+    private static final int MIN_EXCESS_OVERHEAD_BYTES_PER_SECOND = 32 * 1024;
+
     /** A client below this rank connects at most half as often as the mean. */
     private static final double INFREQUENT_RANK = 1.0 / 3;
 
@@ -212,7 +221,7 @@ public final class AdmissionController {
         if (trafficClass != TrafficClass.OPERATIONS && monthlyTraffic.isExhausted()) {
             return Rejection.MONTHLY_CAP;
         }
-        double uplinkLoad = trafficMeter.measureLoad(trafficClass == TrafficClass.REPAIR, nowNanos);
+        double uplinkLoad = trafficMeter.measureClassLoad(trafficClass, trafficClass == TrafficClass.REPAIR, nowNanos);
         double load = Math.max(uplinkLoad, cpuLoad);
         if (load > BAND_WIDTH && load > computeMaxLoad(trafficClass, clientSlot, connection, 0, nowNanos)) {
             return uplinkLoad > cpuLoad ? Rejection.UPLINK : Rejection.CPU;
@@ -230,7 +239,7 @@ public final class AdmissionController {
      */
     public boolean admitResponse(
             TrafficClass trafficClass, int clientSlot, ConnectionDemand connection, int byteCount, long nowNanos) {
-        double load = trafficMeter.measureLoad(isBulk(trafficClass, byteCount), nowNanos) - BAND_WIDTH;
+        double load = trafficMeter.measureClassLoad(trafficClass, isBulk(trafficClass, byteCount), nowNanos) - BAND_WIDTH;
         return load <= BAND_WIDTH || load <= computeMaxLoad(trafficClass, clientSlot, connection, 1, nowNanos);
     }
 
@@ -242,7 +251,7 @@ public final class AdmissionController {
     public void chargeResponse(
             TrafficClass trafficClass, int clientSlot, ConnectionDemand connection, int byteCount, long nowNanos) {
         addDemand(getState(trafficClass), clientSlot, connection, byteCount, nowNanos);
-        trafficMeter.chargeUplink(byteCount, isBulk(trafficClass, byteCount), nowNanos);
+        trafficMeter.chargeUplink(trafficClass, byteCount, isBulk(trafficClass, byteCount), nowNanos);
     }
 
     /** Charges bytes that are in no admitted response body: handshakes, framing, refusals and acknowledgements. */
@@ -250,17 +259,23 @@ public final class AdmissionController {
         overhead.applyDecay(nowNanos);
         overhead.markActive(clientSlot, nowNanos);
         overhead.addDemand(clientSlot, byteCount);
-        trafficMeter.chargeUplink(byteCount, false, nowNanos);
+        trafficMeter.chargeUplink(null, byteCount, false, nowNanos);
     }
 
-    /** Returns whether a client's overhead, which shedding requests cannot reduce, takes the uplink from other clients. */
-    public boolean causesExcessOverhead(int clientSlot, long nowNanos) {
+    /**
+     * Returns whether a client's overhead, which shedding requests cannot reduce, takes the uplink from other clients.
+     *
+     * @param isReverseProxy whether {@code clientSlot} has the overhead of all clients behind a reverse proxy
+     */
+    public boolean causesExcessOverhead(int clientSlot, boolean isReverseProxy, long nowNanos) {
         if (trafficMeter.measureLoad(false, nowNanos) <= DEMOTED_MAX_LOAD) {
             return false;
         }
         overhead.applyDecay(nowNanos);
+        double bytesPerSecond = overhead.estimateBytesPerSecond(clientSlot);
         return overhead.hasOtherClients(clientSlot, nowNanos)
-                && trafficMeter.computeUplinkShare(overhead.estimateBytesPerSecond(clientSlot)) > MAX_PRIORITY_SHARE;
+                && (trafficMeter.computeUplinkShare(bytesPerSecond) > MAX_PRIORITY_SHARE
+                        || (!isReverseProxy && exceedsReservedOverhead(bytesPerSecond, nowNanos)));
     }
 
     /** Attributes overhead to a client behind a reverse proxy. The proxy's connection charges the uplink for it. */
@@ -272,10 +287,17 @@ public final class AdmissionController {
     /** Like {@link #causesExcessOverhead}, for a client behind a reverse proxy. */
     public boolean causesExcessForwardedOverhead(int clientSlot, long nowNanos) {
         forwardedOverhead.applyDecay(nowNanos);
+        double bytesPerSecond = forwardedOverhead.estimateBytesPerSecond(clientSlot);
         // Below the band of demoted clients, in which the level settles during a flood.
         return trafficMeter.measureLoad(false, nowNanos) > BAND_WIDTH
-                && trafficMeter.computeUplinkShare(forwardedOverhead.estimateBytesPerSecond(clientSlot))
-                        > MAX_FORWARDED_OVERHEAD_SHARE;
+                && (trafficMeter.computeUplinkShare(bytesPerSecond) > MAX_FORWARDED_OVERHEAD_SHARE
+                        || exceedsReservedOverhead(bytesPerSecond, nowNanos));
+    }
+
+    private boolean exceedsReservedOverhead(double bytesPerSecond, long nowNanos) {
+        return bytesPerSecond > MIN_EXCESS_OVERHEAD_BYTES_PER_SECOND
+                && trafficMeter.computeUplinkShare(bytesPerSecond) > MAX_RESERVED_OVERHEAD_SHARE
+                && trafficMeter.measureLoad(false, nowNanos) > HIGHER_CLASS_LOAD;
     }
 
     public void recordRejection(TrafficClass trafficClass, Rejection rejection) {
@@ -299,7 +321,7 @@ public final class AdmissionController {
         connection.addDemand(byteCount, nowNanos);
     }
 
-    /** Sync is never bulk, because lookups get only the bandwidth that it leaves. */
+    /** Sync is never bulk, because it outranks the lookups beyond their reserved share. */
     private boolean isBulk(TrafficClass trafficClass, int byteCount) {
         return trafficClass != TrafficClass.SYNC && trafficMeter.computeUplinkShare(byteCount) > DEMOTED_MAX_LOAD;
     }

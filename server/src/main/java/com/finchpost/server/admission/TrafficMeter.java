@@ -1,6 +1,9 @@
 package com.finchpost.server.admission;
 
 import com.finchpost.server.Metrics;
+import com.finchpost.server.TrafficClass;
+import java.util.EnumMap;
+import java.util.Map;
 import com.finchpost.transport.ChannelCustomizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -41,6 +44,14 @@ public final class TrafficMeter implements ChannelCustomizer {
 
     private static final long HANDSHAKE_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /**
+     * The share of the uplink that higher classes cannot take. Each includes the lower classes and all overhead, so the
+     * shares never add up to more than the cap. A mirror's subscribers need a quarter of it, and peak lookups 27%.
+     */
+    private static final Map<TrafficClass, Double> RESERVED_SHARES = Map.of(
+            TrafficClass.SYNC, 0.8, TrafficClass.TIME, 0.5, TrafficClass.FORWARDED, 0.45, TrafficClass.CLIENT, 0.35);
+
+    private final Map<TrafficClass, ReservedBacklog> reservedBacklogs = new EnumMap<>(TrafficClass.class);
     private final LongAdder sentBytes;
     private final LongAdder receivedBytes;
     private final double nanosPerByte;
@@ -64,6 +75,8 @@ public final class TrafficMeter implements ChannelCustomizer {
         backlogEndNanos = new AtomicLong(nanoTime.getAsLong());
         interactiveBacklogEndNanos = new AtomicLong(nanoTime.getAsLong());
         handshakeBacklogEndNanos = new AtomicLong(nanoTime.getAsLong());
+        RESERVED_SHARES.forEach((trafficClass, share) ->
+                reservedBacklogs.put(trafficClass, new ReservedBacklog(share, nanoTime.getAsLong())));
         sentBytes = metrics.registerCounter(
                 "finchpost_network_sent_bytes_total", "Bytes sent on all HTTP connections, TLS included.");
         receivedBytes = metrics.registerCounter(
@@ -86,7 +99,7 @@ public final class TrafficMeter implements ChannelCustomizer {
 
     public void recordSent(long byteCount) {
         sentBytes.add(byteCount);
-        chargeUplink(byteCount, false, nanoTime.getAsLong());
+        chargeUplink(null, byteCount, false, nanoTime.getAsLong());
     }
 
     /** Counts bytes of an incoming connection, which {@link AdmissionController} has charged to the uplink. */
@@ -130,20 +143,33 @@ public final class TrafficMeter implements ChannelCustomizer {
         return OptionalLong.of(infrequentClient ? 0 : delayNanos);
     }
 
-    void chargeUplink(long byteCount, boolean bulk, long nowNanos) {
+    /** {@code trafficClass} is null for bytes that are in no admitted response body. */
+    void chargeUplink(@Nullable TrafficClass trafficClass, long byteCount, boolean bulk, long nowNanos) {
         if (nanosPerByte == 0) {
             return;
         }
-        long interactiveNanos =
-                getInteractiveBacklogNanos(nowNanos) + (bulk ? 0 : (long) ((double) byteCount * nanosPerByte));
+        long interactiveNanos = getInteractiveBacklogNanos(nowNanos);
+        long addedNanos = bulk ? 0 : (long) ((double) byteCount * nanosPerByte);
+        reservedBacklogs.forEach((reservedClass, backlog) -> {
+            boolean isHigherClass = trafficClass != null && trafficClass.compareTo(reservedClass) < 0;
+            backlog.addNanos(isHigherClass ? 0 : addedNanos, interactiveNanos, nowNanos);
+        });
         // A concurrent update may be lost here, but not in the backlog that enforces the cap.
-        interactiveBacklogEndNanos.set(nowNanos + 2 * interactiveNanos);
+        interactiveBacklogEndNanos.set(nowNanos + 2 * (interactiveNanos + addedNanos));
         extendBacklog(backlogEndNanos, (double) byteCount, nowNanos);
     }
 
     /** Returns the load level that a bulk response meets, or the one that any other does. */
     double measureLoad(boolean bulk, long nowNanos) {
         return (double) (bulk ? getBacklogNanos(nowNanos) : getInteractiveBacklogNanos(nowNanos)) / FULL_LOAD_NANOS;
+    }
+
+    /** Like {@link #measureLoad}, but lower while {@code trafficClass} is within its reserved share. */
+    double measureClassLoad(TrafficClass trafficClass, boolean bulk, long nowNanos) {
+        ReservedBacklog backlog = reservedBacklogs.get(trafficClass);
+        return bulk || backlog == null
+                ? measureLoad(bulk, nowNanos)
+                : (double) backlog.getNanos(getInteractiveBacklogNanos(nowNanos), nowNanos) / FULL_LOAD_NANOS;
     }
 
     /** Returns {@code byteCount} as a share of what the uplink sends in one second; 0 without a cap. */

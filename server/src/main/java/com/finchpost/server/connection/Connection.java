@@ -41,6 +41,7 @@ final class Connection {
     final Dispatcher dispatcher;
     final InetAddress peerAddress;
     final int peerSlot;
+    final boolean isReverseProxy;
     final EventLoopDelay eventLoopDelay;
     final ConnectionShedder shedder;
     final ConnectionMeter meter;
@@ -72,6 +73,7 @@ final class Connection {
         this.peerAddress = peerAddress;
         this.advertisesHttp3 = dispatcher.servesHttp3;
         this.peerSlot = peerSlot;
+        this.isReverseProxy = dispatcher.forwardedHeader != null && peerAddress.isLoopbackAddress();
         this.eventLoopDelay = EventLoopDelay.of(channel.eventLoop());
         this.memory = dispatcher.admission.getConnectionMemory().openAccount(peerSlot);
         this.meter = new ConnectionMeter(dispatcher, peerSlot);

@@ -44,6 +44,10 @@ class AdmissionControllerTest {
         final double requestsPerSecond;
         final int responseBytes;
         int handshakeBytes;
+
+        /** Charged for each response and refusal. */
+        int overheadBytes;
+
         long handshakeCount;
         long offeredCount;
         long admittedCount;
@@ -231,10 +235,52 @@ class AdmissionControllerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"CLIENT,300", "SYNC,2"})
-    void knownIssueFloodFromSeveralAddressesLeavesOtherClientsServed(TrafficClass floodedClass, int addressCount)
+    @CsvSource({"SYNC,2", "SYNC,8", "OPERATIONS,3", "OPERATIONS,200", "WRITE,3", "TIME,3", "FORWARDED,3"})
+    void higherClassFloodFromSeveralAddressesLeavesLookupsAndSyncServed(TrafficClass floodedClass, int addressCount)
             throws IOException {
         Source flooders = new Source(floodedClass, 0, addressCount, 5000, 10_000);
+        flooders.connectionCount = 100;
+        Source clients = new Source(TrafficClass.CLIENT, 200, 300, 134, 10_000);
+        Source peers = new Source(TrafficClass.SYNC, 500, 8, 16, 25_000);
+        simulateTraffic(flooders, clients, peers);
+        assertThat(clients.admittedRatio()).isGreaterThan(0.99);
+        assertThat(peers.admittedRatio()).isGreaterThan(addressCount == 8 ? 0.9 : 0.99);
+        // The highest band allows a backlog of 20 s.
+        assertThat(flooders.uplinkShare() + clients.uplinkShare() + peers.uplinkShare())
+                .isBetween(0.98, 1 + 20.2 / SECONDS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SYNC,2", "OPERATIONS,3", "TIME,3", "FORWARDED,3"})
+    void refusalsOfAHigherClassFloodLeaveLookupsServed(TrafficClass floodedClass, int addressCount)
+            throws IOException {
+        Source flooders = new Source(floodedClass, 0, addressCount, 18_000, 10_000);
+        flooders.overheadBytes = 150;
+        Source clients = new Source(TrafficClass.CLIENT, 200, 300, 134, 10_000);
+        clients.overheadBytes = 150;
+        simulateTraffic(flooders, clients);
+        assertThat(clients.admittedRatio()).isGreaterThan(0.99);
+    }
+
+    @Test
+    void overloadOfAllReservedSharesLeavesSyncAndWritesServed() throws IOException {
+        meter.useLastResortHandshakeShare();
+        Source coldClients = new Source(TrafficClass.CLIENT, 0, 300, 2000, 10_000);
+        coldClients.handshakeBytes = 3000;
+        Source sync = new Source(TrafficClass.SYNC, 400, 8, 60, 25_000);
+        Source writes = new Source(TrafficClass.WRITE, 410, 2, 100, 5000);
+        simulateTraffic(
+                coldClients,
+                new Source(TrafficClass.FORWARDED, 300, 100, 2000, 10_000),
+                new Source(TrafficClass.TIME, 0, 300, 5000, 1000),
+                sync,
+                writes);
+        assertThat(List.of(sync, writes)).extracting(Source::admittedRatio).containsOnly(1.0);
+    }
+
+    @Test
+    void knownIssueFloodFromSeveralAddressesLeavesOtherClientsServed() throws IOException {
+        Source flooders = new Source(TrafficClass.CLIENT, 0, 300, 5000, 10_000);
         flooders.connectionCount = 100;
         Source clients = new Source(TrafficClass.CLIENT, 300, 200, 134, 10_000);
         simulateTraffic(flooders, clients);
@@ -278,6 +324,12 @@ class AdmissionControllerTest {
                     source.handshakeCount++;
                     meter.recordSent(source.handshakeBytes);
                     controller.getConnectionQuota().release(slot, 1);
+                }
+                if (source.overheadBytes > 0) {
+                    if (controller.causesExcessOverhead(slot, false, nowNanos)) {
+                        continue;
+                    }
+                    controller.chargeOverhead(slot, source.overheadBytes, nowNanos);
                 }
                 ConnectionDemand demand = source.demands.computeIfAbsent(
                         slot * source.connectionCount + random.nextInt(source.connectionCount),
