@@ -1,8 +1,10 @@
 package com.finchpost.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpTransport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -19,6 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A server inserts frames into a connection that this node has opened. */
 class PeerFloodTest extends ServerFixture {
     private static final String PING = "0000080600000000000000000000000000";
+    private static final String PING_ACK = "0000080601000000000000000000000000";
+    private static final String PRIORITY = "0000050200000000030000000000";
+    private static final String WINDOW_UPDATE = "00000408000000000000000001";
+    private static final String UNKNOWN_TYPE = "000001ee000000000000";
     private static final String SETTINGS = "000000040000000000";
     private static final String DATA_ON_CLOSED_STREAM = "00000100000000000300";
 
@@ -43,8 +49,9 @@ class PeerFloodTest extends ServerFixture {
         assertThat(node.getTrafficMeter().getSentBytes()).isLessThan(2500);
     }
 
-    @Test
-    void floodOverTlsByAPeerThatReadsNothingIsNotConsumed() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {PING, PING_ACK, PRIORITY, WINDOW_UPDATE, UNKNOWN_TYPE, DATA_ON_CLOSED_STREAM})
+    void floodOverTlsByAPeerThatReadsNothingIsNotConsumed(String frame) throws IOException {
         CompletableFuture<Channel> accepted = new CompletableFuture<>();
         HttpServer peer = startServer(
                 createTlsConfig(), runtime.withServerCustomizer((channel, _) -> accepted.complete(channel)));
@@ -56,11 +63,34 @@ class PeerFloodTest extends ServerFixture {
         ChannelHandlerContext aboveTls = channel.pipeline().context(Http2ConnectionHandler.class);
 
         for (int batch = 0; batch < 1000 && channel.isActive(); batch++) {
-            aboveTls.writeAndFlush(encodeFrames(PING, 4000)).awaitUninterruptibly();
+            aboveTls.writeAndFlush(encodeFrames(frame, 4000)).awaitUninterruptibly();
         }
 
         assertThat(node.getTrafficMeter().getReceivedBytes()).isLessThan(2 << 20);
         assertThat(transport.isConnected(peer.getLocalUrl())).isFalse();
+    }
+
+    @Test
+    void responseInFlightAtCancellationKeepsTheConnection() throws IOException {
+        HttpServer peer = startServer(ServerConfig.ofLoopback(0));
+        CompletableFuture<Channel> opened = new CompletableFuture<>();
+        HttpTransport transport = closeAfterTest(runtime.withClientCustomizer((channel, _) -> opened.complete(channel))
+                .createTransport(null, AddressPolicy.ALLOW_PRIVATE));
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        peer.getRouter().get("/large", TrafficClass.CLIENT, _ -> response);
+        var call = transport.send(HttpRequest.get(peer.getLocalUrl() + "/large")
+                .withTimeout(TIMEOUT)
+                .withMaxResponseBytes(4 << 20));
+        awaitMetric(peer, "finchpost_http_active_requests", 1);
+        opened.join().config().setAutoRead(false);
+        response.complete(Response.ofBinary(new byte[4 << 20]));
+        await().atMost(TIMEOUT).until(() -> peer.getTrafficMeter().getSentBytes() > 512 * 1024);
+
+        call.cancel(false);
+        opened.join().config().setAutoRead(true);
+
+        assertThat(sendGet(transport, peer, "/hello").join().status()).isEqualTo(200);
+        awaitMetric(peer, "finchpost_http_accepted_connections_total", 1);
     }
 
     private static ByteBuf encodeFrames(String frame, int frameCount) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject> implements ClientConnection {
     private final Channel channel;
     private final ConnectionPool pool;
+    private final InputBudget inputBudget;
     private final String authority;
     private @Nullable Call currentCall;
     private boolean keepAlive = true;
@@ -33,6 +34,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     private Http1ClientConnection(Channel channel, ConnectionPool pool, String authority) {
         this.channel = channel;
         this.pool = pool;
+        this.inputBudget = InputBudget.installHandler(channel);
         this.authority = authority;
     }
 
@@ -60,6 +62,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
     @Override
     public void send(Call call) {
         currentCall = call;
+        inputBudget.creditRequest();
         long callIndex = completedCallCount;
         call.setAbortAction(() -> {
             if (completedCallCount == callIndex) {
@@ -98,6 +101,7 @@ final class Http1ClientConnection extends SimpleChannelInboundHandler<HttpObject
             call.receiveHeaders(response.status().code(), response.headers().iteratorCharSequence());
         }
         if (message instanceof HttpContent content && call.hasStatus()) {
+            inputBudget.creditBody(content.content().readableBytes());
             call.receiveData(content.content());
             if (content instanceof LastHttpContent) {
                 currentCall = null;

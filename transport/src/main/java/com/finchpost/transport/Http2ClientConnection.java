@@ -42,7 +42,7 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
     private static final long CHECK_INTERVAL_SECONDS = 2;
 
     /** Large enough that flow control adds no round trip; each call's size cap bounds memory instead. */
-    private static final int WINDOW_BYTES = 16 << 20;
+    static final int WINDOW_BYTES = 16 << 20;
 
     /** The burst of replies to the peer's PINGs, SETTINGS and stream errors, which use this node's uplink. */
     private static final int MAX_REPLY_TOKENS = 64;
@@ -51,6 +51,7 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
 
     private final Channel channel;
     private final ConnectionPool pool;
+    private final InputBudget inputBudget;
     private final AsciiString scheme;
     private final AsciiString authority;
     private final IntObjectMap<ActiveCall> callsByStreamId = new IntObjectHashMap<>();
@@ -83,6 +84,7 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
         super(decoder, encoder, settings);
         this.channel = channel;
         this.pool = pool;
+        this.inputBudget = InputBudget.installHandler(channel);
         this.scheme = AsciiString.of(scheme);
         this.authority = AsciiString.of(authority);
         FrameListener listener = new FrameListener();
@@ -150,6 +152,7 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
         lastSendNanos = System.nanoTime();
         // Some proxies measure the bandwidth with a PING per request.
         replyTokens++;
+        inputBudget.creditRequest();
         if (callsByStreamId.isEmpty()) {
             busySinceNanos = lastSendNanos;
         }
@@ -279,6 +282,8 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
         if (active == null || !channel.isActive()) {
             return;
         }
+        // The response may already be in flight.
+        inputBudget.creditBody(active.call().request.maxResponseBytes());
         resetStream(getContext(), streamId, Http2Error.CANCEL.code(), channel.newPromise());
         if (lastReadNanos - active.sentNanos() < 0) {
             writePing();
@@ -357,6 +362,7 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
                 ChannelHandlerContext context, int streamId, ByteBuf data, int padding, boolean endOfStream) {
             ActiveCall active = callsByStreamId.get(streamId);
             if (active != null) {
+                inputBudget.creditBody(data.readableBytes());
                 active.call().receiveData(data);
                 if (endOfStream) {
                     completeCall(context, streamId, active.call());
