@@ -332,6 +332,43 @@ class DirectoryTest {
 
             await().atMost(TIMEOUT).until(() -> !cluster.findNode(true).equals(blockedId.get()));
             awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
+            await().atMost(TIMEOUT)
+                    .untilAsserted(() -> assertThat(cluster.admin.fetchOverview().mirrors())
+                            .allMatch(mirror -> mirror.statusReason().equals("audit passed")));
+        }
+    }
+
+    @Test
+    void nextLeaderContinuesTheFailureCountOfADeadMirror() throws Exception {
+        OriginSettings settings = new OriginSettings(50, 100, 4000, null);
+        try (OriginCluster cluster = OriginCluster.start(directory, OriginCluster.createSpec(3, settings, true));
+                HttpServer deadMirror = startMirror(cluster);
+                HttpServer liveMirror = startMirror(cluster)) {
+            AtomicReference<String> blockedId = new AtomicReference<>();
+            AtomicInteger successorAuditCount = new AtomicInteger();
+            List<Integer> originPorts = cluster.nodes.values().stream()
+                    .map(node -> URI.create(node.getUrl()).getPort())
+                    .toList();
+            for (String id : List.copyOf(cluster.nodes.keySet())) {
+                restartNode(cluster, id, cluster.runtime.withClientCustomizer((channel, address) -> {
+                    boolean isDeadMirror = blockedId.get() != null && address.getPort() == deadMirror.getPort();
+                    if (isDeadMirror && !id.equals(blockedId.get())) {
+                        successorAuditCount.incrementAndGet();
+                    }
+                    if (isDeadMirror || (id.equals(blockedId.get()) && originPorts.contains(address.getPort()))) {
+                        var _ = channel.close();
+                    }
+                }));
+            }
+            enrolMirror(cluster, deadMirror);
+            enrolOtherMirror(cluster, liveMirror.getLocalUrl());
+            awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
+
+            blockedId.set(cluster.findNode(true));
+
+            awaitStatus(cluster, Status.OFFLINE, Status.ONLINE);
+            // The periodic audit can follow the deciding one at once.
+            assertThat(successorAuditCount).hasValueBetween(1, 2);
         }
     }
 

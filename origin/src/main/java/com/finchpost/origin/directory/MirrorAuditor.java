@@ -39,7 +39,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import com.google.common.hash.Hashing;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -56,6 +57,10 @@ public final class MirrorAuditor {
 
     /** Bounds the changes of leader while no node can audit. */
     private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofMinutes(10);
+
+    /** The status reasons that pass the failure count (index + 1) of an online mirror to the next leader. */
+    private static final List<String> HANDOVER_REASONS = List.of(
+            "one failed audit before a leadership transfer", "repeated failed audits before a leadership transfer");
 
     private final ReplicatedState state;
     private final ClusterTime time;
@@ -78,6 +83,9 @@ public final class MirrorAuditor {
     private static final class Schedule {
         long dueNanos;
         int failureCount;
+
+        /** When the first of the consecutive failed audits started. */
+        long failingSinceNanos;
 
         Schedule(long dueNanos) {
             this.dueNanos = dueNanos;
@@ -134,7 +142,8 @@ public final class MirrorAuditor {
         schedules.keySet().retainAll(control.mirrors().keySet());
         localFailures.retainAll(schedules.keySet());
         List<AuditResult> results = ImmutableList.copyOf(Iterables.consumingIterable(finishedAudits));
-        if (control.origins().size() > 1 && results.stream().anyMatch(this::isPartialOutageSuspected)) {
+        if (control.origins().size() > 1 && mayTransferLeadership() && results.stream().anyMatch(this::isPartialOutageSuspected)) {
+            recordFailureCounts(control, results, nowMillis);
             transferLeadership("this node cannot reach a mirror or any other origin node");
             if (!state.log().isLeader()) {
                 return;
@@ -159,8 +168,33 @@ public final class MirrorAuditor {
         }
     }
 
+    /** Commits the failure counts of online mirrors, including the pending {@code results}, as status reasons. */
+    private void recordFailureCounts(ControlState control, List<AuditResult> results, long nowMillis)
+            throws InterruptedException {
+        Map<String, Integer> failureCounts = new HashMap<>(Maps.transformValues(schedules, schedule -> schedule.failureCount));
+        results.forEach(result -> failureCounts.computeIfPresent(result.mirrorId(), (_, count) -> countFailures(count, result)));
+        List<AuditResult> records = new ArrayList<>();
+        for (DirectoryEntry mirror : SplitPolicy.listOnlineMirrors(control)) {
+            int failureCount = Math.min(failureCounts.getOrDefault(mirror.id(), 0), HANDOVER_REASONS.size());
+            if (failureCount > 0) {
+                records.add(new AuditResult(mirror.id(), mirror.url(), mirror.status(), HANDOVER_REASONS.get(failureCount - 1)));
+            }
+        }
+        if (!records.isEmpty()) {
+            state.commitCommand(new ControlCommand.RecordAudits(records, nowMillis));
+        }
+    }
+
+    private static int countFailures(int previousCount, AuditResult result) {
+        return result.status() == DirectoryEntry.Status.OFFLINE ? previousCount + 1 : 0;
+    }
+
+    private boolean mayTransferLeadership() {
+        return System.nanoTime() - nextTransferNanos >= 0;
+    }
+
     private void transferLeadership(String reason) {
-        if (System.nanoTime() - nextTransferNanos >= 0) {
+        if (mayTransferLeadership()) {
             nextTransferNanos = System.nanoTime() + MIN_TRANSFER_INTERVAL.toNanos();
             LOG.warn("Transferring the leadership, because {}", reason);
             state.log().transferLeadership();
@@ -192,11 +226,18 @@ public final class MirrorAuditor {
         long nowNanos = System.nanoTime();
         Schedule schedule = schedules.computeIfAbsent(
                 mirror.id(),
-                _ -> new Schedule(nowNanos + ThreadLocalRandom.current().nextLong(intervalNanos)));
+                _ -> createSchedule(requireNonNull(control.mirrors().get(mirror.id())), nowNanos, nowMillis));
         if (nowNanos - schedule.dueNanos < 0) {
             return;
         }
-        schedule.dueNanos = nowNanos + intervalNanos;
+        // The margin keeps an adjustment of the cluster time from repeating this audit.
+        schedule.dueNanos = nowNanos + computeDelayNanos(mirror.id(), nowMillis, intervalNanos / 30);
+        if (schedule.failureCount == 0) {
+            schedule.failingSinceNanos = nowNanos;
+        } else if (schedule.failureCount < FAILURES_UNTIL_OFFLINE) {
+            // A periodic audit must not overlap this retry, and count the same failure twice.
+            schedule.dueNanos = nowNanos + intervalNanos;
+        }
         Query query = sampleQuery();
         executor.execute(() -> {
             try {
@@ -211,11 +252,29 @@ public final class MirrorAuditor {
         });
     }
 
-    /** Returns whether {@code result} is a repeated failure that this node's network may have caused. */
+    /** Continues the previous leader's schedule, and repeats the audits that were due just before the change. */
+    private Schedule createSchedule(MirrorRecord mirror, long nowNanos, long nowMillis) {
+        Schedule schedule = new Schedule(nowNanos);
+        schedule.failureCount = HANDOVER_REASONS.indexOf(mirror.statusReason()) + 1;
+        schedule.failingSinceNanos = nowNanos - schedule.failureCount * intervalNanos / 4;
+        if (schedule.failureCount == 0) {
+            schedule.dueNanos += computeDelayNanos(mirror.entry().id(), nowMillis, -intervalNanos / 10);
+        }
+        return schedule;
+    }
+
+    /** Returns the first delay from {@code minDelayNanos} on that meets the mirror's phase, which all nodes agree on. */
+    private long computeDelayNanos(String mirrorId, long nowMillis, long minDelayNanos) {
+        long phaseNanos = Hashing.farmHashFingerprint64().hashString(mirrorId, UTF_8).asLong() % intervalNanos;
+        return minDelayNanos + Math.floorMod(phaseNanos - TimeUnit.MILLISECONDS.toNanos(nowMillis) - minDelayNanos, intervalNanos);
+    }
+
+    /** Returns whether {@code result} ends half an interval of failures that this node's network may have caused. */
     private boolean isPartialOutageSuspected(AuditResult result) {
         Schedule schedule = schedules.get(result.mirrorId());
         return schedule != null
                 && schedule.failureCount > 0
+                && System.nanoTime() - schedule.failingSinceNanos >= intervalNanos / 2
                 && result.reason().startsWith(MirrorProbe.UNREACHABLE_REASON_PREFIX)
                 && connectivity.areReferencesUnreachable();
     }
@@ -228,13 +287,14 @@ public final class MirrorAuditor {
             if (schedule == null) {
                 continue;
             }
-            schedule.failureCount = result.status() == DirectoryEntry.Status.OFFLINE ? schedule.failureCount + 1 : 0;
+            schedule.failureCount = countFailures(schedule.failureCount, result);
             MirrorRecord mirror = requireNonNull(control.mirrors().get(result.mirrorId()));
             if (result.reason().startsWith(MirrorRecord.ALIAS_REASON_PREFIX) && !mirror.hasAliasUrl()) {
                 changes.add(result);
             } else if (schedule.failureCount > 0 && schedule.failureCount < FAILURES_UNTIL_OFFLINE) {
                 schedule.dueNanos = System.nanoTime() + intervalNanos / 4;
             } else if (result.status() != mirror.entry().status()
+                    || HANDOVER_REASONS.contains(mirror.statusReason())
                     // This replaces "not audited yet" with the reason why a new mirror fails.
                     || schedule.failureCount == FAILURES_UNTIL_OFFLINE) {
                 changes.add(result);
