@@ -333,8 +333,9 @@ class DirectoryTest {
             await().atMost(TIMEOUT).until(() -> !cluster.findNode(true).equals(blockedId.get()));
             awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
             await().atMost(TIMEOUT)
-                    .untilAsserted(() -> assertThat(cluster.admin.fetchOverview().mirrors())
-                            .allMatch(mirror -> mirror.statusReason().equals("audit passed")));
+                    .untilAsserted(
+                            () -> assertThat(cluster.admin.fetchOverview().mirrors())
+                                    .allMatch(mirror -> mirror.statusReason().equals("audit passed")));
         }
     }
 

@@ -28,6 +28,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,7 +41,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import com.google.common.hash.Hashing;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -142,7 +142,9 @@ public final class MirrorAuditor {
         schedules.keySet().retainAll(control.mirrors().keySet());
         localFailures.retainAll(schedules.keySet());
         List<AuditResult> results = ImmutableList.copyOf(Iterables.consumingIterable(finishedAudits));
-        if (control.origins().size() > 1 && mayTransferLeadership() && results.stream().anyMatch(this::isPartialOutageSuspected)) {
+        if (control.origins().size() > 1
+                && mayTransferLeadership()
+                && results.stream().anyMatch(this::isPartialOutageSuspected)) {
             recordFailureCounts(control, results, nowMillis);
             transferLeadership("this node cannot reach a mirror or any other origin node");
             if (!state.log().isLeader()) {
@@ -171,13 +173,16 @@ public final class MirrorAuditor {
     /** Commits the failure counts of online mirrors, including the pending {@code results}, as status reasons. */
     private void recordFailureCounts(ControlState control, List<AuditResult> results, long nowMillis)
             throws InterruptedException {
-        Map<String, Integer> failureCounts = new HashMap<>(Maps.transformValues(schedules, schedule -> schedule.failureCount));
-        results.forEach(result -> failureCounts.computeIfPresent(result.mirrorId(), (_, count) -> countFailures(count, result)));
+        Map<String, Integer> failureCounts =
+                new HashMap<>(Maps.transformValues(schedules, schedule -> schedule.failureCount));
+        results.forEach(result ->
+                failureCounts.computeIfPresent(result.mirrorId(), (_, count) -> countFailures(count, result)));
         List<AuditResult> records = new ArrayList<>();
         for (DirectoryEntry mirror : SplitPolicy.listOnlineMirrors(control)) {
             int failureCount = Math.min(failureCounts.getOrDefault(mirror.id(), 0), HANDOVER_REASONS.size());
             if (failureCount > 0) {
-                records.add(new AuditResult(mirror.id(), mirror.url(), mirror.status(), HANDOVER_REASONS.get(failureCount - 1)));
+                records.add(new AuditResult(
+                        mirror.id(), mirror.url(), mirror.status(), HANDOVER_REASONS.get(failureCount - 1)));
             }
         }
         if (!records.isEmpty()) {
@@ -265,8 +270,10 @@ public final class MirrorAuditor {
 
     /** Returns the first delay from {@code minDelayNanos} on that meets the mirror's phase, which all nodes agree on. */
     private long computeDelayNanos(String mirrorId, long nowMillis, long minDelayNanos) {
-        long phaseNanos = Hashing.farmHashFingerprint64().hashString(mirrorId, UTF_8).asLong() % intervalNanos;
-        return minDelayNanos + Math.floorMod(phaseNanos - TimeUnit.MILLISECONDS.toNanos(nowMillis) - minDelayNanos, intervalNanos);
+        long phaseNanos =
+                Hashing.farmHashFingerprint64().hashString(mirrorId, UTF_8).asLong() % intervalNanos;
+        return minDelayNanos
+                + Math.floorMod(phaseNanos - TimeUnit.MILLISECONDS.toNanos(nowMillis) - minDelayNanos, intervalNanos);
     }
 
     /** Returns whether {@code result} ends half an interval of failures that this node's network may have caused. */

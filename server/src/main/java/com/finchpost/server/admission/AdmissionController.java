@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ public final class AdmissionController {
     /** One client's overhead above that level, where all overhead is taken from the share reserved for lookups. */
     private static final double MAX_RESERVED_OVERHEAD_SHARE = 0.02;
 
+    /** How long that share also applies at lower levels, after overhead has displaced all lookups. */
+    private static final long OVERHEAD_RESTRICTION_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** Allows several handshakes on an uplink of which one would exceed that share. */
     private static final int MIN_EXCESS_OVERHEAD_BYTES_PER_SECOND = 32 * 1024;
 
@@ -98,6 +102,7 @@ public final class AdmissionController {
     private final Metrics metrics;
     private final LongAdder acceptedConnectionCount;
     private final LongAdder refusedConnectionCount;
+    private volatile long overheadRestrictionEndNanos;
 
     public AdmissionController(
             ServerConfig.Limits limits,
@@ -112,6 +117,7 @@ public final class AdmissionController {
         connectionAttempts = new RecentDemand(nanoTime.getAsLong());
         overhead = new RecentDemand(nanoTime.getAsLong());
         forwardedOverhead = new RecentDemand(nanoTime.getAsLong());
+        overheadRestrictionEndNanos = nanoTime.getAsLong();
         MemoryBudget writeBudget = new MemoryBudget(WRITE_MEMORY_BYTES);
         for (TrafficClass trafficClass : TrafficClass.values()) {
             FairQuota requests = new FairQuota(IntMath.saturatedMultiply(
@@ -239,7 +245,8 @@ public final class AdmissionController {
      */
     public boolean admitResponse(
             TrafficClass trafficClass, int clientSlot, ConnectionDemand connection, int byteCount, long nowNanos) {
-        double load = trafficMeter.measureClassLoad(trafficClass, isBulk(trafficClass, byteCount), nowNanos) - BAND_WIDTH;
+        double load =
+                trafficMeter.measureClassLoad(trafficClass, isBulk(trafficClass, byteCount), nowNanos) - BAND_WIDTH;
         return load <= BAND_WIDTH || load <= computeMaxLoad(trafficClass, clientSlot, connection, 1, nowNanos);
     }
 
@@ -295,9 +302,15 @@ public final class AdmissionController {
     }
 
     private boolean exceedsReservedOverhead(double bytesPerSecond, long nowNanos) {
-        return bytesPerSecond > MIN_EXCESS_OVERHEAD_BYTES_PER_SECOND
-                && trafficMeter.computeUplinkShare(bytesPerSecond) > MAX_RESERVED_OVERHEAD_SHARE
-                && trafficMeter.measureLoad(false, nowNanos) > HIGHER_CLASS_LOAD;
+        if (bytesPerSecond <= MIN_EXCESS_OVERHEAD_BYTES_PER_SECOND
+                || trafficMeter.computeUplinkShare(bytesPerSecond) <= MAX_RESERVED_OVERHEAD_SHARE) {
+            return false;
+        }
+        if (trafficMeter.measureClassLoad(TrafficClass.CLIENT, false, nowNanos) > HIGHER_CLASS_LOAD) {
+            overheadRestrictionEndNanos = nowNanos + OVERHEAD_RESTRICTION_NANOS;
+        }
+        return nowNanos - overheadRestrictionEndNanos < 0
+                || trafficMeter.measureLoad(false, nowNanos) > HIGHER_CLASS_LOAD;
     }
 
     public void recordRejection(TrafficClass trafficClass, Rejection rejection) {

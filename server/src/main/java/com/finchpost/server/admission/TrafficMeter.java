@@ -2,8 +2,6 @@ package com.finchpost.server.admission;
 
 import com.finchpost.server.Metrics;
 import com.finchpost.server.TrafficClass;
-import java.util.EnumMap;
-import java.util.Map;
 import com.finchpost.transport.ChannelCustomizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -12,6 +10,8 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;

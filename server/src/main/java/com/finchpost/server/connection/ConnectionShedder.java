@@ -42,7 +42,8 @@ final class ConnectionShedder extends ChannelInboundHandlerAdapter {
         long now = System.nanoTime();
         if (rejectionCount > MAX_REJECTIONS_PER_INTERVAL
                 || connection.isMemoryOverdrawn()
-                || connection.dispatcher.admission.causesExcessOverhead(connection.peerSlot, connection.isReverseProxy, now)
+                || connection.dispatcher.admission.causesExcessOverhead(
+                        connection.peerSlot, connection.isReverseProxy, now)
                 || (!carriesNodeTraffic
                         && eventLoopDelay.hasStandingQueue()
                         && eventLoopDelay.measureLoad(now) > MAX_CLIENT_LOAD)) {

@@ -252,14 +252,22 @@ class AdmissionControllerTest {
 
     @ParameterizedTest
     @CsvSource({"SYNC,2", "OPERATIONS,3", "TIME,3", "FORWARDED,3"})
-    void refusalsOfAHigherClassFloodLeaveLookupsServed(TrafficClass floodedClass, int addressCount)
-            throws IOException {
+    void refusalsOfAHigherClassFloodLeaveLookupsServed(TrafficClass floodedClass, int addressCount) throws IOException {
         Source flooders = new Source(floodedClass, 0, addressCount, 18_000, 10_000);
         flooders.overheadBytes = 150;
         Source clients = new Source(TrafficClass.CLIENT, 200, 300, 134, 10_000);
         clients.overheadBytes = 150;
         simulateTraffic(flooders, clients);
         assertThat(clients.admittedRatio()).isGreaterThan(0.99);
+    }
+
+    @Test
+    void refusalsOfALookupFloodFromSeveralAddressesLeaveLookupsServed() throws IOException {
+        Source flooders = new Source(TrafficClass.CLIENT, 0, 3, 18_000, 10_000);
+        flooders.overheadBytes = 350;
+        Source clients = new Source(TrafficClass.CLIENT, 200, 300, 134, 10_000);
+        simulateTraffic(flooders, clients);
+        assertThat(clients.admittedRatio()).isGreaterThan(0.9);
     }
 
     @Test
