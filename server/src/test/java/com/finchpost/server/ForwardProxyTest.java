@@ -2,8 +2,10 @@ package com.finchpost.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.TransportException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -54,6 +56,16 @@ class ForwardProxyTest extends ServerFixture {
         var transport = closeAfterTest(runtime.createTransport(null, AddressPolicy.of(false, List.of())));
         assertThat(awaitFailure(sendGet(transport, server, "/hello")).getReason())
                 .isEqualTo(TransportException.Reason.ADDRESS_REFUSED);
+    }
+
+    /** The proxy resolves the name again, and may get an address that the policy refuses. */
+    @Test
+    void knownIssueProxyConnectsToTheCheckedAddress() {
+        CompletableFuture<String> head = startTunnel("403 Forbidden");
+        var _ = awaitFailure(createTransport()
+                .send(HttpRequest.get("https://localhost:" + server.getPort()).withTimeout(TIMEOUT)));
+        assertThatThrownBy(() -> assertThat(head.getNow("")).startsWith("CONNECT 127.0.0.1:"))
+                .hasMessageContaining("CONNECT localhost:");
     }
 
     /** Answers one CONNECT request with {@code status}, relays to the server, and returns the request's head. */

@@ -8,10 +8,12 @@ import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -305,6 +307,34 @@ class AdmissionControllerTest {
         assertThrows(
                 AssertionError.class,
                 () -> assertThat(shared.admittedRatio()).isGreaterThan(0.9 * others.admittedRatio()));
+    }
+
+    @Test
+    void knownIssueRefusalsToTensOfAddressesLeaveLookupsServed() throws IOException {
+        Source flooders = new Source(TrafficClass.SYNC, 0, 30, 18_000, 10_000);
+        flooders.overheadBytes = 150;
+        Source clients = new Source(TrafficClass.CLIENT, 200, 300, 134, 10_000);
+        simulateTraffic(flooders, clients);
+        assertThrows(
+                AssertionError.class, () -> assertThat(clients.admittedRatio()).isGreaterThan(0.9));
+    }
+
+    @Test
+    void knownIssueFloodingAddressTakesNoOtherAddressesQuota() {
+        ClientKey key = new ClientKey();
+        FairQuota quota = new FairQuota(100);
+        assertThat(quota.tryAcquire(key.computeSlot(InetAddresses.fromInteger(0)), 80))
+                .isTrue();
+        List<Integer> refusedAddresses = new ArrayList<>();
+        for (int address = 1; address <= 20_000; address++) {
+            int slot = key.computeSlot(InetAddresses.fromInteger(address));
+            if (quota.tryAcquire(slot, 1)) {
+                quota.release(slot, 1);
+            } else {
+                refusedAddresses.add(address);
+            }
+        }
+        assertThrows(AssertionError.class, () -> assertThat(refusedAddresses).isEmpty());
     }
 
     private void simulateTraffic(Source... sources) throws IOException {
