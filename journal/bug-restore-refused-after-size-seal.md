@@ -8,6 +8,6 @@
 
 **Fix.** A batch that the timestamps leave in doubt counts as recovered if the outcome journal has all its transaction ids.
 
-**Cost.** 8 bytes of memory per transaction that the log has beyond the store. An operator's command among those batches has no id, and still causes the refusal.
+**Cost.** 8 bytes of memory per transaction that the log has beyond the store. An operator's command among those batches needed [another fix](bug-restore-refused-after-command-in-size-seal.md).
 
 **Test.** `SurvivorLogTest.versionThatWasSealedBySizeHasEveryWriteUpToItsLastEntry`.

@@ -92,7 +92,7 @@ final class SurvivorLog {
 
     /** Whether {@code version}, whose records {@code store} has, may lack a change of the log. */
     boolean hasChangesAfter(StateStore store, long version, long timestampMillis) {
-        if (hasGapSinceSeal || timestampMillis <= lastChangeMillis) {
+        if (hasGapSinceSeal) {
             return true;
         }
         // A seal by size can have included these batches, which only their outcomes show.
@@ -100,10 +100,32 @@ final class SurvivorLog {
                 .flatMapToLong(Arrays::stream)
                 .toArray();
         try {
+            if (timestampMillis <= lastChangeMillis && !containsBatchAfterLastChange(store, version)) {
+                return true;
+            }
             return idDigests.length > 0 && !OutcomeJournal.containsAll(store, version, idDigests);
         } catch (VerificationException e) {
             throw new IllegalStateException("this release cannot read the outcome journal: " + e.getMessage(), e);
         }
+    }
+
+    /** Entries apply in order, so the outcome of an id that first occurs after a change shows that {@code version} has both. */
+    private boolean containsBatchAfterLastChange(StateStore store, long version) throws VerificationException {
+        if (hasGap) {
+            return false;
+        }
+        Set<Long> laterDigests = new HashSet<>();
+        idDigestsByMillis
+                .tailMap(lastChangeMillis)
+                .values()
+                .forEach(batch -> Arrays.stream(batch).forEach(laterDigests::add));
+        idDigestsByMillis
+                .headMap(lastChangeMillis)
+                .values()
+                .forEach(batch -> Arrays.stream(batch).forEach(laterDigests::remove));
+        return OutcomeJournal.findMissingDigests(store, head.version(), version, laterDigests)
+                        .size()
+                < laterDigests.size();
     }
 
     /** Whether a restart would replay the version of {@code header}, and not another one with its number. */

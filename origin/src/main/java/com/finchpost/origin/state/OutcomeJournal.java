@@ -15,6 +15,7 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -52,10 +53,17 @@ public final class OutcomeJournal {
     /** Returns whether the versions up to {@code maxVersion} have an outcome for each of {@code idDigests}. */
     public static boolean containsAll(StateStore store, long maxVersion, long[] idDigests)
             throws VerificationException {
-        Set<Long> missingDigests = new HashSet<>(Longs.asList(idDigests));
+        return findMissingDigests(store, 0, maxVersion, Longs.asList(idDigests)).isEmpty();
+    }
+
+    /** Returns the {@code idDigests} without an outcome in the versions after {@code afterVersion} up to {@code maxVersion}. */
+    public static Set<Long> findMissingDigests(
+            StateStore store, long afterVersion, long maxVersion, Collection<Long> idDigests)
+            throws VerificationException {
+        Set<Long> missingDigests = new HashSet<>(idDigests);
         try (StoreSnapshot snapshot = store.records().openSnapshot()) {
             for (Hash partition : JournalPartitions.OUTCOMES.getPartitions()) {
-                JournalPartitions.readRecords(snapshot, partition, 0, (version, value) -> {
+                JournalPartitions.readRecords(snapshot, partition, afterVersion, (version, value) -> {
                     if (version <= maxVersion) {
                         Map<Bytes, Bytes> entries = new HashMap<>();
                         decodeRecord(value, version, entries);
@@ -64,7 +72,7 @@ public final class OutcomeJournal {
                 });
             }
         }
-        return missingDigests.isEmpty();
+        return missingDigests;
     }
 
     /** Returns the mutations that record {@code entriesById}, the {@link OutcomeTable} entries of {@code version}. */

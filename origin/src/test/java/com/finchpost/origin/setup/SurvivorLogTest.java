@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.TestSpecs;
 import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.state.EncodedTransaction;
 import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.OutcomeTable;
 import com.finchpost.origin.state.RecordingListener;
@@ -25,6 +27,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SurvivorLogTest {
     private static final StateHead HEAD =
@@ -54,8 +58,9 @@ class SurvivorLogTest {
         assertThat(log.containsVersion(createHeader(13, 1_003))).isTrue();
     }
 
-    @Test
-    void versionThatWasSealedBySizeHasEveryWriteUpToItsLastEntry() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void versionThatWasSealedBySizeHasEveryWriteUpToItsLastEntry(boolean hasCommand) throws IOException {
         NetworkCreator.createNetwork(
                 TestSpecs.createNetworkSpec(
                         List.of(TestSpecs.createNodeSpec("origin", directory.resolve("run"))),
@@ -74,17 +79,25 @@ class SurvivorLogTest {
             String tokenHash = Iterables.getOnlyElement(
                             machine.getControl().credentials().values())
                     .tokenHash();
-            for (int index = 1; index <= 4; index++) {
-                byte[] entry = encodeBatch(tokenHash, index);
-                machine.apply(new LogPosition(1, index), entry);
-                log.addEntry(index, entry);
+            byte[] command = new LogEntry.Control(tokenHash, new OperatorCommand.RevokeMirror("mirror")).encode();
+            List<byte[]> entries = List.of(
+                    encodeBatch(tokenHash, 1),
+                    encodeBatch(tokenHash, 2),
+                    hasCommand ? command : new LogEntry.FormatUpgrade(LogFormat.LATEST).encode(),
+                    encodeBatch(tokenHash, 3),
+                    encodeBatch(tokenHash, 4));
+            for (int index = 1; index <= entries.size(); index++) {
+                machine.apply(new LogPosition(1, index), entries.get(index - 1));
+                log.addEntry(index, entries.get(index - 1));
             }
-            assertThat(machine.makeDurable().index()).isEqualTo(4);
+            assertThat(machine.makeDurable().index()).isEqualTo(5);
             StateHead head = store.readHead();
 
             assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
                     .isFalse();
-            log.addEntry(5, encodeBatch(tokenHash, 5));
+            log.addEntry(6, hasCommand ? command : encodeBatch(tokenHash, 5));
+            // A retry has recovered ids, but does not show that the entry before it was recovered.
+            log.addEntry(7, encodeBatch(tokenHash, 4));
             assertThat(log.hasChangesAfter(store, head.version(), head.timestampMillis()))
                     .isTrue();
         }
