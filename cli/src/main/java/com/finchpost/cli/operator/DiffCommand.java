@@ -110,20 +110,23 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
     /** Transactions wait in {@code pendingFile} until their company ends, because its last key can still cause a refusal. */
     private void compareRecords(RecordClient client, RecordComparison comparison, Path pendingFile)
             throws IOException, InterruptedException {
-        IdConversionMatcher matcher =
-                new IdConversionMatcher(allowReusedId, group -> addGroup(client, group, pendingFile));
-        while (comparison.hasNext()) {
-            RecordComparison.Difference difference = comparison.compareNext();
-            if (difference != null) {
-                matcher.addDifference(difference);
+        try (IdConversionMatcher matcher = new IdConversionMatcher(
+                allowReusedId,
+                pendingFile.resolveSibling("unmatched-values"),
+                group -> addGroup(client, group, pendingFile))) {
+            while (comparison.hasNext()) {
+                RecordComparison.Difference difference = comparison.compareNext();
+                if (difference != null) {
+                    matcher.addDifference(difference);
+                }
+                if (unrecordedNames.size() == RecordApi.MAX_BATCH_SIZE
+                        || (!comparison.hasNext() && !unrecordedNames.isEmpty())) {
+                    client.recordNames(unrecordedNames);
+                    unrecordedNames.clear();
+                }
             }
-            if (unrecordedNames.size() == RecordApi.MAX_BATCH_SIZE
-                    || (!comparison.hasNext() && !unrecordedNames.isEmpty())) {
-                client.recordNames(unrecordedNames);
-                unrecordedNames.clear();
-            }
+            matcher.finishCompany();
         }
-        matcher.finishCompany();
         printBatch(client, pendingFile);
         flushTransactions(pendingFile);
     }

@@ -8,8 +8,14 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the put of its new one. Apart, they would count as a takedown and its reversal. It holds the added and deleted integer
  * keys of one company. Not thread-safe.
  */
-final class IdConversionMatcher {
+final class IdConversionMatcher implements AutoCloseable {
     private final boolean allowsReverseConversion;
     private final GroupConsumer consumer;
 
@@ -29,14 +35,22 @@ final class IdConversionMatcher {
     /** The unconverted keys that the dump adds, and the converted ones that it deletes. */
     private final Set<String> reverseKeys = new HashSet<>();
 
+    /** The values of the unmatched puts of unconverted keys, which can be all of a company's reviews. */
+    private final RandomAccessFile spillFile;
+
+    private final Map<String, FileRange> spilledRangesByKey = new HashMap<>();
+
     private @Nullable CompanyId company;
+
+    private record FileRange(long offset, int length) {}
 
     interface GroupConsumer {
         /** Gets one difference, or those of one id. */
         void acceptGroup(List<RecordComparison.Difference> group) throws IOException, InterruptedException;
     }
 
-    IdConversionMatcher(boolean allowsReverseConversion, GroupConsumer consumer) {
+    IdConversionMatcher(boolean allowsReverseConversion, Path spillPath, GroupConsumer consumer) throws IOException {
+        spillFile = new RandomAccessFile(spillPath.toFile(), "rw");
         this.allowsReverseConversion = allowsReverseConversion;
         this.consumer = consumer;
     }
@@ -59,8 +73,16 @@ final class IdConversionMatcher {
         } else if (difference.storedValue() == null && AscendingIds.isConverted(key)) {
             unmatched.put(key, difference);
             if (AscendingIds.listForms(key).getLast().compareTo(key) < 0) {
-                consumer.acceptGroup(unmatched.removeAll(key));
+                emitGroup(unmatched.removeAll(key));
             }
+        } else if (allowsReverseConversion
+                && difference.storedValue() == null
+                && difference.dumpValue() != null
+                && AscendingIds.isConvertible(key)) {
+            spillValue(key, difference.dumpValue());
+            unmatched.put(
+                    AscendingIds.complementKey(key),
+                    new RecordComparison.Difference(difference.company(), key, null, ""));
         } else {
             consumer.acceptGroup(List.of(difference));
         }
@@ -69,10 +91,47 @@ final class IdConversionMatcher {
     void finishCompany() throws IOException, InterruptedException {
         for (List<RecordComparison.Difference> group :
                 Multimaps.asMap(unmatched).values()) {
-            consumer.acceptGroup(group);
+            emitGroup(group);
         }
         unmatched.clear();
         reverseKeys.clear();
+        if (!spilledRangesByKey.isEmpty()) {
+            spilledRangesByKey.clear();
+            spillFile.setLength(0);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        spillFile.close();
+    }
+
+    private void spillValue(String key, String value) throws IOException {
+        byte[] encoded = value.getBytes(StandardCharsets.UTF_8);
+        long offset = spillFile.length();
+        spillFile.seek(offset);
+        spillFile.write(encoded);
+        spilledRangesByKey.put(key, new FileRange(offset, encoded.length));
+    }
+
+    private void emitGroup(List<RecordComparison.Difference> group) throws IOException, InterruptedException {
+        List<RecordComparison.Difference> loaded = new ArrayList<>();
+        for (RecordComparison.Difference difference : group) {
+            FileRange range = spilledRangesByKey.get(difference.key());
+            loaded.add(
+                    range == null
+                            ? difference
+                            : new RecordComparison.Difference(
+                                    difference.company(), difference.key(), null, readValue(range)));
+        }
+        consumer.acceptGroup(loaded);
+    }
+
+    private String readValue(FileRange range) throws IOException {
+        byte[] encoded = new byte[range.length()];
+        spillFile.seek(range.offset());
+        spillFile.readFully(encoded);
+        return new String(encoded, StandardCharsets.UTF_8);
     }
 
     /** A conversion's delete counts as a takedown of the old key, so its reversal would delete the review and put nothing. */

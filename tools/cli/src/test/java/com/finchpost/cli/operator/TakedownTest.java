@@ -319,6 +319,29 @@ class TakedownTest {
         }
     }
 
+    @Test
+    void reverseIdConversionStoresEachReviewOnceAfterEveryTransaction() throws Exception {
+        String dump = formatRecord(COMPANY, "review/87000", "größer") + formatReviews(87_001, 91_500);
+        origin.startNetwork(dump, "--ascending-ids");
+
+        List<String> transactions = origin.runSuccessfully("diff", "--allow-reused-id", origin.writeFile(dump))
+                .lines()
+                .toList();
+
+        assertThat(transactions.size()).isGreaterThan(1);
+        for (String transaction : transactions) {
+            origin.runSuccessfully("write", "--allow-reused-id", origin.writeFile(transaction));
+            assertThat(origin.runSuccessfully("export")
+                            .lines()
+                            .filter(line -> line.contains("review/"))
+                            .count())
+                    .isEqualTo(4_500);
+        }
+        assertThat(origin.runSuccessfully("diff", origin.writeFile(dump))).isEmpty();
+        // The conversion is no takedown, so a correction needs no flag.
+        writeDifference(formatRecord(COMPANY, "review/87000", "corrected") + formatReviews(87_001, 91_500));
+    }
+
     /** The other reviews fill a transaction between the old keys of id 7 and its new one. */
     @Test
     void idThatIsStoredWithAndWithoutLeadingZerosIsConvertedInOneTransaction() throws Exception {
