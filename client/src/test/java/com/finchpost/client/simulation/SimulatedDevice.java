@@ -50,6 +50,9 @@ final class SimulatedDevice {
     /** The node of each lookup attempt. Null unless a test sets it. */
     List<SimulatedNode> askedNodes;
 
+    /** The node of each time request. Null unless a test sets it. */
+    List<SimulatedNode> timeRequestNodes;
+
     /** A busy mirror that nevertheless answers the queries of the lookups that start from now on. */
     SimulatedNode holder;
 
@@ -178,7 +181,9 @@ final class SimulatedDevice {
     private void startAttempt(int searchId, SimulatedNode node, long timeoutMillis, boolean needsPreflight) {
         RunningSearch search = searchesById.get(searchId);
         fleet.originRequestCount += node.isOrigin ? 1 : 0;
-        fleet.timeRequestCount += search.route == Route.TIME ? 1 : 0;
+        if (timeRequestNodes != null && search.route == Route.TIME) {
+            timeRequestNodes.add(node);
+        }
         if (askedNodes != null && search.route == Route.LOOKUP) {
             askedNodes.add(node);
         }

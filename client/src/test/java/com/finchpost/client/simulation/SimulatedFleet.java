@@ -82,7 +82,6 @@ final class SimulatedFleet {
     long connectCount;
     long handshakeCount;
     long requestCount;
-    long timeRequestCount;
     long originRequestCount;
 
     SimulatedFleet(PolicyParameters parameters, long seed) {
@@ -159,7 +158,6 @@ final class SimulatedFleet {
         connectCount = 0;
         handshakeCount = 0;
         requestCount = 0;
-        timeRequestCount = 0;
         originRequestCount = 0;
     }
 

@@ -183,7 +183,6 @@ class SimulatedPolicyTest {
         List<Behavior> behaviors =
                 fleet.mirrors.stream().map(mirror -> mirror.behavior).toList();
         for (int count = 0; count < 90; count++) {
-            fleet.resetCounters();
             fleet.stopOrigin();
             fleet.setMirrors(_ -> true, Behavior.REFUSING);
             fleet.time.scheduleAction(offlineMillis, () -> {
@@ -191,8 +190,12 @@ class SimulatedPolicyTest {
                     fleet.mirrors.get(index).behavior = behaviors.get(index);
                 }
             });
-            assertThat(runLookup(createDevice(region), 15_000)).isNotNull();
-            assertThat(fleet.timeRequestCount - fleet.originCount).isBetween(4L, 5L);
+            SimulatedDevice device = createDevice(region);
+            device.timeRequestNodes = new ArrayList<>();
+            assertThat(runLookup(device, 15_000)).isNotNull();
+            assertThat(device.timeRequestNodes)
+                    .containsOnlyOnceElementsOf(fleet.origins)
+                    .hasSizeBetween(fleet.originCount + 4, fleet.originCount + 5);
         }
     }
 
