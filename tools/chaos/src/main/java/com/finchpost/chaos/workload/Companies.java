@@ -22,11 +22,6 @@ public final class Companies {
     private static final int TRANSACTIONS_PER_LEDGER = 40;
     private static final String LAST_KEY_BYTE = "\u00ff";
 
-    static final List<Event.Range> DIRECTORY_RANGES = List.of(
-            createRange("origin", "", LAST_KEY_BYTE, 8),
-            createRange("mirror", "", LAST_KEY_BYTE, 112),
-            createRange("lost-versions", "", LAST_KEY_BYTE, 8));
-
     /** Random, so that several workloads can share a network. */
     private final String workloadId = "r" + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
 
@@ -61,6 +56,16 @@ public final class Companies {
             companies.add(formatShop(index / SHOPS_PER_WRITER, index % SHOPS_PER_WRITER));
         }
         return companies;
+    }
+
+    /** Divides one query's record limit among the directory's partitions, because the checker skips an answer with a cursor. */
+    static List<Event.Range> createDirectoryQuery(int mirrorCount) {
+        int mirrorLimit = Math.clamp(mirrorCount + 1L, 112, 120);
+        int lostVersionsLimit = Math.max(1, 120 - mirrorLimit);
+        return List.of(
+                createRange("origin", "", LAST_KEY_BYTE, Limits.MAX_QUERY_RECORDS - mirrorLimit - lostVersionsLimit),
+                createRange("mirror", "", LAST_KEY_BYTE, mirrorLimit),
+                createRange("lost-versions", "", LAST_KEY_BYTE, lostVersionsLimit));
     }
 
     /** Returns a page, a later page, an absent company, a ledger, or a batch that shows one writer's transactions whole. */

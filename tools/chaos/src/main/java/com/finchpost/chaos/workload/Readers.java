@@ -228,7 +228,8 @@ public final class Readers {
         Thread.sleep(random.nextInt(400));
         try (RecordingClient client =
                 openPersistentClient("roaming", selectMirror(random, false), ResponseFault.NONE)) {
-            client.lookupRanges(TreeId.DIRECTORY, Companies.DIRECTORY_RANGES, false);
+            int mirrorCount = context.network().config().mirrors().size();
+            client.lookupRanges(TreeId.DIRECTORY, Companies.createDirectoryQuery(mirrorCount), false);
         }
     }
 
