@@ -153,6 +153,7 @@ public sealed interface Event {
      * @param guessed whether faulty nodes send the device's time in their {@code Date} header
      * @param timeSources the nodes from which the client can get a time proof, if they have one
      * @param nonReplayingNodes the nodes that replay no recorded answer to this client; null if no node replays one
+     * @param mirrors null if unknown, which allows the longest interval between key-epoch checks
      * @param description for the report; no verdict depends on it
      */
     record Device(
@@ -163,12 +164,20 @@ public sealed interface Event {
             boolean guessed,
             List<String> timeSources,
             @Nullable List<String> nonReplayingNodes,
+            @Nullable ConfiguredMirrors mirrors,
             String description)
             implements Event {
         boolean receivesReplaysFrom(String node) {
             return nonReplayingNodes != null && !nonReplayingNodes.contains(node);
         }
     }
+
+    /**
+     * The mirrors in a client's configuration.
+     *
+     * @param epochSource the honest node that responds for all of them but one, without a fault; null if there is none
+     */
+    record ConfiguredMirrors(int count, @Nullable String epochSource) {}
 
     /** A request for a time proof. Recorded only for a client with {@link Device} events, like {@link TimeProof}. */
     record TimeRequest(String client, long time) implements Event {}

@@ -196,10 +196,10 @@ class HistoryCheckerTest {
     @Test
     void replayingMirrorsDoNotExemptOtherNodesFromThePropagationBound() {
         addLookupWithoutSecondWrite(81);
-        history.addEvent(new Event.Device("new", toMicros(70), 0, true, false, List.of(), List.of("origin"), ""));
+        history.addEvent(new Event.Device("new", toMicros(70), 0, true, false, List.of(), List.of("origin"), null, ""));
         assertThat(history.listViolatedPromises()).isEmpty();
 
-        history.addEvent(new Event.Device("new", toMicros(71), 0, true, false, List.of(), List.of("mirror"), ""));
+        history.addEvent(new Event.Device("new", toMicros(71), 0, true, false, List.of(), List.of("mirror"), null, ""));
         assertThat(history.listViolatedPromises()).containsExactly(Promise.FRESH);
     }
 

@@ -97,7 +97,15 @@ final class TestHistory {
     /** The clock of "reader" is {@code errorSeconds} ahead from {@code time}. */
     void addDevice(int time, int errorSeconds, boolean observed, boolean guessed, String... timeSources) {
         addEvent(new Event.Device(
-                "reader", toMicros(time), errorSeconds * 1000L, observed, guessed, List.of(timeSources), null, ""));
+                "reader",
+                toMicros(time),
+                errorSeconds * 1000L,
+                observed,
+                guessed,
+                List.of(timeSources),
+                null,
+                null,
+                ""));
     }
 
     void addTimeRequest(int time) {

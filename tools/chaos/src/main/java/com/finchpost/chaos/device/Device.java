@@ -241,6 +241,11 @@ public final class Device implements Closeable {
                 faultyCount > 0 && isClockGuessed(step),
                 step.honestTime == NodeFault.NONE ? sources : origins,
                 mayReplay ? listHonestNodes(faultyUrls) : null,
+                new Event.ConfiguredMirrors(
+                        faultyCount + honestCount,
+                        faultyCount == 1 && honestCount > 0 && step.interruption == NodeFault.NONE
+                                ? backend.id()
+                                : null),
                 "step %d, clock error %d s, %d of %d mirrors faulty, %s"
                         .formatted(
                                 stepCount,

@@ -76,7 +76,10 @@ final class DeviceScenarios {
 
     /** The only mirror keeps signing with a stolen key after its recovery. The origin is reachable. */
     static void missRecovery(ScenarioRun run) throws IOException, InterruptedException {
-        recoverDuringLives(run, List.of(new Life(ONE_MIRROR, createStolenKeyStep(), createStolenKeyStep())));
+        recoverDuringLives(
+                run,
+                ClockFaults.PAST_EPOCH_CHECK,
+                List.of(new Life(ONE_MIRROR, createStolenKeyStep(), createStolenKeyStep())));
     }
 
     /** As {@link #missRecovery}, with up to 40 such mirrors, and a set-back that hides 10 of the 65 minutes. */
@@ -90,7 +93,21 @@ final class DeviceScenarios {
                         createStolenKeyStep().restart(restart).setClockError(Duration.ofMinutes(-10))));
             }
         }
-        recoverDuringLives(run, lives);
+        recoverDuringLives(run, ClockFaults.PAST_EPOCH_CHECK, lives);
+    }
+
+    /** 310 s after a recovery, the origin must reveal it despite 100 forging mirrors, and a second mirror without the origin. */
+    static void missRecentRecovery(ScenarioRun run) throws IOException, InterruptedException {
+        DeviceStep oneForger = createStolenKeyStep()
+                .restart(DeviceStep.Restart.NONE)
+                .failMirrors(1, NodeFault.STOLEN_KEY, DeviceStep.DateHeader.TRUE)
+                .failOrigins(NodeFault.REFUSE);
+        recoverDuringLives(
+                run,
+                ClockFaults.PAST_EXPIRY,
+                List.of(
+                        new Life(new Device.Topology(100, true, true), createStolenKeyStep(), createStolenKeyStep()),
+                        new Life(new Device.Topology(1_400, true, true), createStolenKeyStep(), oneForger)));
     }
 
     /** The clock is set back between two processes of one boot, and no signer is reachable. */
@@ -126,8 +143,9 @@ final class DeviceScenarios {
                 .repeatLookup(4);
     }
 
-    /** Runs the second step of each of {@code lives} 65 minutes after the recovery from a stolen key. */
-    private static void recoverDuringLives(ScenarioRun run, List<Life> lives) throws IOException, InterruptedException {
+    /** Runs the second step of each of {@code lives} one {@code jump} after the recovery from a stolen key. */
+    private static void recoverDuringLives(ScenarioRun run, Duration jump, List<Life> lives)
+            throws IOException, InterruptedException {
         KeyScenarios.leakKey(run);
         runLives(
                 run,
@@ -135,7 +153,7 @@ final class DeviceScenarios {
                     KeyScenarios.rotateKey(run, true);
                     run.waiter.awaitVersion(
                             "origin nodes serve a new write", run.cluster.getOrigins(), run.waiter.awaitWrite());
-                    ClockFaults.jumpTime(ClockFaults.PAST_EPOCH_CHECK).injectAround(run, inner);
+                    ClockFaults.jumpTime(jump).injectAround(run, inner);
                 },
                 lives);
     }

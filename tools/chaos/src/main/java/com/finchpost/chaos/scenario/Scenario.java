@@ -83,7 +83,8 @@ public enum Scenario {
     BLOCK_PAGE(DeviceScenarios::showBlockPage, Trait.CONTROLS_MIRRORS),
     REWOUND_CLOCK_WITHIN_BOOT(DeviceScenarios::rewindClockWithinBoot, Trait.CONTROLS_MIRRORS),
     UNDONE_CLOCK_STEPS(DeviceScenarios::undoClockSteps, Trait.CONTROLS_MIRRORS),
-    MISSED_RECOVERY_AFTER_SET_BACK(DeviceScenarios::missRecoveryAfterSetBack, Trait.CONTROLS_MIRRORS);
+    MISSED_RECOVERY_AFTER_SET_BACK(DeviceScenarios::missRecoveryAfterSetBack, Trait.CONTROLS_MIRRORS),
+    RECENT_RECOVERY(DeviceScenarios::missRecentRecovery, Trait.CONTROLS_MIRRORS);
 
     private final ImmutableSet<Trait> traits;
     private final Injection injection;

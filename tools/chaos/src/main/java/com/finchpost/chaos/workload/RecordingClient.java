@@ -88,7 +88,15 @@ public final class RecordingClient implements Closeable {
     /** Steps the clock of a running client that can reach all its nodes. */
     public void setClockError(Duration error) {
         recordConditions(new Event.Device(
-                name, HistoryWriter.readTime(), error.toMillis(), true, false, sources, null, "clock error " + error));
+                name,
+                HistoryWriter.readTime(),
+                error.toMillis(),
+                true,
+                false,
+                sources,
+                null,
+                null,
+                "clock error " + error));
         clock.setErrorMillis(error.toMillis());
     }
 
