@@ -27,6 +27,27 @@ class DirectoryCacheTest {
     }
 
     @Test
+    void storedEntryDoesNotTurnAConfiguredOriginNodeIntoAMirror(@TempDir Path root) throws IOException {
+        var entry = createEntry("origin");
+        StateFile file = StateFile.open(root.resolve("state"));
+        var earlier = new NodeDirectory(List.of(createEntry("other").toAddress()), List.of());
+        var cache = new DirectoryCache(earlier, file, DeviceClock.SYSTEM, 0);
+        DirectoryCache.Refresh refresh = cache.claimDueRefresh(null).orElseThrow();
+        cache.applyRefresh(refresh, refresh.range().high(), List.of(), List.of(entry));
+        assertThat(new DirectoryCache(earlier, file, DeviceClock.SYSTEM, 0)
+                        .getDirectory()
+                        .getMirrors())
+                .containsExactly(entry.toAddress());
+
+        var configured = new NodeDirectory(List.of(entry.toAddress()), List.of());
+
+        assertThat(new DirectoryCache(configured, file, DeviceClock.SYSTEM, 0)
+                        .getDirectory()
+                        .getMirrors())
+                .isEmpty();
+    }
+
+    @Test
     void recoveryDemotesTheEntriesOfEarlierKeysOnce(@TempDir Path root) throws IOException {
         NodeAddress origin = createEntry("origin").toAddress();
         var configured = new NodeDirectory(List.of(origin), List.of());
