@@ -27,6 +27,22 @@ final class OriginScenarios {
         }
     }
 
+    static void killMinority(ScenarioRun run) throws IOException, InterruptedException {
+        OriginFaults.killNodes(run.selectFaultyMinority()).injectAround(run, () -> holdMinorityFault(run));
+    }
+
+    static void partitionOneWay(ScenarioRun run) throws IOException, InterruptedException {
+        OriginFaults.partitionOneWay(run.selectFaultyMinority()).injectAround(run, () -> holdMinorityFault(run));
+    }
+
+    static void loseMajorityBriefly(ScenarioRun run) throws IOException, InterruptedException {
+        List<String> majority = run.selectOrigins(run.getMinoritySize() + 1, run.random.nextBoolean());
+        OriginFaults.killNodes(majority).injectAround(run, () -> {
+            run.sleepSeconds(5, 20);
+            run.waiter.awaitLookup();
+        });
+    }
+
     static void pauseMinority(ScenarioRun run) throws IOException, InterruptedException {
         OriginFaults.pauseNodes(run.selectFaultyMinority()).injectAround(run, () -> holdMinorityFault(run));
     }

@@ -84,7 +84,17 @@ public enum Scenario {
     REWOUND_CLOCK_WITHIN_BOOT(DeviceScenarios::rewindClockWithinBoot, Trait.CONTROLS_MIRRORS),
     UNDONE_CLOCK_STEPS(DeviceScenarios::undoClockSteps, Trait.CONTROLS_MIRRORS),
     MISSED_RECOVERY_AFTER_SET_BACK(DeviceScenarios::missRecoveryAfterSetBack, Trait.CONTROLS_MIRRORS),
-    RECENT_RECOVERY(DeviceScenarios::missRecentRecovery, Trait.CONTROLS_MIRRORS);
+    RECENT_RECOVERY(DeviceScenarios::missRecentRecovery, Trait.CONTROLS_MIRRORS),
+    KILL(OriginScenarios::killMinority),
+    ONE_WAY_PARTITION(OriginScenarios::partitionOneWay),
+    MAJORITY_LOSS(OriginScenarios::loseMajorityBriefly),
+    KEY_ROTATION(run -> KeyScenarios.changeEpoch(run, () -> OriginScenarios.holdMinorityFault(run))),
+    RESTORE_RECOVERY(
+            run -> injectAlone(run, new RestoreFault(true, false, false, 0, false, false)), Trait.CONTROLS_MIRRORS),
+    EMPTY_DISK(run -> injectAlone(run, DiskLoss.ofBareMajority(run, run.random.nextBoolean(), DiskLoss.Disk.EMPTY))),
+    TORN_LOG(run -> injectAlone(run, DiskLoss.ofBareMajority(run, run.random.nextBoolean(), DiskLoss.Disk.TORN_TAIL))),
+    MIRROR_KILL(run -> injectAlone(run, MirrorFaults::killProcess), Trait.CONTROLS_MIRRORS),
+    MIRROR_PAUSE(run -> MirrorFaults.pauseProcess(run, () -> run.sleepSeconds(1, 6)), Trait.CONTROLS_MIRRORS);
 
     private final ImmutableSet<Trait> traits;
     private final Injection injection;
