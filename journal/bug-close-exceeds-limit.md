@@ -12,3 +12,6 @@ Such processes also never adopted a recovery from a slow origin. It was undone.
 **Open.** Some call must wait, because a check of two slow requests cannot end in a process that lives less long. In `close`, the wait fails no lookup.
 
 **Tests.** `key-epoch.test.ts`, "a slow origin delays no lookup of the next process", and the expected failure "close returns before a response that takes 4 s".
+
+**Independent check,** by a model that did not write the change. Undoing the attempt removed the limit on `close` from both clients' tests, and left Java without
+an expected failure. That is now `KeyEpochTest.closeReturnsBeforeAResponseThatTakesFourSeconds`. The assertions on adopting a recovery became stricter.

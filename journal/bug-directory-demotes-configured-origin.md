@@ -10,3 +10,6 @@
 **Fix.** Both clients ignore a listed or stored mirror with the URL of a configured origin node. It has no cost.
 
 **Tests.** `DirectoryCacheTest`; `client.test.ts`, "does not turn a configured origin node into a mirror".
+
+**Independent check,** by a model that did not write the change. The tester's script changed only in a precondition, that Node stores the entry, and passes.
+Its Java processes also load a stored directory, which no test covered. `storedEntryDoesNotTurnAConfiguredOriginNodeIntoAMirror` does. Both Java cases fail without the filter.

@@ -10,4 +10,4 @@
 
 **Cost.** Two requests per check instead of one, or three with five origin nodes.
 
-**Test.** `key-epoch.test.ts`, "a check asks a majority of the origin nodes". The Java client has no such test.
+**Test.** `key-epoch.test.ts`, "a check asks a majority of the origin nodes". `KeyEpochTest.checkAsksAMajorityOfTheOriginNodes` fails with a quorum of one.

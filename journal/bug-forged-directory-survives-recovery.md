@@ -14,3 +14,5 @@ and make a refresh due. Entries that were requested before that are not applied.
 **Cost.** After a recovery, a client prefers the mirrors of `client.json` until it has read the directory again. The stored directory gains the member `recoveryEpoch`.
 
 **Tests.** `DirectoryCacheTest.recoveryDemotesTheEntriesOfEarlierKeysOnce`; `client.test.ts`, "has no precedence over the configuration once a recovery retires its key".
+
+**Independent check,** by a model that did not write the change. `recoveryDemotesTheEntriesOfEarlierKeysOnce` fails when `applyRecovery` does nothing.

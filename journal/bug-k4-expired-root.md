@@ -27,3 +27,6 @@ nothing that 0.5.0 rejected. `SimulatedPolicyTest` and `start-during-outage` all
 
 **Tests.** `TimeFallbackTest.slowOriginNodeIsAwaitedBeforeTheFallback` and `bootClockRevealsAClockStepBetweenProcesses`,
 `time-fallback.test.ts`.
+
+**Independent check,** by a model that did not write the change. The total of 5 + N is less strict than 6, and the argument for it holds. The mirrors' share
+is unchanged, and both clients' tests with one origin node still allow 6. `SimulatedPolicyTest` bounded only the sum; it now counts each node.

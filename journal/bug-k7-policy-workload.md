@@ -20,3 +20,6 @@ let a liar's refusal outrun a slow mirror's proof. So `startingClientInAnOriginO
 and allows 5 s more only while a time request is pending.
 `startingClientInAnOriginOutageNeedsThreeSeconds` has both earlier cases with a plain 3 s. The one with silent mirrors passes only with the time search's earlier 1.2 s,
 because they look like the slow mirror of `slowMirrorsTimeProofIsAwaited`.
+
+**Independent check,** by a model that did not write the change. The workload and `FailoverTest` are as strict as before. The case with silent mirrors is not:
+with the default parameters it fails at 3 s. That stays, because a pass would need a client that ignores a proof that takes 3 to 5 s.

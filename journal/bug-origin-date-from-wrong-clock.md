@@ -14,3 +14,6 @@ So does one whose wall clock agrees with that time: an independent tester of the
 **Cost.** None measured. A step forward without a majority still moves the header, because it looks like a suspension.
 
 **Tests.** `OriginFaultTest.leaderWithAClockTenMinutesFastMovesNeitherRootsNorTimeProofs`; `ClusterClockTest.correctedWallClockIgnoresReplayedTimesAndSetBacksButFollowsASuspension`.
+
+**Independent check,** by a model that did not write the change. That `ClusterClockTest` case fails with the plain wall clock, and
+`slowWallClockThatIsCorrectedWithoutAMajorityIsNotCorrectedAgain` fails with the first form (6f16aed2 reverted), each by 10 minutes.

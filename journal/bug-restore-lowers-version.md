@@ -13,3 +13,5 @@ that of every offer. A recovery ignores offers, since a stolen key can sign any 
 **Cost.** None measured.
 
 **Test.** `RestoreTest.nextVersionExceedsThoseOfAnEarlierRestoreOnAFastClock`.
+
+**Independent check,** by a model that did not write the change. The test's lead was 1 hour for a time, and is the original 25 hours again.

@@ -10,4 +10,4 @@
 
 **Cost.** `close` takes about 6 s if both mirrors of a check are silent.
 
-**Tests.** `key-epoch.test.ts`, "another mirror reveals the recovery", with a delay. The Java port has no such test.
+**Tests.** `key-epoch.test.ts`, "another mirror reveals the recovery", with a delay. `KeyEpochTest.anotherMirrorRevealsTheRecoveryAfterFiveMinutes` fails with the earlier wait.

@@ -329,6 +329,22 @@ seed 8 each feature is switched for all nodes first.
 `start-during-outage` failed with seed 2301: 7 time requests, against a limit of 6. That limit meant 5 mirrors and one origin node, and asking
 only one origin node had let expired roots pass. The scenario now allows 5 requests to mirrors and 1 to each origin node.
 
+A model that wrote none of these changes compared each with its predecessor.
+
+| Check | Verdict |
+|---|---|
+| The 60 s bound (237f4b1) | Restored for every honest node |
+| The stolen-key deadline (ec52c2a) | Restored, but its hour was longer than the clients' new intervals. It now follows both timers. `recent-recovery` reports the mutants `mirror-epoch-check` and `ts-mirror-epoch-check` |
+| Undone clock steps (dae0a3e, b558b4c) | Narrower for unobserved steps, and still wider for an observed set-back. The earlier rule cannot return: a client that met it would accept an expired root after a suspension and a set-back |
+| Time requests, 3 s in an outage (772780c), the workload (bc5a765), `FailoverTest` (4cf1fae) | The [first](bug-k4-expired-root.md) [two](bug-k7-policy-workload.md) are less strict, which freshness requires. The others are restored |
+| Nine scenarios became random draws (87dc54a) | Less strict, since a full schedule could miss them. They are fixed scenarios again |
+| Overriding the vote gate on every waiting node (237f4b1) | It stays. It needs a majority of damaged disks, and excuses no lost write |
+| Journals from the network (21e6aed, 7dd36fa) | Unchanged and documented. Their contents are not derived, but every answer and repeated write is still compared |
+| The recorded directory (397e96cd) | Less strict: it was skipped above 112 mirrors. It holds 120 again, then with at most 7 origin nodes and one range of lost versions |
+| `PurgeTest` (dd62d7f), `availability.test.ts` (ecc6c39d) | The same assertions, moved |
+| The edit rate of `bench network` (efbc928) | A benchmark's default, which decides no verdict |
+| The retargeted mutants `time-proof` and `ts-time-proof` | Both are reported as `fresh` |
+
 ## Earlier totals
 
 | Runs | History | Answers | Acknowledged writes | Violations |
