@@ -17,7 +17,6 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -69,27 +68,6 @@ public final class Resynchronizer {
                 fetchDirectory(new FixedVersionTarget(store, header, topTreeJob.getTopTree()));
         sources.getFallback().resetWait();
         return new FetchedVersion(topTreeJob.getTopTree(), directory);
-    }
-
-    /**
-     * Returns whether sources supply, at the version of {@code header}, every changed bucket of {@code servedTree} that
-     * {@code storedTree} has. Verifies the records but stores nothing.
-     */
-    public boolean canReplaceBuckets(VersionHeader header, TopTree servedTree, TopTree storedTree)
-            throws InterruptedException {
-        try {
-            TopTreeJob topTreeJob = new TopTreeJob(header, servedTree, _ -> {});
-            completeJob(topTreeJob, header);
-            var target = new DiscardingTarget(topTreeJob.getTopTree());
-            int[] bucketIndexes = Arrays.stream(
-                            servedTree.findDifferingBuckets(target.topTree(), 0, servedTree.getBucketCount()))
-                    .filter(index -> storedTree.getBucketHash(index).equals(servedTree.getBucketHash(index)))
-                    .toArray();
-            completeJob(new BucketJob(TreeId.DATA, bucketIndexes, () -> target, new ConcurrentHashMap<>()), header);
-            return true;
-        } catch (IOException _) {
-            return false;
-        }
     }
 
     /** Updates and reads the stored directory. If the store fails, fetches it into memory; repair stores it later. */

@@ -199,15 +199,6 @@ public final class MirrorStore implements AutoCloseable {
         return fetched.directory();
     }
 
-    /** Returns whether every stored bucket that can be served now is also available at the version of {@code header}. */
-    public boolean canReplaceServedBuckets(VersionHeader header) throws InterruptedException {
-        PublishedVersion served = replica.selectVersion(0);
-        return served == null
-                || !replica.isFresh(served)
-                || resynchronizer.canReplaceBuckets(
-                        header, served.topTree(), requireNonNull(writer).getStoredTree(TreeId.DATA));
-    }
-
     /** Stores and publishes the version after the last one, and returns the directory mutations of its summary. */
     @CanIgnoreReturnValue
     public List<Mutation> applyVersion(VersionHeader header, byte[] encodedSummary, DeltaBatch deltas)

@@ -40,11 +40,6 @@ public final class StoreSink implements VersionSink {
     }
 
     @Override
-    public boolean canReplaceServedBuckets(VersionHeader header) throws InterruptedException {
-        return store.canReplaceServedBuckets(header);
-    }
-
-    @Override
     public void resynchronizeToHeader(VersionHeader header) throws IOException, InterruptedException {
         directory.replaceDirectory(store.resynchronize(header));
         DirectoryEntry ownEntry = directory.getPeerTable().getOwnEntry();

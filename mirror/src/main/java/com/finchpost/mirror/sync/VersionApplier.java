@@ -245,10 +245,6 @@ final class VersionApplier implements Runnable {
         if (target == null || (current != null && FeedServer.VERSION_ORDER.compare(target, current) <= 0)) {
             return false;
         }
-        if (!sink.canReplaceServedBuckets(target)) {
-            Thread.sleep(RETRY_DELAY_MILLIS);
-            return true;
-        }
         applied = null;
         sink.resynchronizeToHeader(target);
         minHeader = target;

@@ -10,13 +10,10 @@ import java.io.IOException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Receives verified versions. One thread calls the first six methods; the others are thread-safe and do not block. */
+/** Receives verified versions. One thread calls the first five methods; the others are thread-safe and do not block. */
 public interface VersionSink {
     /** Moves to a version that need not follow the current one. After a failure, it is called with a newer version. */
     void resynchronize(VersionManifest manifest) throws IOException, InterruptedException;
-
-    /** Returns whether sources supply the served buckets that differ at the version of {@code header}. */
-    boolean canReplaceServedBuckets(VersionHeader header) throws InterruptedException;
 
     /** Like {@link #resynchronize}, for the {@code header} of a verified root whose manifest no node offers. */
     void resynchronizeToHeader(VersionHeader header) throws IOException, InterruptedException;

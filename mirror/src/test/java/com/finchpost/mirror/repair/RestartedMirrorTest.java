@@ -76,32 +76,13 @@ class RestartedMirrorTest extends FleetTestBase {
         assertThat(restarted.peers().getOrigins()).isEqualTo(origins);
     }
 
-    @Test
-    void servedBucketsAreReplaceableOnlyIfAPeerHasEveryChangedOne() throws Exception {
-        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
-        TestMirror full = startHolder("full", "europe");
-        VersionHeader available =
-                origin.sealVersion(List.of(createPut(1, "new"))).header();
-        TestMirror partial = startMirror("partial", "europe", List.of(1));
-        waitUntilRepaired(partial);
-        VersionHeader unavailable =
-                origin.sealVersion(List.of(createPut(0, "new"))).header();
-        resynchronizeMirror(partial);
-        full.peers().setDirectory(List.of(full.entry(), partial.entry()), List.of());
-
-        assertThat(full.store().canReplaceServedBuckets(available)).isTrue();
-        assertThat(full.store().canReplaceServedBuckets(unavailable)).isFalse();
-        assertThat(full.isRepaired()).isTrue();
-    }
-
     /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
     @Test
-    void fullMirrorAnswersIfItsOnlySourceFailsAfterTheDryRun() throws Exception {
+    void fullMirrorAnswersIfItsOnlySourceFailsAfterSupplyingTheTopTree() throws Exception {
         origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")));
         TestMirror full = startHolder("full", "europe");
         assertThat(full.server().sendLookup(SCORE_QUERY, "").get().status()).isEqualTo(200);
-        var root = origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")));
-        assertThat(full.store().canReplaceServedBuckets(root.header())).isTrue();
+        origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")));
 
         origin.getServer().rewriteBodies("/v1/repair/records", _ -> new byte[0]);
         resynchronizeMirror(full);

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,6 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     volatile long appliedVersion;
     volatile int shardCount;
     volatile boolean complete;
-    volatile BooleanSupplier bucketAvailability = () -> true;
     volatile Runnable commitHook = () -> {};
     volatile Set<Integer> lateShards = Set.of();
 
@@ -130,11 +128,6 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
         shardCount = manifest.shardDeltas().size();
         resynchronizedVersions.add(manifest.getVersion());
         appliedVersion = manifest.getVersion();
-    }
-
-    @Override
-    public boolean canReplaceServedBuckets(VersionHeader header) {
-        return bucketAvailability.getAsBoolean();
     }
 
     @Override

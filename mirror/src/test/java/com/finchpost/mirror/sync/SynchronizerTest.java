@@ -415,25 +415,6 @@ class SynchronizerTest {
     }
 
     @Test
-    void stalledMirrorMovesToARootOnlyWhenItsBucketsAreAvailable() throws IOException {
-        RecordingMirror relay = network.addRelay();
-        relay.fault = FeedFault.hideAllTopics();
-        awaitNewVersions(1, List.of(relay));
-        network.stopSealing();
-        RecordingMirror subject = network.addMirror();
-        List<Long> versionsAtCheck = new CopyOnWriteArrayList<>();
-        subject.bucketAvailability = () -> {
-            versionsAtCheck.add(subject.appliedVersion);
-            return versionsAtCheck.size() >= 3;
-        };
-
-        subject.followMirrors(relay);
-
-        await().atMost(TIMEOUT).until(() -> subject.appliedVersion > 0);
-        assertThat(versionsAtCheck).startsWith(0L, 0L, 0L);
-    }
-
-    @Test
     void slowStoreDelaysNoVersionForAMinuteAndLosesNoDelta() throws IOException {
         RecordingMirror subject = network.addRelay();
         subject.complete = true;

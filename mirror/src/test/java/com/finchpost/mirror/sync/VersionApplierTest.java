@@ -162,11 +162,6 @@ class VersionApplierTest {
         }
 
         @Override
-        public boolean canReplaceServedBuckets(VersionHeader header) {
-            return false;
-        }
-
-        @Override
         public void resynchronizeToHeader(VersionHeader header) {}
 
         @Override
