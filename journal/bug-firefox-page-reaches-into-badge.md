@@ -12,6 +12,7 @@ The frame's URL identifies the installation, so it is loaded through `location.r
 access to them, so the frame's document creates them.
 
 **Cost.** A second document on each shop page, and one web-accessible resource without a script. A page with a `sandbox` policy
-that lacks `allow-same-origin` gets no badge, because the frame inherits the sandbox.
+that lacks `allow-same-origin` gets no badge, because the frame inherits the sandbox. Without the frame, any page could use that policy to reach
+the badge again. The expected failure is "appears on a sandboxed page".
 
 **Test.** `page-isolation.test.ts`, "gives the page no access through the selection, editing commands or events".

@@ -1,9 +1,11 @@
 /** The badge's element in the page, and the boundary that keeps the page out of its contents. */
+import { waitForTimeout } from '../timers.js';
 import { adoptStyles, createElement, setElementDocument } from '../ui/dom.js';
 
 const HOST_ATTRIBUTE = 'data-finchpost';
 /** Includes the focus outline. */
 const CLIP_MARGIN_PX = 4;
+const INITIAL_LOAD_TIMEOUT_MS = 1000;
 
 /** At an update, Firefox ends the previous content script but leaves its elements in the page. */
 export function removeOrphanedHosts(): void {
@@ -33,7 +35,7 @@ async function attachFrame(root: ShadowRoot): Promise<HTMLElement> {
   const layer = createElement('div', { class: 'frame-layer', popover: 'manual' }, frame);
   root.append(layer);
   layer.showPopover();
-  const frameDocument = await loadFrame(frame, chrome.runtime.getURL('badge.html'));
+  const frameDocument = await loadFrameWithRetries(frame, chrome.runtime.getURL('badge.html'));
   adoptStyles(frameDocument);
   setElementDocument(frameDocument);
 
@@ -43,6 +45,16 @@ async function attachFrame(root: ShadowRoot): Promise<HTMLElement> {
   new MutationObserver(updateClip).observe(frameDocument.body, changes);
   frameDocument.defaultView?.addEventListener('resize', updateClip);
   return frameDocument.body;
+}
+
+/** A page that stops loading, by `window.stop()` or the Escape key, ends the frame's load without an event. */
+async function loadFrameWithRetries(frame: HTMLIFrameElement, url: string): Promise<Document> {
+  for (let timeoutMs = INITIAL_LOAD_TIMEOUT_MS; frame.isConnected; timeoutMs *= 2) {
+    const frameDocument = await Promise.race([loadFrame(frame, url), waitForTimeout(timeoutMs)]);
+    if (frameDocument) return frameDocument;
+    frame.parentNode?.append(frame); // Discards the earlier load.
+  }
+  throw new Error('the frame was removed before it had loaded');
 }
 
 /** `url` identifies the installation, so it must not be in `src`, which the page could read. */

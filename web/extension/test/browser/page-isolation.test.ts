@@ -2,7 +2,7 @@
 import assert from 'node:assert/strict';
 import { mkdir, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
-import { after, before, describe, it } from 'node:test';
+import { after, before, describe, it, type TestContext } from 'node:test';
 import type { Dialog, Page } from 'puppeteer-core';
 import { createTemporaryDirectory, startServer } from '../../../client/test/support/fixtures.js';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
@@ -86,16 +86,38 @@ describe('the badge', () => {
         assert.deepEqual(await badge.readTexts('.badge, .review h3'), expectedTexts);
       });
 
+      const openShopWithHeaders = async (context: TestContext, headers: object) => {
+        const server = await startServer((_request, response) => {
+          response.writeHead(200, { ...headers, 'Content-Type': 'text/html' }).end(SHOP_HTML);
+        });
+        context.after(server.close);
+        return session.openPage(`http://${SHOP}.localhost:${server.port}/`);
+      };
+
       it('appears on a page that restricts frames', async (context) => {
         for (const headers of PAGE_HEADERS) {
-          const server = await startServer((_request, response) => {
-            response.writeHead(200, { ...headers, 'Content-Type': 'text/html' }).end(SHOP_HTML);
-          });
-          context.after(server.close);
-          const page = await session.openPage(`http://${SHOP}.localhost:${server.port}/`);
+          const page = await openShopWithHeaders(context, headers);
           await (await BadgeDriver.attach(page)).waitUntilVerified();
         }
       });
+
+      it('appears on a page that stops loading when the badge is added', async () => {
+        const script = `<script>
+          new MutationObserver(() => document.querySelector('[data-finchpost]') && stop())
+            .observe(document.documentElement, { childList: true });
+        </script>`;
+        await session.openVerifiedShop(SHOP, createPagePath(script + SHOP_HTML));
+      });
+
+      it(
+        'appears on a sandboxed page',
+        { todo: target === 'firefox' && "The badge's frame inherits the sandbox" },
+        async (context) => {
+          const headers = { 'Content-Security-Policy': 'sandbox allow-scripts' };
+          const page = await openShopWithHeaders(context, headers);
+          await (await BadgeDriver.attach(page)).waitUntilVerified();
+        },
+      );
     });
   }
 

@@ -60,6 +60,22 @@ function createTracker(collectorUrl: string): MirrorProxy {
   return tracker;
 }
 
+async function waitForStoredExclusion(session: ExtensionSession): Promise<void> {
+  const page = await session.openPage(`${CHROMIUM_ORIGIN}/popup.html`);
+  await page.waitForFunction(
+    `indexedDB.databases().then(([{ name }]) => new Promise((resolve) => {
+      indexedDB.open(name).onsuccess = ({ target: { result: database } }) => {
+        const [storeName] = database.objectStoreNames;
+        const request = database.transaction(storeName).objectStore(storeName).get('tracking-hosts');
+        request.onsuccess = () => resolve(JSON.stringify(request.result)?.includes('tracker.localhost'));
+        database.close();
+      };
+    }))`,
+    { polling: 100 },
+  );
+  await page.close();
+}
+
 describe('the extension', () => {
   after(() => cluster.stop());
 
@@ -233,6 +249,8 @@ describe('the extension', () => {
         // The first contact cannot be protected. Its report shows that the browser obeys the policy.
         const page = await session.openPage(session.getShopUrl(SHOP));
         await waitUntil(() => reportedUrls.length > 0);
+        // The report may be of a cancelled request, whose headers the extension does not see.
+        if (!isHidden) await waitForStoredExclusion(session);
         await page.close();
         await setTimeout(QUIET_PERIOD_MS);
         if (isRestarted) await session.restart();

@@ -1,0 +1,10 @@
+# An intermittent failure of `privacy.test.ts`
+
+**Found by** a developer of the clients, a model.
+
+**Symptom.** On two overloaded cores, the case "a network error logging policy in an answer" failed in 1 of 39 runs: after the restart, the extension asked the tracking mirror again.
+
+**Cause** (inferred; the failing run had no trace). The test took the browser's first report as proof that the extension had seen and stored the header.
+Traces of passing runs show that the mirror often gets only a directory or time request, which races with another mirror's and can be cancelled. docs/privacy.md states that such headers go unseen.
+
+**Fix.** The test waits for the stored exclusion before it closes the page, and fails if none appears. Its assertions are unchanged.
