@@ -10,7 +10,7 @@ The extension also kept an answer on screen for too long.
 **Fix.** The bound adds the wall clock's lead, up to one ninth of the elapsed time. A root that is expired only with this allowance waits for a new proof,
 so a clock that is constantly ahead still accepts it. An allowance of over 30 s starts a background renewal. The extension's views use the same bound.
 
-**Cost.** Only for a clock that is ahead. With a lead of over 30 s, an active client renews its proof every 270 s. Reported ages include the allowance, and the extension
+**Cost.** Only for a clock that is ahead, until [the allowance was extended to all](bug-slew-behind-true-time.md). With a lead of over 30 s, an active client renews its proof every 270 s. Reported ages include the allowance, and the extension
 withdraws an answer up to 30 s earlier. Without a signer, a root within the allowance of its expiry fails with the reason `clock`, because the two clocks cannot distinguish a slew from a constant lead.
 
 **Tests.** `FreshnessTest.slewedClockRejectsAnExpiredRoot` and `constantClockLead*`; `time.test.ts`, "a device clock that was ahead at the proof"; `answer-controller.test.ts`, "ahead and slewed by 10%".

@@ -148,6 +148,7 @@ export class FinchpostClient {
       // Only an answer from the data tree can be overtaken.
       queryDirectory: (query, attempt) =>
         this.#createTask(query, 'directory')(attempt) as Promise<AcceptedAnswer>,
+      estimateAgeMs: (signedAt) => this.#time.estimateAgeMs(signedAt),
       reportProbe: (outcome) => this.#searcher.reportProbe(outcome),
       onAttemptFailure,
     });
@@ -343,7 +344,8 @@ export class FinchpostClient {
     const answer = this.#searcher.runLookup(
       async (attempt) => {
         const result = await runAttempt(attempt);
-        return result && { result, rootAgeMs: result.ageMs };
+        // `ageMs` includes the slew allowance, which is no lag of the node.
+        return result && { result, rootAgeMs: this.#time.estimateAgeMs(result.signedAt) };
       },
       signal,
       onStalled,

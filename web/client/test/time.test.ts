@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
 import { setImmediate, setTimeout } from 'node:timers/promises';
 import { LookupError, MemoryStateStore } from '../src/index.js';
+import { SelectionPolicy } from '../src/policy/selection-policy.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
 import { createTimeProof, createTrustRoot, createVersion } from './support/test-network.js';
@@ -197,22 +198,81 @@ describe('a time proof', () => {
   });
 });
 
-describe('a device clock that was ahead at the proof', { concurrency: true }, () => {
-  async function openProvenClient(leadMs: number) {
-    const fleet = new FakeFleet(1);
-    const clock = new AdjustableClock(leadMs);
-    const client = await fleet.openClient({ clock: clock.readClock });
-    const answer = await client.lookupCompanies(SHOP);
-    const advanceTime = (elapsedMs: number, slewMs: number, rootAgeMs: number) => {
-      fleet.timeOffsetMs = elapsedMs;
-      clock.monotonicOffsetMs = elapsedMs - slewMs;
-      clock.wallOffsetMs = leadMs + elapsedMs - slewMs;
-      const timestamp = Date.now() + elapsedMs - rootAgeMs;
-      fleet.current = createVersion({ version: 101, timestamp });
-    };
-    return { fleet, client, answer, advanceTime };
+async function openProvenClient(leadMs: number) {
+  const fleet = new FakeFleet(1);
+  const clock = new AdjustableClock(leadMs);
+  const client = await fleet.openClient({ clock: clock.readClock });
+  const answer = await client.lookupCompanies(SHOP);
+  const advanceTime = (elapsedMs: number, slewMs: number, rootAgeMs: number) => {
+    fleet.timeOffsetMs = elapsedMs;
+    clock.monotonicOffsetMs = elapsedMs - slewMs;
+    clock.wallOffsetMs = leadMs + elapsedMs - slewMs;
+    const timestamp = Date.now() + elapsedMs - rootAgeMs;
+    fleet.current = createVersion({ version: 101, timestamp });
+  };
+  return { fleet, client, answer, advanceTime };
+}
+
+describe('a device clock that was correct at the proof', { concurrency: true }, () => {
+  for (const elapsedMs of [100_000, 600_000, 3_000_000]) {
+    it(`and is slewed for ${elapsedMs} ms rejects an expired root`, async () => {
+      const { fleet, client, advanceTime } = await openProvenClient(0);
+      fleet.intercept = ({ path }) =>
+        path === '/v1/time' ? setTimeout(300, undefined) : undefined;
+      advanceTime(elapsedMs, elapsedMs / 10, 305_000);
+      await assert.rejects(client.lookupCompanies(SHOP), /stale/);
+    });
   }
 
+  it('and is slewed does not revalidate an expired answer', async () => {
+    const { client, answer, advanceTime } = await openProvenClient(0);
+    advanceTime(305_000, 30_000, 0);
+    assert.equal(await client.revalidateAnswer(answer), undefined);
+  });
+
+  it('and is slewed reports an upper bound on the age', async () => {
+    const { fleet, client, advanceTime } = await openProvenClient(0);
+    refuseTimeProofs(fleet);
+    advanceTime(TEN_MINUTES_MS, 60_000, 100_000);
+    const { ageMs } = await client.lookupCompanies(SHOP);
+    assert.ok(ageMs >= 100_000, `ageMs is ${ageMs}`);
+  });
+
+  it(
+    'and is slewed rejects an expired root without a signer',
+    { todo: 'the clocks read as those of a correct device at an earlier time' },
+    async () => {
+      const { fleet, client, advanceTime } = await openProvenClient(0);
+      refuseTimeProofs(fleet);
+      advanceTime(TEN_MINUTES_MS, 60_000, 305_000);
+      // The node's `Date` header agrees with the slewed clock.
+      fleet.timeOffsetMs -= 60_000;
+      await assert.rejects(client.lookupCompanies(SHOP), LookupError);
+    },
+  );
+
+  it('and stays correct accepts a root near expiry without a signer', async () => {
+    const { fleet, client, advanceTime } = await openProvenClient(0);
+    refuseTimeProofs(fleet);
+    advanceTime(540_000, 0, 245_000);
+    assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'stored_proof');
+  });
+});
+
+it('the selection policy receives the root age without the slew allowance', async (context) => {
+  const { client, advanceTime } = await openProvenClient(0);
+  advanceTime(200_000, 0, 0);
+  const { mock } = context.mock.method(SelectionPolicy.prototype, 'handleEvent');
+  const { ageMs } = await client.lookupCompanies(SHOP);
+  const rootAgeMs = Math.max(
+    ...mock.calls.map(({ arguments: [event] }) =>
+      event.type === 'Accepted' ? event.rootAgeMillis : 0,
+    ),
+  );
+  assert.ok(rootAgeMs < ageMs - 20_000, `rootAgeMs is ${rootAgeMs}, ageMs is ${ageMs}`);
+});
+
+describe('a device clock that was ahead at the proof', { concurrency: true }, () => {
   for (const leadMs of [20_000, 200_000, 3_600_000]) {
     it(`by ${leadMs} ms and is slewed rejects an expired root`, async () => {
       const { fleet, client, advanceTime } = await openProvenClient(leadMs);

@@ -17,6 +17,7 @@ export interface BackgroundOptions {
   readonly timeoutMs: number;
   /** Returns an authentic and fresh answer from the directory tree, without raising the floor. */
   readonly queryDirectory: (query: Query, attempt: Attempt) => Promise<AcceptedAnswer>;
+  readonly estimateAgeMs: (signedAt: number) => number;
   readonly reportProbe: (outcome: ProbeEvent) => void;
   readonly onAttemptFailure?: (failure: AttemptFailure) => void;
 }
@@ -77,17 +78,17 @@ export class BackgroundRequests {
   }
 
   async #probeMirror(node: NodeEntry): Promise<void> {
-    const { reportProbe } = this.options;
+    const { estimateAgeMs, reportProbe } = this.options;
     try {
       await this.#queryNode(node, createProbeQuery());
       const startedMs = performance.now();
-      const { ageMs, verificationMs } = await this.#queryNode(node, createProbeQuery());
+      const { signedAt, verificationMs } = await this.#queryNode(node, createProbeQuery());
       const roundTripMillis = Math.floor(performance.now() - startedMs - verificationMs);
       reportProbe({
         type: 'ProbeAnswered',
         node,
         roundTripMillis,
-        rootAgeMillis: Math.floor(ageMs),
+        rootAgeMillis: Math.floor(estimateAgeMs(signedAt)),
       });
     } catch (error) {
       reportProbe({ type: 'ProbeFailed', node, failure: this.#reportError(node, error) });

@@ -10,7 +10,8 @@ import {
   MAX_DIVERGENCE_MS,
 } from './clock.js';
 
-const RENEWAL_AGE_MS = HOUR_MS;
+/** The slew allowance is 30 s at this age. */
+const RENEWAL_AGE_MS = 270_000;
 const MAX_PROOF_AGE_MS = 6 * HOUR_MS;
 /** 100 ppm, twice the tolerance of a common quartz oscillator. */
 const ELAPSED_MS_PER_DRIFT_MS = 10_000;
@@ -18,8 +19,6 @@ const ELAPSED_MS_PER_DRIFT_MS = 10_000;
 const MAX_DRIFT_MS = 60_000;
 /** To correct an offset, a time daemon slows the wall and the monotonic clock by up to 10%. */
 const ELAPSED_MS_PER_SLEW_MS = 9;
-/** A proof is renewed early once the allowance for a slew exceeds this. */
-const RENEWAL_SLEW_MS = 30_000;
 const MAX_DATE_DIFFERENCE_MS = 5000;
 const DATE_RESOLUTION_MS = 1000;
 /** More than the lag between honest mirrors when the origin stops. */
@@ -127,11 +126,7 @@ export class TimeBound {
 
   isRenewalDue(): boolean {
     const proof = this.getCoveredProof();
-    const now = this.clock();
-    const isRecent =
-      proof &&
-      getElapsedMs(proof.reading, now) < RENEWAL_AGE_MS &&
-      computeSlewedUpperBound(proof, now) - computeUpperBound(proof, now) <= RENEWAL_SLEW_MS;
+    const isRecent = proof && getElapsedMs(proof.reading, this.clock()) < RENEWAL_AGE_MS;
     return !isRecent && !this.isSignerMissing();
   }
 
@@ -160,10 +155,11 @@ export class TimeBound {
       return undefined;
     }
     const now = this.clock();
-    const expiryMs = root.timestamp + MAX_ROOT_AGE_MS;
-    // Only a new proof distinguishes a slewed clock from one that is constantly ahead.
-    if (computeUpperBound(proof, now) <= expiryMs && expiryMs < computeSlewedUpperBound(proof, now))
-      return undefined;
+    const boundMs = computeUpperBound(proof, now);
+    const remainingMs = root.timestamp + MAX_ROOT_AGE_MS - boundMs;
+    const allowanceMs = computeSlewedUpperBound(proof, now) - boundMs;
+    // Only a new proof excludes a slew. The factor leaves the caller half of the root's remaining lifetime.
+    if (remainingMs >= 0 && remainingMs < 2 * allowanceMs) return undefined;
     return { source: 'proof', readUpperBound: () => computeSlewedUpperBound(proof, this.clock()) };
   }
 
@@ -234,11 +230,10 @@ export function computeUpperBound({ timestamp, reading }: Anchor, now: ClockRead
   return timestamp + elapsedMs + Math.min(driftMs, MAX_DRIFT_MS);
 }
 
-/** Like `computeUpperBound`, but also valid while a slew removes a lead of the wall clock. */
+/** Like `computeUpperBound`, but also valid if a slew has slowed both clocks since `proof`. */
 export function computeSlewedUpperBound(proof: Anchor, now: ClockReading): number {
-  const boundMs = computeUpperBound(proof, now);
   const maxSlewMs = Math.floor(getElapsedMs(proof.reading, now) / ELAPSED_MS_PER_SLEW_MS);
-  return Math.max(boundMs, Math.min(now.wallMs, boundMs + maxSlewMs));
+  return computeUpperBound(proof, now) + Math.max(0, maxSlewMs);
 }
 
 function computeLowerBound({ timestamp, reading }: Anchor, now: ClockReading): number {

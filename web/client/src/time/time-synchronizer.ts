@@ -68,6 +68,11 @@ export class TimeSynchronizer {
     return this.#bound.estimateNow();
   }
 
+  /** The age by `estimateNow` of a root with the timestamp `signedAt`. */
+  estimateAgeMs(signedAt: number): number {
+    return Math.max(0, this.estimateNow() - signedAt);
+  }
+
   /** Whether the last time search found no signer. `awaitClock` then waits on one node alone. */
   isSignerMissing(): boolean {
     return this.#bound.isSignerMissing();

@@ -252,6 +252,7 @@ describe('the extension', () => {
 
     it('rejects a root that is over five minutes older than the proven time', async () => {
       await session.openVerifiedShop(SHOP);
+      proxy.refusesTime = true; // A renewed proof would undo the clock shift.
       await session.evaluateInWorker(createClockShift(301_000, 301_000));
       await (await session.openShop(SHOP)).waitForText('.badge', /Cannot verify right now/);
       assert.ok((await countFailures(session, 'proxy-0', /stale/)) > 0);

@@ -113,7 +113,7 @@ class FreshnessTest {
     }
 
     @Test
-    void hourlyRenewalDoesNotDelayTheLookup() throws IOException {
+    void renewalDoesNotDelayTheLookup() throws IOException {
         network.origin.behavior = FakeNetwork.SILENT;
         try (FinchpostClient client = network.configureClient().clock(clock).build()) {
             client.lookupCompany(COMPANY, 0).join();
@@ -122,10 +122,12 @@ class FreshnessTest {
             network.requests.clear();
             mirror.behavior = (path, response) ->
                     (path.equals("/v1/time") ? FakeNetwork.SILENT : FakeNetwork.HONEST).respond(path, response);
-            clock.advanceBoth(Duration.ofMinutes(61));
-            network.timeOffsetMillis = Duration.ofMinutes(61).toMillis();
+            clock.advanceBoth(Duration.ofMinutes(5));
+            network.timeOffsetMillis = Duration.ofMinutes(5).toMillis();
             network.publishScore(2);
-            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(2);
+            CompanyPage page = client.lookupCompany(COMPANY, 0).join();
+            assertThat(page.version()).isEqualTo(2);
+            assertThat(page.timeSource()).isEqualTo(TimeSource.PROOF);
             await().until(() -> network.listAskedNodes("/v1/time").contains(mirror));
         }
     }
@@ -148,6 +150,35 @@ class FreshnessTest {
             network.timeOffsetMillis = 3_000_000;
             clock.advanceBoth(Duration.ofSeconds(3000 - Math.min(leadSeconds, 300)));
             assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("1 stale");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, 600, 3000})
+    void clockSlewedBehindTheTrueTimeRejectsAnExpiredRoot(int elapsedSeconds) throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ZERO)) {
+            network.timeOffsetMillis = (elapsedSeconds - 305) * 1000L;
+            mirror.freezeAt(network.publishScore(2));
+            mirror.behavior = WITHHOLDING_TIME;
+            network.origin.behavior = (_, response) ->
+                    new CompletableFuture<HttpResponse>().completeOnTimeout(response, 300, TimeUnit.MILLISECONDS);
+            network.timeOffsetMillis = elapsedSeconds * 1000L;
+            network.publishScore(3);
+            clock.advanceBoth(Duration.ofMillis(elapsedSeconds * 900L));
+            assertThat(client.lookupCompany(COMPANY, 0).join().version()).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void correctClockAcceptsARootNearExpiryWithoutASigner() throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ZERO)) {
+            mirror.behavior = WITHHOLDING_TIME;
+            network.origin.behavior = FakeNetwork.REFUSING;
+            network.timeOffsetMillis = 295_000;
+            network.publishScore(2);
+            network.timeOffsetMillis = 540_000;
+            clock.advanceBoth(Duration.ofMinutes(9));
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.STORED_PROOF);
         }
     }
 

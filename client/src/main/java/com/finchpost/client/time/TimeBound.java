@@ -13,13 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Every rule by which a client bounds the present, without I/O. Thread-safe. */
 final class TimeBound {
-    private static final long RENEWAL_AGE_MILLIS = Duration.ofHours(1).toMillis();
+    /** The slew allowance is 30 s at this age. */
+    private static final long RENEWAL_AGE_MILLIS = 270_000;
+
     private static final long MAX_PROOF_AGE_MILLIS = Duration.ofHours(6).toMillis();
     private static final long MAX_DATE_DIFFERENCE_MILLIS = 5_000;
     private static final long DATE_RESOLUTION_MILLIS = 1_000;
-
-    /** A proof is renewed early once the allowance for a slew exceeds this. */
-    private static final long RENEWAL_SLEW_MILLIS = 30_000;
 
     /** More than the lag between honest mirrors when the origin stops. */
     private static final long RESUMED_SIGNING_MILLIS = 5_000;
@@ -100,11 +99,7 @@ final class TimeBound {
     }
 
     synchronized boolean isRenewalDue() {
-        TimeSample sample = findCoveredProof(RENEWAL_AGE_MILLIS);
-        ClockReading now = ClockReading.of(clock);
-        boolean isPrecise = sample != null
-                && sample.computeSlewedUpperBound(now) - sample.computeUpperBound(now) <= RENEWAL_SLEW_MILLIS;
-        return !isPrecise && !isSignerMissing();
+        return findCoveredProof(RENEWAL_AGE_MILLIS) == null && !isSignerMissing();
     }
 
     synchronized boolean hasCoveredProof() {
@@ -131,9 +126,11 @@ final class TimeBound {
         }
         InstantSource slewedBound = () -> Instant.ofEpochMilli(sample.computeSlewedUpperBound(ClockReading.of(clock)));
         ClockReading now = ClockReading.of(clock);
-        long expiryMillis = header.timestampMillis() + Limits.MAX_ROOT_AGE_MILLIS;
-        // Only a new proof distinguishes a slewed clock from one that is constantly ahead.
-        if (sample.computeUpperBound(now) <= expiryMillis && expiryMillis < sample.computeSlewedUpperBound(now)) {
+        long boundMillis = sample.computeUpperBound(now);
+        long remainingMillis = header.timestampMillis() + Limits.MAX_ROOT_AGE_MILLIS - boundMillis;
+        long allowanceMillis = sample.computeSlewedUpperBound(now) - boundMillis;
+        // Only a new proof excludes a slew. The factor leaves the caller half of the root's remaining lifetime.
+        if (remainingMillis >= 0 && remainingMillis < 2 * allowanceMillis) {
             return Optional.empty();
         }
         return Optional.of(new AnswerClock(TimeSource.PROOF, slewedBound));

@@ -19,11 +19,10 @@ record TimeSample(long keyEpoch, long timestampMillis, ClockReading reading) {
                 + Math.clamp(elapsedMillis / ELAPSED_MILLIS_PER_DRIFT_MILLI, 0, MAX_DRIFT_MILLIS);
     }
 
-    /** Like {@link #computeUpperBound}, but also valid while a slew removes a lead of the wall clock. */
+    /** Like {@link #computeUpperBound}, but also valid if a slew has slowed both clocks since {@link #reading}. */
     long computeSlewedUpperBound(ClockReading now) {
-        long boundMillis = computeUpperBound(now);
         long maxSlewMillis = Math.max(0, now.measureMillisSince(reading)) / ELAPSED_MILLIS_PER_SLEW_MILLI;
-        return Math.clamp(now.wallMillis(), boundMillis, boundMillis + maxSlewMillis);
+        return computeUpperBound(now) + maxSlewMillis;
     }
 
     /** Valid if the timestamp was signed before {@link #reading}. */
