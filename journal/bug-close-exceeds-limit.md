@@ -10,6 +10,11 @@ showed that lookups with a deadline then failed while the origin was silent: 12 
 Such processes also never adopted a recovery from a slow origin. It was undone.
 
 **Open.** Some call must wait, because a check of two slow requests cannot end in a process that lives less long. In `close`, the wait fails no lookup.
+Silent nodes cause about 6 s of it; 14 s needs two slow responses and a stalled disk. Three alternatives were rejected without a trial:
+
+- One request instead of two: a response of 4 s still exceeds the limit, and after 3 s the client cannot tell it from silence.
+- Continuing the check after `close` returns: the process still lives as long, or exits and loses the check, and [state is written after `close`](bug-hint-written-after-close.md).
+- Waiting only if the previous process's check was cancelled: `close` still exceeds 3 s, and one more process accepts the stolen key.
 
 **Tests.** `key-epoch.test.ts`, "a slow origin delays no lookup of the next process", and the expected failure "close returns before a response that takes 4 s".
 

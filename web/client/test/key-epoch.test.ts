@@ -7,7 +7,7 @@ import { readSystemClock } from '../src/time/clock.js';
 import { KeyEpochMonitor } from '../src/time/key-epoch-monitor.js';
 import { ReadingCodec } from '../src/time/stored-reading.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
-import { createResponse, FakeFleet } from './support/fake-fleet.js';
+import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { createTimeProof, createTrustRoot, createVersion } from './support/test-network.js';
 
 it('a client that keeps restarting leaves the holder of a stolen key after an hour', async () => {
@@ -231,4 +231,56 @@ it('a check asks a majority of the origin nodes, also after an answer from one',
   monitor.checkIfDue(source);
   await monitor.awaitCheck();
   assert.equal(askedUrls.size, 3);
+});
+
+/** Returns a function that makes a lookup of a new process at `minutes`, and lists the origin nodes that its check asks. */
+function createOriginChecker(originCount: number): (minutes: number) => Promise<string[]> {
+  const { config } = new FakeFleet(1400);
+  const origins = Array.from({ length: originCount }, (_, index) =>
+    createAddress(`origin-${index}`),
+  );
+  const hints = new HintStore(new MemoryStateStore());
+  return async (minutes) => {
+    const nowMs = minutes * 60_000;
+    const askedIds: string[] = [];
+    const monitor = new KeyEpochMonitor(
+      { ...config, origins },
+      new ReadingCodec(() => ({ wallMs: nowMs, monotonicMs: 0 }), undefined),
+      () => nowMs,
+      hints,
+      ({ id }) => Promise.resolve(void askedIds.push(id)),
+      new AbortController().signal,
+    );
+    await monitor.loadState();
+    monitor.checkIfDue(createAddress('mirror-0'));
+    await monitor.awaitCheck();
+    await hints.waitForWrites();
+    return askedIds.filter((id) => id.startsWith('origin'));
+  };
+}
+
+for (const [originCount, intervalMinutes] of [
+  [3, 30],
+  [5, 20],
+] as const) {
+  it(`an active client asks one of ${originCount} origin nodes in turn every ${intervalMinutes} minutes`, async () => {
+    const runCheck = createOriginChecker(originCount);
+    const askedIds = await runCheck(0);
+    for (let minutes = 1; minutes <= 180; minutes++) {
+      const ids = await runCheck(minutes);
+      assert.equal(ids.length, minutes % intervalMinutes === 0 ? 1 : 0, `minute ${minutes}`);
+      askedIds.push(...ids);
+    }
+    assert.equal(new Set(askedIds).size, originCount);
+    assert.deepEqual(askedIds.slice(originCount), askedIds.slice(0, -originCount));
+  });
+}
+
+it('a late check makes up for the missed requests, up to a majority', async () => {
+  const runCheck = createOriginChecker(3);
+  const requestCounts = [];
+  for (const minutes of [0, 50, 60, 119, 120, 149, 150, 210, 1000, 1029, 1030]) {
+    requestCounts.push((await runCheck(minutes)).length);
+  }
+  assert.deepEqual(requestCounts, [2, 1, 1, 1, 1, 0, 1, 2, 2, 0, 1]);
 });

@@ -22,18 +22,20 @@ interface Check<Reading> {
   /** The time until the next check. */
   readonly intervalMs: number;
   readonly hasSucceeded: boolean;
+  readonly nextOriginIndex?: number;
 }
 
 /**
  * Asks origin nodes and a second mirror for their key epoch, each on a stored timer. They come from the
  * configuration, because whoever has stolen the online key also signs the directory and the time.
- * Only a majority of the origin nodes completes a check, because the thief can run any number of
- * mirrors, and a minority can have missed the recovery.
+ * The checks of one period ask a majority of the origin nodes in turn, because the thief can run any
+ * number of mirrors, and a minority can have missed the recovery.
  */
 export class KeyEpochMonitor {
   #lastCheck: Check<ClockReading> | undefined;
   #lastMirrorCheck: Check<ClockReading> | undefined;
   #runningCheck: Promise<void> | undefined;
+  #nextOriginIndex = Math.floor(Math.random() * 2 ** 31);
 
   /** @param adoptKeyEpoch stores the key epoch of `node`'s root, or throws if that is not authentic */
   constructor(
@@ -52,6 +54,7 @@ export class KeyEpochMonitor {
         return stored && { ...stored, checkedAt: this.readings.restoreReading(stored.checkedAt) };
       }),
     );
+    this.#nextOriginIndex = this.#lastCheck?.nextOriginIndex ?? this.#nextOriginIndex;
   }
 
   /** Starts a check if one is due. `source` has just answered a lookup, and is not asked. */
@@ -67,7 +70,7 @@ export class KeyEpochMonitor {
   }
 
   #isDue(last: Check<ClockReading> | undefined): boolean {
-    return !last || !isRecent(last, this.readings.clock(), this.readProvenTime());
+    return !last || computeOverdueMs(last, this.readings.clock(), this.readProvenTime()) >= 0;
   }
 
   #startCheck(source: NodeAddress, includesOrigin: boolean): void {
@@ -82,7 +85,7 @@ export class KeyEpochMonitor {
       this.config.origins.length === 1 &&
       this.config.origins.some(({ url }) => url === source.url)
     ) {
-      this.#recordCheck(true);
+      this.#recordCheck(true, this.#planCheck().intervalMs);
       return;
     }
     // A mirror reveals the recovery between the origin's checks, or if no honest origin node is reachable.
@@ -99,18 +102,38 @@ export class KeyEpochMonitor {
   }
 
   async #askOrigins(onHedge: () => void): Promise<void> {
-    const origins = shuffleNodes(this.config.origins);
-    const quorumSize = Math.floor(origins.length / 2) + 1;
+    const { quorumSize, nodeCount, intervalMs } = this.#planCheck();
+    const origins = [...this.config.origins];
+    origins.push(...origins.splice(0, this.#nextOriginIndex % origins.length));
+    this.#nextOriginIndex += nodeCount;
     const askOrigin = (node: NodeAddress) => this.#askNodes([node]);
-    const outcomes = origins.slice(0, quorumSize).map(askOrigin);
-    const firstOutcome = awaitSuccess(outcomes, quorumSize);
+    const outcomes = origins.slice(0, nodeCount).map(askOrigin);
+    const firstOutcome = awaitSuccess(outcomes, nodeCount);
     const hasSucceeded = (await awaitWithTimeout(firstOutcome, HEDGE_DELAY_MS)) ?? false;
     // A failure is recorded now, so that a process that exits before the timeouts also backs off.
-    this.#recordCheck(hasSucceeded);
+    this.#recordCheck(hasSucceeded, intervalMs);
     if (hasSucceeded) return;
     onHedge();
-    outcomes.push(...origins.slice(quorumSize).map(askOrigin));
-    if (await awaitSuccess(outcomes, quorumSize)) this.#recordCheck(true);
+    outcomes.push(...origins.slice(nodeCount).map(askOrigin));
+    if (await awaitSuccess(outcomes, quorumSize)) this.#recordCheck(true, intervalMs);
+  }
+
+  /**
+   * Spreads the `quorumSize` requests of a period evenly over it. Returns the `nodeCount` of those that are
+   * due, and the `intervalMs` until the next.
+   */
+  #planCheck(): { quorumSize: number; nodeCount: number; intervalMs: number } {
+    const quorumSize = Math.floor(this.config.origins.length / 2) + 1;
+    const periodMs = clampInterval(ORIGIN_INTERVAL_MS_PER_MIRROR * this.config.mirrors.length);
+    const spacingMs = Math.floor(periodMs / quorumSize);
+    if (spacingMs < MIN_INTERVAL_MS)
+      return { quorumSize, nodeCount: quorumSize, intervalMs: periodMs };
+    const overdueMs = this.#lastCheck?.hasSucceeded
+      ? Math.max(0, computeOverdueMs(this.#lastCheck, this.readings.clock(), this.readProvenTime()))
+      : Infinity;
+    const nodeCount = Math.min(quorumSize, 1 + Math.floor(overdueMs / spacingMs));
+    const intervalMs = nodeCount === quorumSize ? spacingMs : nodeCount * spacingMs - overdueMs;
+    return { quorumSize, nodeCount, intervalMs };
   }
 
   /** Resolves with whether one of `nodes` served an authentic root. */
@@ -119,19 +142,21 @@ export class KeyEpochMonitor {
   }
 
   /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-  #recordCheck(hasSucceeded: boolean): void {
+  #recordCheck(hasSucceeded: boolean, successIntervalMs: number): void {
     const last = this.#lastCheck;
     const retryMs = !last || last.hasSucceeded ? 0 : 2 * last.intervalMs;
-    const unclampedMs = hasSucceeded
-      ? ORIGIN_INTERVAL_MS_PER_MIRROR * this.config.mirrors.length
-      : retryMs;
-    const intervalMs = Math.min(Math.max(unclampedMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS);
+    const intervalMs = hasSucceeded ? successIntervalMs : clampInterval(retryMs);
     this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, hasSucceeded);
   }
 
   #saveCheck(key: string, intervalMs: number, hasSucceeded: boolean): Check<ClockReading> {
     const checkedAt = this.readings.clock();
-    const outcome = { timestamp: this.readProvenTime(), intervalMs, hasSucceeded };
+    const outcome = {
+      timestamp: this.readProvenTime(),
+      intervalMs,
+      hasSucceeded,
+      nextOriginIndex: this.#nextOriginIndex,
+    };
     // After `closeSignal`, cancellation causes the outcome.
     if (!this.closeSignal.aborted) {
       this.hints.saveHint(key, { ...outcome, checkedAt: this.readings.encodeReading(checkedAt) });
@@ -140,22 +165,26 @@ export class KeyEpochMonitor {
   }
 }
 
+function clampInterval(intervalMs: number): number {
+  return Math.min(Math.max(intervalMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS);
+}
+
 /**
  * A wall clock that was set back to before the check ends the interval. A smaller set-back shows as a
  * difference from the proven time. Either sign counts as elapsed, because a thief can also sign a
  * time that stands still.
  */
-function isRecent(
+function computeOverdueMs(
   { checkedAt, timestamp, intervalMs }: Check<ClockReading>,
   now: ClockReading,
   nowTimestamp: number,
-): boolean {
+): number {
+  if (now.wallMs < checkedAt.wallMs) return Infinity;
   const elapsedMs = getElapsedMs(checkedAt, now);
   const differenceMs = Math.abs(nowTimestamp - timestamp - elapsedMs);
-  return (
-    now.wallMs >= checkedAt.wallMs &&
-    elapsedMs + differenceMs < Math.min(intervalMs, MAX_INTERVAL_MS)
-  );
+  const overdueMs = elapsedMs + differenceMs - Math.min(intervalMs, MAX_INTERVAL_MS);
+  // A damaged timer must not suppress the checks.
+  return Number.isNaN(overdueMs) ? Infinity : overdueMs;
 }
 
 /** Resolves with true once `requiredCount` of `outcomes` do, or with false when all have ended otherwise. */

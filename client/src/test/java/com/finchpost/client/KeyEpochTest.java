@@ -3,12 +3,19 @@ package com.finchpost.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.state.HintStore;
+import com.finchpost.client.state.StateFile;
+import com.finchpost.client.state.TrustStore;
+import com.finchpost.client.time.KeyEpochMonitor;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -160,6 +167,38 @@ class KeyEpochTest {
         lookupVersion(network.configureClient(origins));
 
         assertThat(Set.copyOf(network.listAskedNodes("/v1/root"))).hasSizeGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    void checksAskAMajorityOfTheOriginNodesPerHourInTurn() throws IOException {
+        network.addMirrors("near", 1400);
+        List<FakeNetwork.Node> origins =
+                List.of(network.origin, network.addNode("origin-1", "near"), network.addNode("origin-2", "near"));
+        ClientBuilder builder = network.configureClient(origins);
+        var trust = new TrustStore(builder.network.trustRoot(), null);
+        var fetcher = new NodeFetcher(builder.transport, trust);
+        StateFile stateFile = StateFile.open(directory.resolve("state"));
+        var random = new Random(1);
+        List<FakeNetwork.Node> askedOrigins = List.of();
+        List<Integer> totalCounts = new ArrayList<>();
+        long elapsedMinutes = 0;
+        for (int minutes : List.of(0, 50, 61, 118, 121, 148, 152, 1000, 1028, 1031)) {
+            clock.advanceBoth(Duration.ofMinutes(minutes - elapsedMinutes));
+            elapsedMinutes = minutes;
+            var hints = new HintStore(stateFile);
+            // With a direct executor, a busy machine cannot cause a hedge.
+            new KeyEpochMonitor(builder.network.config(), fetcher, trust, hints, clock, Runnable::run, () -> random)
+                    .checkIfDue(network.mirrors.getFirst().address, clock::readWallMillis);
+            hints.waitForWrites(Duration.ofSeconds(30));
+            askedOrigins = network.listAskedNodes("/v1/root").stream()
+                    .filter(origins::contains)
+                    .toList();
+            totalCounts.add(askedOrigins.size());
+        }
+        assertThat(totalCounts).containsExactly(2, 3, 4, 5, 6, 6, 7, 9, 9, 10);
+        assertThat(askedOrigins.subList(0, 3)).containsAll(origins);
+        assertThat(askedOrigins.subList(4, 7)).containsAll(origins);
+        assertThat(askedOrigins.subList(7, 10)).containsAll(origins);
     }
 
     @Test

@@ -8,12 +8,14 @@ import com.finchpost.client.state.TrustStore;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -32,8 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks origin nodes and a second mirror for their key epoch, each on a stored timer. They come from the configuration,
- * because whoever has stolen the online key also signs the directory and the time. Only a majority of the origin nodes
- * completes a check, because the thief can run any number of mirrors, and a minority can have missed the recovery. Thread-safe.
+ * because whoever has stolen the online key also signs the directory and the time. The checks of one period ask a majority of
+ * the origin nodes in turn, because the thief can run any number of mirrors, and a minority can have missed the recovery. Thread-safe.
  */
 public final class KeyEpochMonitor {
     private static final Logger LOGGER = LoggerFactory.getLogger(KeyEpochMonitor.class);
@@ -60,7 +62,12 @@ public final class KeyEpochMonitor {
      * @param intervalMillis the time until the next check
      */
     record StoredCheck(
-            int format, StoredReading checkedAt, long timestampMillis, long intervalMillis, boolean hasSucceeded) {
+            int format,
+            StoredReading checkedAt,
+            long timestampMillis,
+            long intervalMillis,
+            boolean hasSucceeded,
+            int nextOriginIndex) {
         StoredCheck {
             ConfigFormat.checkFormat(format, FORMAT);
         }
@@ -71,13 +78,22 @@ public final class KeyEpochMonitor {
          * A wall clock that was set back to before the check ends the interval. A smaller set-back shows as a difference
          * from the proven time. Either sign counts as elapsed, because a thief can also sign a time that stands still.
          */
-        boolean isRecent(ClockReading now, long nowTimestampMillis) {
+        long computeOverdueMillis(ClockReading now, long nowTimestampMillis) {
+            if (now.wallMillis() < checkedAt.wallMillis()) {
+                return Long.MAX_VALUE;
+            }
             long elapsedMillis = now.measureMillisSince(checkedAt);
             long differenceMillis = Math.abs(nowTimestampMillis - timestampMillis - elapsedMillis);
-            return now.wallMillis() >= checkedAt.wallMillis()
-                    && differenceMillis < Math.min(intervalMillis, MAX_INTERVAL_MILLIS) - elapsedMillis;
+            return LongMath.saturatedAdd(
+                    differenceMillis, elapsedMillis - Math.min(intervalMillis, MAX_INTERVAL_MILLIS));
         }
     }
+
+    /**
+     * @param nodeCount the number of origin nodes whose request is due
+     * @param intervalMillis the time until the next request
+     */
+    private record CheckPlan(int quorumSize, int nodeCount, long intervalMillis) {}
 
     private final ClientConfig config;
     private final NodeFetcher fetcher;
@@ -88,6 +104,7 @@ public final class KeyEpochMonitor {
     private final Supplier<RandomGenerator> random;
     private volatile @Nullable Check lastCheck;
     private volatile @Nullable Check lastMirrorCheck;
+    private volatile int nextOriginIndex;
     private volatile boolean isClosed;
     private volatile CountDownLatch checkEnded = new CountDownLatch(0);
 
@@ -106,8 +123,10 @@ public final class KeyEpochMonitor {
         this.clock = clock;
         this.executor = executor;
         this.random = random;
-        lastCheck =
-                hints.loadHint(KEY, StoredCheck.class).map(this::restoreCheck).orElse(null);
+        Optional<StoredCheck> stored = hints.loadHint(KEY, StoredCheck.class);
+        lastCheck = stored.map(this::restoreCheck).orElse(null);
+        nextOriginIndex = stored.map(StoredCheck::nextOriginIndex)
+                .orElseGet(() -> random.get().nextInt(1 << 30));
         lastMirrorCheck = hints.loadHint(MIRROR_KEY, StoredCheck.class)
                 .map(this::restoreCheck)
                 .orElse(null);
@@ -131,7 +150,7 @@ public final class KeyEpochMonitor {
     }
 
     private boolean isDue(@Nullable Check last, LongSupplier provenTimeMillis) {
-        return last == null || !last.isRecent(ClockReading.of(clock), provenTimeMillis.getAsLong());
+        return last == null || last.computeOverdueMillis(ClockReading.of(clock), provenTimeMillis.getAsLong()) >= 0;
     }
 
     private void startCheck(NodeAddress source, LongSupplier provenTimeMillis, boolean includesOrigin) {
@@ -153,7 +172,7 @@ public final class KeyEpochMonitor {
         lastMirrorCheck = saveCheck(MIRROR_KEY, provenTimeMillis.getAsLong(), MIN_INTERVAL_MILLIS, true);
         if (config.origins().size() == 1
                 && config.origins().stream().anyMatch(origin -> origin.url().equals(source.url()))) {
-            recordCheck(true, provenTimeMillis.getAsLong());
+            recordCheck(true, provenTimeMillis.getAsLong(), planCheck(provenTimeMillis));
             return;
         }
         List<NodeAddress> mirrors = selectMirrors(source);
@@ -173,32 +192,53 @@ public final class KeyEpochMonitor {
 
     private void askOrigins(LongSupplier provenTimeMillis, Runnable onHedge) throws InterruptedException {
         List<NodeAddress> origins = new ArrayList<>(config.origins());
-        Collections.shuffle(origins, random.get());
-        int quorumSize = origins.size() / 2 + 1;
+        CheckPlan plan = planCheck(provenTimeMillis);
+        int firstIndex = nextOriginIndex;
+        Collections.rotate(origins, -firstIndex);
+        nextOriginIndex = firstIndex + plan.nodeCount();
         List<CompletableFuture<Boolean>> requests =
-                startRequests(origins.stream().limit(quorumSize));
-        if (!awaitSuccess(requests, quorumSize, HEDGE_DELAY)) {
+                startRequests(origins.stream().limit(plan.nodeCount()));
+        if (!awaitSuccess(requests, plan.nodeCount(), HEDGE_DELAY)) {
             // Recorded now, so that a process that exits before the timeouts also backs off.
-            recordCheck(false, provenTimeMillis.getAsLong());
+            recordCheck(false, provenTimeMillis.getAsLong(), plan);
             onHedge.run();
-            requests.addAll(startRequests(origins.stream().skip(quorumSize)));
-            if (!awaitSuccess(requests, quorumSize, CHECK_TIMEOUT)) {
+            requests.addAll(startRequests(origins.stream().skip(plan.nodeCount())));
+            if (!awaitSuccess(requests, plan.quorumSize(), CHECK_TIMEOUT)) {
                 return;
             }
         }
-        recordCheck(true, provenTimeMillis.getAsLong());
+        recordCheck(true, provenTimeMillis.getAsLong(), plan);
+    }
+
+    /** Spreads the requests of a period, one per node of a majority, evenly over it. */
+    private CheckPlan planCheck(LongSupplier provenTimeMillis) {
+        int quorumSize = config.origins().size() / 2 + 1;
+        long periodMillis = clampInterval(
+                ORIGIN_INTERVAL_MILLIS_PER_MIRROR * config.mirrors().size());
+        long spacingMillis = periodMillis / quorumSize;
+        if (spacingMillis < MIN_INTERVAL_MILLIS) {
+            return new CheckPlan(quorumSize, quorumSize, periodMillis);
+        }
+        Check last = lastCheck;
+        long overdueMillis = last != null && last.hasSucceeded()
+                ? last.computeOverdueMillis(ClockReading.of(clock), provenTimeMillis.getAsLong())
+                : Long.MAX_VALUE;
+        int nodeCount = 1 + Math.clamp(overdueMillis / spacingMillis, 0, quorumSize - 1);
+        return new CheckPlan(
+                quorumSize,
+                nodeCount,
+                nodeCount == quorumSize ? spacingMillis : nodeCount * spacingMillis - overdueMillis);
+    }
+
+    private static long clampInterval(long intervalMillis) {
+        return Math.clamp(intervalMillis, MIN_INTERVAL_MILLIS, MAX_INTERVAL_MILLIS);
     }
 
     /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-    private void recordCheck(boolean hasSucceeded, long timestampMillis) {
+    private void recordCheck(boolean hasSucceeded, long timestampMillis, CheckPlan plan) {
         Check last = lastCheck;
         long retryMillis = last == null || last.hasSucceeded() ? 0 : 2 * last.intervalMillis();
-        long intervalMillis = Math.clamp(
-                hasSucceeded
-                        ? ORIGIN_INTERVAL_MILLIS_PER_MIRROR * config.mirrors().size()
-                        : retryMillis,
-                MIN_INTERVAL_MILLIS,
-                MAX_INTERVAL_MILLIS);
+        long intervalMillis = hasSucceeded ? plan.intervalMillis() : clampInterval(retryMillis);
         lastCheck = saveCheck(KEY, timestampMillis, intervalMillis, hasSucceeded);
     }
 
@@ -206,7 +246,9 @@ public final class KeyEpochMonitor {
         ClockReading now = ClockReading.of(clock);
         if (!isClosed) {
             StoredReading reading = StoredReading.of(now, clock);
-            hints.saveHint(key, new StoredCheck(FORMAT, reading, timestampMillis, intervalMillis, hasSucceeded));
+            hints.saveHint(
+                    key,
+                    new StoredCheck(FORMAT, reading, timestampMillis, intervalMillis, hasSucceeded, nextOriginIndex));
         }
         return new Check(now, timestampMillis, intervalMillis, hasSucceeded);
     }
