@@ -16,4 +16,4 @@ So the first pass of each process keeps its speed, and so does a lookup that wai
 
 **Cost.** If only one mirror catches up after that pass, a client with such deadlines needs up to about 65 lookups to find it, instead of 3.
 
-**Test.** `SingleSearchTest.consecutiveLookupsLimitTheirConnectionsAfterOnePassOverExpiredRoots`.
+**Test.** `SingleSearchTest.consecutiveLookupsLimitTheirConnectionsAfterOnePassOverExpiredRoots`, and the expected failure `firstPassOverExpiredRootsLimitsItsConnections`.

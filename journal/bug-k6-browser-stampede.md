@@ -36,4 +36,4 @@ The tail probe's gain at packet loss is gone; not measured. Where a network refu
 
 **Limit.** At twice that overload (`cpu 8 ms`), the origin still answers 79%.
 
-**Tests.** The browser cases of `OriginLoadTest`, and `SingleSearchTest`.
+**Tests.** The browser cases of `OriginLoadTest`, and `SingleSearchTest`. `OriginLoadTest.mirrorsAnswerMostLookupsFarAboveTheirCapacity` is an expected failure for the limit.

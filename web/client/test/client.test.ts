@@ -420,15 +420,13 @@ it('mirror selection does not visit the searches that await only the origin', as
   assert.ok(visitsPerRequest < 32, `${visitsPerRequest} visits per request`);
 });
 
-it(
-  'refused searches have at most 64 pending requests to a silent origin',
-  { todo: 'a request to a node that is not known to respond holds no permit' },
-  async (context) => {
-    const fleet = await startLookupsWithSilentOrigin(context);
-    const requests = fleet.listRequests('/v1/lookup').filter(({ nodeId }) => nodeId === 'origin');
-    assert.ok(requests.length <= 64, `${requests.length} pending requests`);
-  },
-);
+it('refused searches have at most 64 pending requests to a silent origin', async (context) => {
+  const fleet = await startLookupsWithSilentOrigin(context);
+  const requests = fleet
+    .listRequests('/v1/lookup')
+    .filter(({ nodeId, init }) => nodeId === 'origin' && !init.signal?.aborted);
+  assert.ok(requests.length <= 64, `${requests.length} pending requests`);
+});
 
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {

@@ -3,10 +3,17 @@ import type { NodeEntry } from './node-directory.js';
 import type { PolicyContext } from './policy-context.js';
 import type { Search } from './search.js';
 
+/** Per origin node. A refused lookup holds no permit while it awaits a silent node, so nothing else bounds these. */
+const MAX_PENDING_LOOKUPS = 64;
+/** Reserved for repeated attempts, because only a second failure lets the other lookups give up on the node. */
+const RESERVED_REPEAT_COUNT = 8;
+
 /** When a lookup asks the origin: late, one node at a time, and never before that node's backoff has ended. */
 export class OriginSchedule {
   /** Spreads the clients over the origin nodes. */
   readonly #rotation: number;
+  /** Includes every lookup with a pending attempt at the node. */
+  readonly #lookupsByUrl = new Map<string, Set<Search>>();
   #preferenceEndMillis = 0;
   #nextConnectionMillis = 0;
 
@@ -46,10 +53,14 @@ export class OriginSchedule {
         (node) =>
           !search.isPending(node) &&
           !context.getPenaltyMillis(node) &&
+          this.#getPendingLookups(node).size <
+            MAX_PENDING_LOOKUPS - (search.countFailures(node) > 0 ? 0 : RESERVED_REPEAT_COUNT) &&
           (context.isConnected(node) || context.nowMillis >= this.#nextConnectionMillis),
       )
       .sort((left, right) => search.countFailures(left) - search.countFailures(right));
-    if (origin) context.startAttempt(search, origin);
+    if (!origin) return;
+    context.startAttempt(search, origin);
+    this.#getPendingLookups(origin).add(search);
   }
 
   /** Returns the node for a time search, which ignores the backoff: its failure makes the client trust its own clock. */
@@ -72,6 +83,13 @@ export class OriginSchedule {
     if (failure.kind === 'busy' && nowMillis >= this.#nextConnectionMillis) {
       this.#nextConnectionMillis = nowMillis + parameters.maxDelayMillis;
     }
+  }
+
+  #getPendingLookups(node: NodeEntry): Set<Search> {
+    const lookups = this.#lookupsByUrl.get(node.url) ?? new Set();
+    this.#lookupsByUrl.set(node.url, lookups);
+    for (const search of lookups) if (!search.isPending(node)) lookups.delete(search);
+    return lookups;
   }
 
   #isPreferred(): boolean {

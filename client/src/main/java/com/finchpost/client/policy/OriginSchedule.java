@@ -4,16 +4,29 @@ import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** When a lookup asks the origin: late, one node at a time, and never before that node's backoff has ended. */
 final class OriginSchedule {
+    /** Per origin node. A refused lookup holds no permit while it awaits a silent node, so nothing else bounds these. */
+    private static final int MAX_PENDING_LOOKUPS = 64;
+
+    /** Reserved for repeated attempts, because only a second failure lets the other lookups give up on the node. */
+    private static final int RESERVED_REPEAT_COUNT = 8;
+
     private final PolicyContext context;
     private final PolicyParameters parameters;
 
     /** Spreads the clients over the origin nodes. */
     private final long rotation;
+
+    /** Includes every lookup with a pending attempt at the node. */
+    private final Map<String, Set<Search>> lookupsByUrl = new HashMap<>();
 
     private long preferenceEndMillis;
     private long nextConnectionMillis;
@@ -53,11 +66,14 @@ final class OriginSchedule {
         NodeAddress origin = listOrigins().stream()
                 .filter(node -> !search.isPending(node)
                         && context.getPenaltyMillis(node) == 0
+                        && getPendingLookups(node).size()
+                                < MAX_PENDING_LOOKUPS - (search.countFailures(node) > 0 ? 0 : RESERVED_REPEAT_COUNT)
                         && (context.isConnected(node) || context.nowMillis >= nextConnectionMillis))
                 .min(Comparator.comparingInt(search::countFailures))
                 .orElse(null);
         if (origin != null) {
             context.startAttempt(search, origin);
+            getPendingLookups(origin).add(search);
         }
     }
 
@@ -82,6 +98,12 @@ final class OriginSchedule {
         if (failure.kind() == Failure.Kind.BUSY && context.nowMillis >= nextConnectionMillis) {
             nextConnectionMillis = context.nowMillis + parameters.maxDelayMillis();
         }
+    }
+
+    private Set<Search> getPendingLookups(NodeAddress node) {
+        Set<Search> lookups = lookupsByUrl.computeIfAbsent(node.url(), _ -> new HashSet<>());
+        lookups.removeIf(search -> !search.isPending(node));
+        return lookups;
     }
 
     private boolean isPreferred() {

@@ -1,6 +1,7 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,20 @@ class OriginLoadTest {
                     .as("seed %s, next 10 s", seed)
                     .isLessThan(maxShare);
         }
+    }
+
+    /** Expected to fail: journal/bug-k6-browser-stampede.md. */
+    @ParameterizedTest
+    @CsvSource({"cpu 15 ms, false", "cpu 8 ms, true"})
+    void mirrorsAnswerMostLookupsFarAboveTheirCapacity(String scenarioName, boolean hasBrowsers) {
+        var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
+        if (hasBrowsers) {
+            fleet.useBrowsers();
+        }
+        double originShare = findScenario(scenarioName).run().apply(fleet).computeOriginShare();
+
+        assertThat(originShare).isBetween(0.0, 1.0);
+        assertThatThrownBy(() -> assertThat(originShare).isLessThan(0.5)).isInstanceOf(AssertionError.class);
     }
 
     private static Scenario findScenario(String name) {

@@ -250,6 +250,44 @@ class SingleSearchTest {
         assertThat(fleet.connectCount / lookupCount).isLessThan(50);
     }
 
+    /** Expected to fail: journal/bug-expired-roots-handshake-storm.md. */
+    @Test
+    void firstPassOverExpiredRootsLimitsItsConnections() {
+        startFleet(175, Behavior.FROZEN, Behavior.REFUSING);
+        fleet.time.advanceTime(310_000);
+        assertThat(runLookup(10_000)).isNull();
+        fleet.resetCounters();
+
+        assertThat(runLookup(10_000)).isNull();
+        assertThatThrownBy(() -> assertThat(fleet.connectCount).isLessThan(100)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void refusedLookupsLimitTheirRequestsToASilentOriginAndStillFail() {
+        List<SimulatedNode> winners = startRefusedLookups();
+        fleet.time.advanceTime(4_900);
+        assertThat(fleet.origins)
+                .allSatisfy(origin -> assertThat(Collections.frequency(device.askedNodes, origin))
+                        .isBetween(1, 64));
+
+        // New lookups keep competing for the origin.
+        for (int count = 0; count < 650; count++) {
+            device.startLookup(10_000, _ -> {});
+            fleet.time.advanceTime(100);
+        }
+        assertThat(winners).hasSize(500).containsOnlyNulls();
+    }
+
+    @Test
+    void lookupsBeyondTheRequestLimitReachAnOriginThatRecovers() {
+        List<SimulatedNode> winners = startRefusedLookups();
+        fleet.time.advanceTime(12_000);
+        fleet.setOrigins(Behavior.HONEST);
+
+        fleet.time.advanceTime(30_000);
+        assertThat(winners).hasSize(500).isSubsetOf(fleet.origins);
+    }
+
     @Test
     void exhaustedLookupDoesNotFailAConcurrentOneWithAnotherQuery() {
         startFleet(175, Behavior.BUSY, Behavior.REFUSING);
@@ -261,6 +299,19 @@ class SingleSearchTest {
         fleet.time.advanceTime(199_000);
 
         assertThat(winners).containsExactlyInAnyOrder(null, fleet.mirrors.getLast());
+    }
+
+    /** Returns the list that receives the winners of 500 lookups, which every mirror refuses while the origin is silent. */
+    private List<SimulatedNode> startRefusedLookups() {
+        startFleet(1, Behavior.BUSY, Behavior.SILENT);
+        device.policy.setDirectory(
+                new NodeDirectory(fleet.directory.getOrigins(), List.of(fleet.mirrors.getFirst().address)));
+        device.askedNodes = new ArrayList<>();
+        List<SimulatedNode> winners = new ArrayList<>();
+        for (int count = 0; count < 500; count++) {
+            device.startLookup(600_000, winners::add);
+        }
+        return winners;
     }
 
     private void startSlowBrowser(String region, int kilobitsPerSecond, int answerBytes) {
