@@ -146,22 +146,39 @@ function delayConnections(context: TestContext, slowAddress: string, port: numbe
   }
 }
 
+async function assertSlowConnection(context: TestContext, slowAddress: string): Promise<void> {
+  const server = await startServer((_request, response) => response.end());
+  const fetch = createNodeFetch({ ...new FakeFleet().config, allow_private_addresses: true });
+  context.after(() => {
+    fetch.closeConnections?.();
+    server.close();
+  });
+  delayConnections(context, slowAddress, server.port);
+  assert.equal((await fetch(`http://node.example:${server.port}`, {})).status, 200);
+}
+
 // Of these loopback addresses, only 127.0.0.1 accepts connections.
 for (const [slowAddress, ipv6Addresses] of [
   ['127.0.0.1', ['::ffff:127.0.0.2', '::ffff:127.0.0.3']],
   ['::ffff:127.0.0.2', ['::ffff:127.0.0.2']],
 ] as const) {
   it(`connects despite refusing AAAA records, slowAddress=${slowAddress}`, async (context) => {
-    const server = await startServer((_request, response) => response.end());
-    const fetch = createNodeFetch({ ...new FakeFleet().config, allow_private_addresses: true });
-    context.after(() => {
-      fetch.closeConnections?.();
-      server.close();
-    });
     mockRecords(context, 'node.example', [...ipv6Addresses]);
-    delayConnections(context, slowAddress, server.port);
-    assert.equal((await fetch(`http://node.example:${server.port}`, {})).status, 200);
+    await assertSlowConnection(context, slowAddress);
   });
+}
+
+// `::ffff:127.0.0.1` is the only IPv6 address that accepts connections.
+for (const ipv6Addresses of [['::ffff:127.0.0.1'], ['::ffff:127.0.0.2', '::ffff:127.0.0.1']]) {
+  for (const ipv4Addresses of [[], ['127.0.0.2']]) {
+    it(`connects over slow IPv6 alone, AAAA=${ipv6Addresses.join()}, A=${ipv4Addresses.join()}`, async (context) => {
+      mockRecords(context, 'node.example', ipv6Addresses);
+      context.mock.method(dns.promises.Resolver.prototype, 'resolve4', () =>
+        Promise.resolve(ipv4Addresses),
+      );
+      await assertSlowConnection(context, '::ffff:127.0.0.1');
+    });
+  }
 }
 
 for (const [dotCount, recordName] of [
