@@ -11,7 +11,7 @@
 
 A plain limit delayed failures: lookups give up on a node once one of them has failed there twice, and first attempts took every slot. So 8 of the 64 are reserved for repeated attempts.
 
-| Node, in-memory nodes, 100 refused lookups a second for 240 s; one run each | Most pending requests | Oldest lookup | Slowest other lookup |
+| Node, in-memory nodes, 100 refused lookups a second for 240 s; one run each | Most pending requests | Oldest lookup, sampled every 30 s | Slowest other lookup |
 |---|---|---|---|
 | No limit | 2,875 | 108 s | 537 ms |
 | A plain limit | 64 | 174 s | 38 ms |

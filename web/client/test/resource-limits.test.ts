@@ -1,17 +1,21 @@
 /** Oversized, nested and highly compressed input is rejected within the heap limit of `npm test`. */
 import assert from 'node:assert/strict';
 import { afterEach, before, it } from 'node:test';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { getHeapStatistics } from 'node:v8';
 import { readAnswerProof } from '../src/protocol/answer-decoder.js';
 import { ByteReader } from '../src/protocol/bytes.js';
 import { HASH_LENGTH } from '../src/protocol/hash.js';
+import { verifyEncodedProof } from '../src/protocol/proof-scheduler.js';
 import { verifyProof } from '../src/protocol/proof-verifier.js';
 import { MAX_RECORD_COUNT, Query } from '../src/protocol/query.js';
 import { parseSignedRoot } from '../src/protocol/signed-root.js';
 import { decodeTimeProof } from '../src/protocol/time-proof.js';
 import { decodeTrustChain, parseTrustRoot } from '../src/protocol/trust-root.js';
 import { loadZstdDecoder } from '../src/protocol/zstd.js';
-import { encodeVarint } from './support/reference-tree.js';
+import { FakeFleet } from './support/fake-fleet.js';
+import { encodeVarint, hashParts, ReferenceTree } from './support/reference-tree.js';
+import { createVersion } from './support/test-network.js';
 
 const MIB = 1 << 20;
 const ZSTD_BLOCK_LENGTH = 1 << 17;
@@ -125,6 +129,58 @@ it('a tree of pruned subtrees up to the size cap is rejected', () => {
 it('a well-formed proof with the deepest path for every range is rejected by its hash', () => {
   const section = encodePlainSection(encodeDeepestPaths(0, MAX_RECORD_COUNT));
   assert.throws(() => verifySection(section), /does not hash to the signed root/);
+});
+
+it('a lookup is answered by another node before a forged proof of maximum depth is hashed', async () => {
+  const fleet = new FakeFleet(1);
+  fleet.current = createVersion({ data: new ReferenceTree([], 0) });
+  const forged = fleet.current.wrapProof(
+    encodePlainSection(encodeDeepestPaths(0, MAX_RECORD_COUNT)),
+  );
+  const client = await fleet.openClient();
+  await client.lookupRanges(QUERY);
+  let reportHedge: () => void;
+  const hedged = new Promise<void>((resolve) => (reportHedge = resolve));
+  fleet.intercept = async ({ nodeId, path }) => {
+    if (path !== '/v1/lookup') return undefined;
+    // The first node responds once the second is asked, and 100 ms before it.
+    if (fleet.listRequests('/v1/lookup')[0]?.nodeId === nodeId)
+      return hedged.then(() => new Response(new Uint8Array(forged)));
+    reportHedge();
+    return sleep(100, undefined);
+  };
+  fleet.requests.length = 0;
+  await client.lookupRanges(QUERY).finally(() => client.close());
+  assert.deepEqual(fleet.failures, []);
+});
+
+it('incremental verification accepts a deep proof only under its own root hash', async () => {
+  const hashPaths = (firstKey: number, count: number): Buffer => {
+    if (count > 1)
+      return hashParts(
+        1,
+        hashPaths(firstKey, count / 2),
+        hashPaths(firstKey + count / 2, count / 2),
+      );
+    let hash = hashParts(0, HASH, 1, firstKey, hashParts());
+    for (let depth = 0; depth < 2545; depth++) hash = hashParts(1, HASH, hash);
+    return hash;
+  };
+  const section = encodePlainSection(encodeDeepestPaths(0, 4));
+  const query = new Query(QUERY.ranges.slice(0, 4));
+  await assert.rejects(
+    verifyEncodedProof(section, query, 0, HASH),
+    /does not hash to the signed root/,
+  );
+  const rootHash = hashPaths(0, 4);
+  await assert.rejects(verifyEncodedProof(section, query, 0, rootHash, AbortSignal.timeout(0)), {
+    name: 'TimeoutError',
+  });
+  const results = await verifyEncodedProof(section, query, 0, rootHash);
+  assert.deepEqual(
+    results.map(({ records }) => records.length),
+    [1, 1, 1, 1],
+  );
 });
 
 it('oversized signed documents are rejected before parsing', () => {

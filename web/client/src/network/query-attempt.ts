@@ -111,7 +111,7 @@ export async function runQueryAttempt(
     const [answer, signer] = await connection.verifyWithTrustChain(trust, (verifier) => {
       const startedMs = performance.now();
       return verifier
-        .verifyAnswer(body, query, tree)
+        .verifyAnswer(body, query, tree, attempt.searchSignal)
         .finally(() => (verificationMs = performance.now() - startedMs));
     });
     attempt.reportVerified();

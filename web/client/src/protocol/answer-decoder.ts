@@ -33,7 +33,12 @@ export type ProofItem =
 export type ProofNode =
   | ProofItem
   | { readonly kind: 'emptyBucket' }
-  | { readonly kind: 'branch'; readonly left: ProofNode; readonly right: ProofNode };
+  | {
+      readonly kind: 'branch';
+      readonly left: ProofNode;
+      readonly right: ProofNode;
+      cachedHash?: Uint8Array;
+    };
 
 export type TopNode =
   ProofNode | { readonly kind: 'topTreeNode'; readonly left: TopNode; readonly right: TopNode };
@@ -42,6 +47,9 @@ export interface BucketSection {
   readonly subQuery: readonly Range[];
   readonly proof: ProofNode;
 }
+
+/** The proof is legal so far, but exceeds the `maxBranchCount` of `readAnswerProof`. */
+export class BranchCountError extends Error {}
 
 export interface AnswerProof {
   /** The pruned top tree, with each section's proof in its bucket's position. */
@@ -53,10 +61,21 @@ export interface AnswerProof {
  * The client's own query determines the top tree's shape, so a node cannot choose which buckets
  * it proves. The zstd decoder must be loaded.
  */
-export function readAnswerProof(reader: ByteReader, query: Query, bucketBits: number): AnswerProof {
+export function readAnswerProof(
+  reader: ByteReader,
+  query: Query,
+  bucketBits: number,
+  maxBranchCount = Infinity,
+): AnswerProof {
   const { sizeCap } = query;
   const sections: BucketSection[] = [];
   let totalProofLength = 0;
+  let branchCount = 0;
+
+  function countBranch(): void {
+    if (++branchCount > maxBranchCount)
+      throw new BranchCountError(`proof has over ${maxBranchCount} branches`);
+  }
 
   function readProofBytes(): Uint8Array {
     const tag = reader.readUint8();
@@ -72,7 +91,7 @@ export function readAnswerProof(reader: ByteReader, query: Query, bucketBits: nu
   function readTopNode(depth: number, ranges: readonly Range[]): TopNode {
     if (ranges.length === 0) return { kind: 'pruned', hash: reader.readBytes(HASH_LENGTH) };
     if (depth === bucketBits) {
-      const proof = decodeProof(readProofBytes(), ranges);
+      const proof = decodeProof(readProofBytes(), ranges, countBranch);
       sections.push({ subQuery: ranges, proof });
       return proof;
     }
@@ -94,7 +113,11 @@ export function readAnswerRoot(reader: ByteReader): SignedRoot {
   return parseSignedRoot(reader.readBytes(reader.readUint16()));
 }
 
-function decodeProof(bytes: Uint8Array, subQuery: readonly Range[]): ProofNode {
+function decodeProof(
+  bytes: Uint8Array,
+  subQuery: readonly Range[],
+  countBranch: () => void,
+): ProofNode {
   const reader = new ByteReader(bytes);
   const indexedHashes: Uint8Array[] = [];
   let leafCount = 0;
@@ -140,6 +163,7 @@ function decodeProof(bytes: Uint8Array, subQuery: readonly Range[]): ProofNode {
     if (tag === NodeTag.emptyBucket && depth === 0) return { kind: 'emptyBucket' };
     switch (tag) {
       case NodeTag.branch:
+        countBranch();
         return { kind: 'branch', left: readNode(depth + 1), right: readNode(depth + 1) };
       case NodeTag.pruned:
         return { kind: 'pruned', hash: reader.readBytes(HASH_LENGTH) };

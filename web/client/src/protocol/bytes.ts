@@ -34,6 +34,10 @@ export class ByteReader {
     return this.bytes.subarray(start, start + length);
   }
 
+  readRemainingBytes(): Uint8Array {
+    return this.readBytes(this.bytes.length - this.#offset);
+  }
+
   readUint8(): number {
     return this.bytes[this.#advanceOffset(1)] ?? 0;
   }

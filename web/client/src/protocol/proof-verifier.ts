@@ -11,6 +11,9 @@ import { HashPrefix, hashWithPrefix, sha256 } from './hash.js';
 import { BYTES_PER_RECORD, getNextSortKey, type Query, type Range } from './query.js';
 import { VerificationError } from './verification-error.js';
 
+/** About 10 ms of hashing. */
+const BRANCHES_PER_TASK = 2048;
+
 export interface ProvenRecord {
   readonly sortKey: Uint8Array;
   readonly value: Uint8Array;
@@ -30,7 +33,39 @@ export function verifyProof(
   rootHash: Uint8Array,
 ): RangeResult[] {
   // The structural rules run first: they reject a padded proof before any of it is hashed.
+  return verifyRootHash(answer, query, rootHash, new Map(answer.sections.flatMap(verifySection)));
+}
+
+/** Like `verifyProof`, but yields to the event loop while it hashes, and rejects once `signal` is aborted. */
+export async function verifyProofIncrementally(
+  answer: AnswerProof,
+  query: Query,
+  rootHash: Uint8Array,
+  signal?: AbortSignal,
+): Promise<RangeResult[]> {
   const results = new Map(answer.sections.flatMap(verifySection));
+  const nodes = answer.sections.map(({ proof }) => proof);
+  for (const node of nodes) if (node.kind === 'branch') nodes.push(node.left, node.right);
+  let branchCount = 0;
+  // In reverse breadth-first order, children precede their parent.
+  for (const node of nodes.reverse()) {
+    if (node.kind !== 'branch') continue;
+    node.cachedHash = hashNode(node);
+    for (const child of [node.left, node.right])
+      if (child.kind === 'branch') child.cachedHash = undefined;
+    if (++branchCount % BRANCHES_PER_TASK !== 0) continue;
+    await new Promise((resolve) => setTimeout(resolve));
+    signal?.throwIfAborted();
+  }
+  return verifyRootHash(answer, query, rootHash, results);
+}
+
+function verifyRootHash(
+  answer: AnswerProof,
+  query: Query,
+  rootHash: Uint8Array,
+  results: ReadonlyMap<Range, RangeResult>,
+): RangeResult[] {
   if (compareBytes(hashNode(answer.tree), rootHash) !== 0) {
     rejectProof('proof does not hash to the signed root');
   }
@@ -64,7 +99,8 @@ function collectItems(node: ProofNode, items: ProofItem[]): void {
     collectItems(node.left, items);
     collectItems(node.right, items);
   } else if (node.kind !== 'emptyBucket') {
-    items.push(node);
+    // One item represents a run of pruned subtrees, because each range scans all items.
+    if (node.kind !== 'pruned' || items.at(-1)?.kind !== 'pruned') items.push(node);
   }
 }
 
@@ -103,6 +139,7 @@ function readRange(
 }
 
 function hashNode(node: TopNode): Uint8Array {
+  if (node.kind === 'branch' && node.cachedHash) return node.cachedHash;
   switch (node.kind) {
     case 'topTreeNode':
     case 'branch':

@@ -1,6 +1,7 @@
-import { checkSize, readAnswerProof, readAnswerRoot } from './answer-decoder.js';
+import { checkSize, readAnswerRoot } from './answer-decoder.js';
 import { ByteReader, compareBytes } from './bytes.js';
-import { type RangeResult, verifyProof } from './proof-verifier.js';
+import { verifyEncodedProof } from './proof-scheduler.js';
+import type { RangeResult } from './proof-verifier.js';
 import type { Query, TreeName } from './query.js';
 import type { EpochDocument } from './signed-note.js';
 import type { SignedRoot } from './signed-root.js';
@@ -53,18 +54,24 @@ export class Verifier {
     this.floor = floor && floor.keyEpoch >= recoveryEpoch ? floor : undefined;
   }
 
-  /** Applies the rules whose outcome does not depend on the time or the floor. */
-  async verifyAnswer(bytes: Uint8Array, query: Query, tree: TreeName): Promise<AuthenticAnswer> {
+  /** Applies the rules whose outcome does not depend on the time or the floor. `signal` cancels a large proof. */
+  async verifyAnswer(
+    bytes: Uint8Array,
+    query: Query,
+    tree: TreeName,
+    signal?: AbortSignal,
+  ): Promise<AuthenticAnswer> {
     checkSize('answer', bytes.length, query.sizeCap);
     const reader = new ByteReader(bytes);
     const root = readAnswerRoot(reader);
     await this.verifySignature(root);
     await loadZstdDecoder();
-    const answer = readAnswerProof(reader, query, tree === 'data' ? root.bucketBits : 0);
-    const results = verifyProof(
-      answer,
+    const results = await verifyEncodedProof(
+      reader.readRemainingBytes(),
       query,
+      tree === 'data' ? root.bucketBits : 0,
       tree === 'data' ? root.dataRoot : root.directoryRoot,
+      signal,
     );
     const { trustRoot } = this;
     return { root: trustRoot.onlineKey.stripForeignSignatures(root), results, trustRoot };
