@@ -345,6 +345,16 @@ A model that wrote none of these changes compared each with its predecessor.
 | The edit rate of `bench network` (efbc928) | A benchmark's default, which decides no verdict |
 | The retargeted mutants `time-proof` and `ts-time-proof` | Both are reported as `fresh` |
 
+These runs used the stricter checker, with 3 origin nodes on 4 busy cores.
+
+| Seed | Schedule | Result |
+|---|---|---|
+| 4101 | `recent-recovery`, `missed-recovery-after-set-back`, `start-during-outage`, `undone-clock-steps` | Passed |
+| 4102 | The nine restored scenarios | Passed |
+| 2302 | `random`, 518 s; it drew no theft | Passed |
+| 4103 | `random`, 437 s, changed to always draw a theft | Failed: 11 lookups despite a witness. Those printed were TypeScript's, with attempt timeouts while the median lookup in their process took up to 16 s. A lack of CPU is likely, but not shown. Not repeated |
+| 4104 | `key-rotation` with 120 mirrors | Stopped after 6 minutes, without a verdict |
+
 ## Earlier totals
 
 | Runs | History | Answers | Acknowledged writes | Violations |
