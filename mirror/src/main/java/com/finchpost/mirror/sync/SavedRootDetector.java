@@ -10,7 +10,11 @@ import com.finchpost.replica.feed.Announcement;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +25,33 @@ final class SavedRootDetector {
     /** Exceeds the delay after which a mirror publishes its own saved version, and that of an origin failover. */
     private static final long MIN_STALL_MILLIS = 15_000;
 
+    /** Exceeds one failed resynchronisation, so that the applier tries each target. */
+    private static final long TARGET_TIMEOUT_MILLIS = 20_000;
+
     private final VersionSink sink;
     private final TrustChainStore trustStore;
     private @Nullable VersionHeader previousHead;
     private long stallStartMillis;
     private @Nullable VersionHeader newestVerified;
 
+    /** The verified versions beyond this mirror's that upstreams announced at the last call. */
+    private NavigableSet<VersionHeader> candidates = new TreeSet<>(VERSION_ORDER);
+
+    private @Nullable VersionHeader target;
+    private long targetStartMillis;
+
     SavedRootDetector(VersionSink sink, TrustChainStore trustStore) {
         this.sink = sink;
         this.trustStore = trustStore;
     }
 
-    /** Returns a verified version after {@code head} and the saved ones, or null if there is none or the feed advances. */
+    /**
+     * Returns a verified version after {@code head}, {@code reachedTarget} and the saved ones, or null if there is none or
+     * the feed advances.
+     */
     @Nullable
-    VersionHeader findTargetHeader(List<Upstream> upstreams, @Nullable VersionHeader head, long now) {
+    VersionHeader findTargetHeader(
+            List<Upstream> upstreams, @Nullable VersionHeader head, @Nullable VersionHeader reachedTarget, long now) {
         if (!Objects.equals(head, previousHead)) {
             previousHead = head;
             stallStartMillis = now;
@@ -45,30 +62,64 @@ final class SavedRootDetector {
         if (now - stallStartMillis < MIN_STALL_MILLIS || awaitsSavedVersion) {
             return null;
         }
-        upstreams.forEach(this::verifySavedRoot);
-        return newestVerified != null
-                        && isNewerVersion(newestVerified, head)
-                        && isNewerVersion(newestVerified, saved == null ? null : saved.applied())
-                ? newestVerified
-                : null;
+        VersionHeader current = Stream.of(head, reachedTarget, saved == null ? null : saved.applied())
+                .filter(Objects::nonNull)
+                .max(VERSION_ORDER)
+                .orElse(null);
+        NavigableSet<VersionHeader> announced = new TreeSet<>(VERSION_ORDER);
+        for (Upstream upstream : upstreams) {
+            VersionHeader header = verifySavedRoot(upstream, current);
+            if (header != null && isNewerVersion(header, current)) {
+                announced.add(header);
+            }
+        }
+        candidates = announced;
+        updateTarget(current, now);
+        return target;
     }
 
-    private void verifySavedRoot(Upstream upstream) {
+    /** Prefers the newest candidate. After a timeout, the choice is random, so that a faulty upstream cannot control it. */
+    private void updateTarget(@Nullable VersionHeader current, long now) {
+        if (target == null || !isNewerVersion(target, current)) {
+            target = candidates.isEmpty() ? null : candidates.last();
+            targetStartMillis = now;
+        } else if (now - targetStartMillis >= TARGET_TIMEOUT_MILLIS) {
+            List<VersionHeader> alternatives =
+                    candidates.stream().filter(header -> !header.equals(target)).toList();
+            if (!alternatives.isEmpty()) {
+                target = alternatives.get(ThreadLocalRandom.current().nextInt(alternatives.size()));
+                targetStartMillis = now;
+            }
+        }
+    }
+
+    /** Returns null if {@code upstream} announces no valid root without payloads, or one that is obsolete. */
+    private @Nullable VersionHeader verifySavedRoot(Upstream upstream, @Nullable VersionHeader current) {
         Announcement announcement = upstream.getAnnouncement();
         SignedRoot root = announcement == null ? null : announcement.root();
         VersionRange range = upstream.getRange(Topics.GLOBAL);
         if (root == null
                 || (range != null && range.last() >= root.getVersion())
-                || root.header().keyEpoch() != trustStore.getKeyEpoch()
-                || !isNewerVersion(root.header(), newestVerified)) {
-            return;
+                || root.header().keyEpoch() != trustStore.getKeyEpoch()) {
+            return null;
+        }
+        VersionHeader header = root.header();
+        boolean isNewest = isNewerVersion(header, newestVerified);
+        if (!isNewest && !isNewerVersion(header, current)) {
+            return null;
         }
         try {
-            sink.activateRoot(root);
-            newestVerified = root.header();
+            if (!header.equals(candidates.floor(header))) {
+                sink.activateRoot(root);
+            }
         } catch (VerificationException e) {
             upstream.close(e.getReason().provesMisbehavior() ? DropReason.INVALID : DropReason.LAGGING, e.getMessage());
+            return null;
         }
+        if (isNewest) {
+            newestVerified = header;
+        }
+        return header;
     }
 
     private static boolean isNewerVersion(VersionHeader header, @Nullable VersionHeader other) {

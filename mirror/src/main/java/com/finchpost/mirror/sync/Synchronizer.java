@@ -239,8 +239,8 @@ public final class Synchronizer implements AutoCloseable {
         upstreams.forEach(Upstream::renewPollBudget);
         gapResolver.resolveGaps(upstreams, feed.getRoot(), now);
         VersionManifest head = chain.getHead();
-        applier.setTargetHeader(
-                savedRootDetector.findTargetHeader(upstreams, head == null ? null : head.header(), now));
+        applier.setTargetHeader(savedRootDetector.findTargetHeader(
+                upstreams, head == null ? null : head.header(), applier.getReachedTarget(), now));
         status = buildStatus(upstreams, overdueTopics);
     }
 

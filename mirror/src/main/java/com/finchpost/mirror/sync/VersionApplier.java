@@ -77,7 +77,7 @@ final class VersionApplier implements Runnable {
     private long previousArrivalCount;
 
     /** The last version that was reached without its manifest. The log's earlier versions are ignored. */
-    private @Nullable VersionHeader minHeader;
+    private volatile @Nullable VersionHeader minHeader;
 
     private volatile @Nullable VersionHeader targetHeader;
     private volatile DeltaCursors cursors = DeltaCursors.EMPTY;
@@ -116,6 +116,12 @@ final class VersionApplier implements Runnable {
     @Nullable
     String getLastFailure() {
         return lastFailure;
+    }
+
+    /** Returns the last target header that was reached, or null. Thread-safe. */
+    @Nullable
+    VersionHeader getReachedTarget() {
+        return minHeader;
     }
 
     /** Sets a verified version beyond the log, to resynchronise to without its manifest, or null for none. Thread-safe. */

@@ -46,6 +46,10 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     final List<Long> resynchronizedVersions = new CopyOnWriteArrayList<>();
     volatile HandlerDecorator fault = HandlerDecorator.NONE;
     volatile long appliedVersion;
+
+    /** A version whose top tree no source supplies. */
+    volatile long unavailableVersion = -1;
+
     volatile int shardCount;
     volatile boolean complete;
     volatile Runnable commitHook = () -> {};
@@ -131,7 +135,10 @@ final class RecordingMirror implements VersionSink, AutoCloseable {
     }
 
     @Override
-    public void resynchronizeToHeader(VersionHeader header) {
+    public void resynchronizeToHeader(VersionHeader header) throws IOException {
+        if (header.version() == unavailableVersion) {
+            throw new IOException("no source supplied version " + header.version());
+        }
         resynchronizedVersions.add(header.version());
         appliedVersion = header.version();
     }

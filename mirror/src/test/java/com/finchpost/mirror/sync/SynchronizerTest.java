@@ -415,6 +415,31 @@ class SynchronizerTest {
     }
 
     @Test
+    void stalledMirrorMovesToAnOlderRootWhileTheNewestIsUnavailable() throws IOException {
+        RecordingMirror older = network.addRelay();
+        RecordingMirror newer = network.addRelay();
+        awaitNewVersions(1, List.of(older, newer));
+        older.followMirrors();
+        await().atMost(TIMEOUT)
+                .until(() -> older.synchronizer.getStatus().upstreams().isEmpty());
+        awaitNewVersions(5, List.of(newer));
+        network.stopSealing();
+        long newestVersion = network.getVersion() - 1;
+        newer.awaitVersion(newestVersion);
+        older.fault = FeedFault.hideAllTopics();
+        newer.fault = FeedFault.hideAllTopics();
+        RecordingMirror subject = network.addMirror();
+        subject.unavailableVersion = newestVersion;
+
+        subject.followMirrors(older, newer);
+
+        await().atMost(TIMEOUT)
+                .until(() -> subject.appliedVersion == older.getActiveRoot().getVersion());
+        subject.unavailableVersion = -1;
+        await().atMost(TIMEOUT).until(() -> subject.appliedVersion == newestVersion);
+    }
+
+    @Test
     void slowStoreDelaysNoVersionForAMinuteAndLosesNoDelta() throws IOException {
         RecordingMirror subject = network.addRelay();
         subject.complete = true;
