@@ -530,6 +530,15 @@ paths:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/manifest-chain:
+    get:
+      operationId: getManifestChain
+      tags: [mirror]
+      summary: The manifests that lead to the latest change of key epoch (sync.md)
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/feed/announcement:
     get:
       operationId: getAnnouncement

@@ -12,12 +12,8 @@ rotated-out key can sign any number. A full mirror keeps the manifest and snapsh
 
 **Cost.** A lagging full mirror has one more open snapshot, which keeps overwritten records on disk. A restore across a rotation fetches one manifest per source and linking version.
 
-**Still open.** In these cases `restore` can still advise the backup. Only the first has a test; the others follow from the code.
-
-- A rotation and a lag of over 32 versions together, or a rotation and a mirror restart: no mirror has the linking manifests.
-- After a lag of over 32 versions, the mirror has restarted, or has released the snapshot for a purge, a store failure or its heap budget.
-- Only partial mirrors hold the shard that lags by over 32 versions.
+**Remainder.** A rotation together with a long lag, a restart and partial mirrors needed [another fix](bug-restore-advises-backup-after-long-lag.md).
 
 **Tests.** In `RestoreTest`: `lastCompleteVersionBeforeARotationIsAdvisedAndRecovered`, `lowerVersionOfARotatedOutKeyIsRefusedUnlessItIsAnAncestor`,
-`lastCompleteVersionIsAdvisedAndRecoveredAfterItHasLeftTheWindow`, and the expected failure `lastCompleteVersionBeforeARotationIsAdvisedAfterItHasLeftTheWindow`.
+`lastCompleteVersionIsAdvisedAndRecoveredAfterItHasLeftTheWindow`.
 `ReplicaTest.snapshotOfLastCompleteVersionOutlivesTheWindowUntilReleased`.

@@ -24,6 +24,7 @@ import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.ManifestChain;
 import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.PurgeStatus;
 import com.finchpost.replica.Replica;
@@ -33,6 +34,7 @@ import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
+import com.finchpost.server.Response;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.transport.HttpTransport;
@@ -130,6 +132,12 @@ public final class MirrorNode implements AutoCloseable {
         var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), store);
         var sink = new StoreSink(replica, store, directory, ownership);
         server.getRouter().get(ReadPaths.MANIFEST, TrafficClass.CLIENT, Handler.ofImmediate(sink::serveManifest));
+        server.getRouter()
+                .get(
+                        ManifestChain.PATH,
+                        TrafficClass.REPAIR,
+                        Handler.ofImmediate(_ ->
+                                Response.ofBinary(replica.getManifestChain().getEncodedParts())));
         var synchronizer = new Synchronizer(
                 config.sync(),
                 new Synchronizer.Identity(trustRoot.policy().networkId(), key, config.computeUplinkMbps()),

@@ -24,6 +24,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -34,6 +35,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,7 @@ public final class Replica implements AutoCloseable {
     private final SnapshotWindow snapshots = new SnapshotWindow();
 
     private final ForkDetector forkDetector = new ForkDetector();
+    private final ManifestChain manifestChain = new ManifestChain();
     private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
 
     /** Verified roots whose versions are not published yet. */
@@ -92,7 +95,7 @@ public final class Replica implements AutoCloseable {
     private volatile TrustHistory trustHistory;
     private volatile CorruptionListener corruptionListener = (_, _) -> {};
 
-    /** The last version that a full mirror held whole. It outlives the window, for repair only. */
+    /** A full mirror's last whole version, or that of a partial mirror's most outdated shard. It outlives the window, for repair only. */
     private record RestorePoint(PublishedVersion version, VersionManifest manifest) {}
 
     private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
@@ -187,8 +190,15 @@ public final class Replica implements AutoCloseable {
                         versions.stream().limit(1))
                 .flatMap(Function.identity())
                 .toList();
-        Set<TopTree> retained =
-                budget.selectTrees(List.of(newestTree, storedTree), required, versions, snapshots.getEntries());
+        Set<TopTree> retained = budget.selectTrees(
+                List.of(newestTree, storedTree),
+                required,
+                Lists.newArrayList(getRepairVersions()),
+                snapshots.getEntries());
+        RestorePoint point = restorePoint;
+        if (point != null && !retained.contains(point.version().topTree())) {
+            releaseRestorePoint();
+        }
         snapshots.retainEntries(entry -> retained.contains(entry.getTopTree()));
         setVersions(versions.stream()
                 .filter(version -> retained.contains(version.topTree()))
@@ -271,8 +281,16 @@ public final class Replica implements AutoCloseable {
         VersionManifest offered = newestManifest;
         if (offered == null || VERSION_ORDER.compare(manifest.header(), offered.header()) >= 0) {
             newestManifest = manifest;
+            manifestChain.addManifest(manifest);
+        }
+        if (!holdsAllShards) {
+            restorePoint = findOldestStoredVersion(manifest.shardDeltas().size());
         }
         updateRestorePoint();
+    }
+
+    public ManifestChain getManifestChain() {
+        return manifestChain;
     }
 
     /** Lets the next publication close the snapshot of the last complete version, if it has left the window. */
@@ -335,7 +353,7 @@ public final class Replica implements AutoCloseable {
         return versions;
     }
 
-    /** Returns the window, followed by the last version that a full mirror held whole. */
+    /** Returns the window, followed by the restore point. */
     public Iterable<PublishedVersion> getRepairVersions() {
         RestorePoint point = restorePoint;
         return point == null ? versions : Iterables.concat(versions, List.of(point.version()));
@@ -489,10 +507,41 @@ public final class Replica implements AutoCloseable {
         updateRestorePoint();
     }
 
+    /** Finds for each non-empty shard the newest version that equals its stored state, and returns the oldest of these. */
+    @GuardedBy("this")
+    private @Nullable RestorePoint findOldestStoredVersion(int shardCount) {
+        if (snapshots.getEntries().isEmpty()) {
+            return null;
+        }
+        TopTree stored = snapshots.getEntries().getFirst().getTopTree();
+        List<RestorePoint> candidates = new ArrayList<>();
+        for (PublishedVersion version : versions) {
+            VersionManifest manifest = manifests.get(version.header());
+            if (manifest != null) {
+                candidates.add(new RestorePoint(version, manifest));
+            }
+        }
+        Stream.ofNullable(restorePoint).forEach(candidates::add);
+        int depth = Integer.numberOfTrailingZeros(shardCount);
+        Hash emptyHash = TopTree.createEmpty(stored.getBucketBits()).getNodeHash(depth, 0);
+        return IntStream.range(0, shardCount)
+                .filter(shard -> !stored.getNodeHash(depth, shard).equals(emptyHash))
+                .boxed()
+                .flatMap(shard -> candidates.stream()
+                        .filter(point -> point.version()
+                                .topTree()
+                                .getNodeHash(depth, shard)
+                                .equals(stored.getNodeHash(depth, shard)))
+                        .limit(1))
+                .min(Comparator.comparing(point -> point.version().header(), VERSION_ORDER))
+                .orElse(null);
+    }
+
     @GuardedBy("this")
     private void updateRestorePoint() {
         if (!holdsAllShards) {
-            releaseRestorePoint();
+            // A late shard is in the newest snapshot. A pinned one would keep dropped shards on disk.
+            var _ = snapshots.pinSnapshot(null);
             return;
         }
         VersionManifest complete = Stream.concat(

@@ -177,7 +177,7 @@ final class VersionSaver implements Runnable {
     private List<ManifestFile.SavedManifest> selectManifests(ManifestFile.SavedManifest newest) {
         Set<ManifestFile.SavedManifest> selected = new LinkedHashSet<>(List.of(newest));
         List<ManifestFile.SavedManifest> retained = new ArrayList<>();
-        for (PublishedVersion version : replica.getVersions()) {
+        for (PublishedVersion version : replica.getRepairVersions()) {
             VersionManifest manifest = replica.findManifest(version.getVersion());
             if (manifest != null && manifest.header().equals(version.header())) {
                 retained.add(new ManifestFile.SavedManifest(manifest, version.topTree()));

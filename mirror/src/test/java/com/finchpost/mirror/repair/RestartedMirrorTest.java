@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.storage.DeltaBatch;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.ShardSet;
@@ -74,6 +75,35 @@ class RestartedMirrorTest extends FleetTestBase {
                 .isEqualTo(200);
         assertThat(restarted.peers().getMirrors()).containsExactly(seed, holder.entry());
         assertThat(restarted.peers().getOrigins()).isEqualTo(origins);
+    }
+
+    @Test
+    void partialMirrorOffersTheVersionOfItsLateShardBeyondTheWindow() throws Exception {
+        VersionHeader complete = origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")))
+                .header();
+        int bucketIndex = createPut(1, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
+        Hash bucketHash = origin.getReplica().getLatest().getBucketHash(TreeId.DATA, bucketIndex);
+        TestMirror mirror = startMirror("mirror", "europe", List.of(1));
+        waitUntilRepaired(mirror);
+        Replica replica = mirror.replica();
+        offerLatestManifest(replica);
+        origin.getServer().setFault(TestServer.Fault.STALL);
+
+        for (int index = 0; index < 2 * Replica.WINDOW_SIZE; index++) {
+            var root = origin.sealVersion(List.of(createPut(1, "new " + index)));
+            applyLatestVersion(mirror, new DeltaBatch(List.of(), ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
+            offerLatestManifest(replica);
+            replica.activate(root);
+        }
+
+        assertThat(replica.findManifest(complete.version())).isNotNull();
+        assertThat(replica.findRepairBucketHash(TreeId.DATA, bucketIndex, bucketHash::equals))
+                .isNotNull();
+        assertThat(replica.findBucketHash(TreeId.DATA, bucketIndex, bucketHash::equals))
+                .isNull();
+        try (StoreSnapshot snapshot = replica.acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash)) {
+            assertThat(snapshot).isNotNull();
+        }
     }
 
     /** An expected failure for the README's known issues: it passes only while its last assertion fails. */

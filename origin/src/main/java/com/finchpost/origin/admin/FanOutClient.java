@@ -11,6 +11,7 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.replica.ManifestChain;
 import com.finchpost.replica.PurgeStatus;
 import com.finchpost.replica.ReadyShards;
 import com.finchpost.replica.TrustHistory;
@@ -137,7 +138,8 @@ public final class FanOutClient {
                     try {
                         HttpRequest request = HttpRequest.get(url + target)
                                 .withTimeout(TIMEOUT)
-                                .withMaxResponseBytes(TrustChain.MAX_ENCODED_BYTES);
+                                .withMaxResponseBytes(
+                                        Math.max(TrustChain.MAX_ENCODED_BYTES, ManifestChain.MAX_ENCODED_BYTES));
                         return results.put(
                                 url,
                                 decoder.decodeResponse(transport.send(request).get()));

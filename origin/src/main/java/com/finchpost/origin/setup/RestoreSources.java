@@ -10,12 +10,14 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.replica.ManifestChain;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import java.io.IOException;
 import java.time.Duration;
@@ -38,6 +40,9 @@ final class RestoreSources implements AutoCloseable {
     private static final Duration SIGNING_PAUSE = Duration.ofSeconds(3);
 
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    /** How many {@link ManifestChain} responses share the link within one request timeout. */
+    private static final int CHAIN_BATCH_SIZE = 8;
 
     private final NetworkSpec spec;
     private final NodeRuntime runtime = NodeRuntime.create();
@@ -62,6 +67,12 @@ final class RestoreSources implements AutoCloseable {
 
     /** The manifests of {@link #olderHeaders}. */
     private final Map<Hash, VersionManifest> manifestsByHash = new HashMap<>();
+
+    /** The manifest hashes in the fetched {@link ManifestChain}s, by the key epoch that they precede. */
+    private final SetMultimap<Long, Hash> ancestorHashes = HashMultimap.create();
+
+    /** The sources whose {@link ManifestChain} has been requested. */
+    private final Set<String> chainRequestUrls = new HashSet<>();
 
     /** The mirrors for which {@link #awaitOffers} has timed out. */
     private final Set<String> timedOutUrls = new HashSet<>();
@@ -153,7 +164,32 @@ final class RestoreSources implements AutoCloseable {
             needsSuccessors = predecessorVersion < version;
             version = predecessorVersion;
         }
+        fetchManifestChains(maxVersion);
         return getOffers();
+    }
+
+    /** Asks each source at most once, until the newest fetched manifest up to {@code maxVersion} is authentic. */
+    private void fetchManifestChains(long maxVersion) throws InterruptedException {
+        VersionHeader candidate = olderHeaders.values().stream()
+                .filter(header -> header.version() <= maxVersion)
+                .max(Comparator.comparingLong(VersionHeader::version))
+                .orElse(null);
+        TrustRoot trustRoot = trustRoots.getLast();
+        List<String> remainingUrls = sourceUrls.stream()
+                .filter(url -> !chainRequestUrls.contains(url))
+                .toList();
+        for (List<String> urls : Lists.partition(remainingUrls, CHAIN_BATCH_SIZE)) {
+            if (candidate == null || collectAuthenticHeaders().contains(candidate)) {
+                return;
+            }
+            chainRequestUrls.addAll(urls);
+            new FanOutClient(transport, urls)
+                    .fetchFromAll(
+                            ManifestChain.PATH,
+                            response -> ManifestChain.verifyAncestorHashes(response.body(), trustRoot))
+                    .values()
+                    .forEach(hashes -> ancestorHashes.putAll(trustRoot.getKeyEpoch(), hashes));
+        }
     }
 
     /** Returns whether {@link #collectAuthenticHeaders} covers every response. */
@@ -173,8 +209,11 @@ final class RestoreSources implements AutoCloseable {
     /** Returns the headers of the fetched manifests of the newest key epoch, and of their ancestors by {@code previousHash}. */
     private Set<VersionHeader> collectAuthenticHeaders() {
         Set<VersionHeader> headers = new HashSet<>();
-        for (VersionManifest manifest : manifestsByHash.values()) {
-            VersionManifest ancestor = hasNewestKeyEpoch(manifest.header()) ? manifest : null;
+        Set<Hash> linkedHashes = ancestorHashes.get(trustRoots.getLast().getKeyEpoch());
+        for (Map.Entry<Hash, VersionManifest> entry : manifestsByHash.entrySet()) {
+            VersionManifest manifest = entry.getValue();
+            VersionManifest ancestor =
+                    hasNewestKeyEpoch(manifest.header()) || linkedHashes.contains(entry.getKey()) ? manifest : null;
             while (ancestor != null && headers.add(ancestor.header())) {
                 ancestor = manifestsByHash.get(ancestor.previousHash());
             }

@@ -178,8 +178,15 @@ class HttpApiContractTest {
         fetchText("mirror-1", "/v1/lookup?" + query);
         fetchText("mirror-0", "/v1/directory?" + query);
         fetchText("mirror-0", "/v1/time?nonce=" + "A".repeat(43));
-        for (String target :
-                Set.of("/", "/healthz", "/readyz", "/metrics", "/v1/root", "/v1/manifest", "/v1/trust?after=0")) {
+        for (String target : Set.of(
+                "/",
+                "/healthz",
+                "/readyz",
+                "/metrics",
+                "/v1/root",
+                "/v1/manifest",
+                "/v1/manifest-chain",
+                "/v1/trust?after=0")) {
             fetchText("mirror-0", target);
         }
         for (ClusterNode node : cluster.getNodes()) {

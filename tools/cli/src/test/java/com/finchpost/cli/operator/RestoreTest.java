@@ -30,7 +30,6 @@ import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
@@ -86,6 +85,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -691,15 +691,20 @@ class RestoreTest {
         OriginFixture.assertFails(executeCommand(RESTORE + option), "the nearest available version is");
     }
 
-    @Test
-    void lastCompleteVersionIsAdvisedAndRecoveredAfterItHasLeftTheWindow() throws Exception {
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true"})
+    void lastCompleteVersionIsAdvisedAndRecoveredAfterItHasLeftTheWindow(boolean holdsAllShards, boolean restartsMirror)
+            throws Exception {
         SigningKey key = rotateToKnownKey();
         loseOriginAfterTakedown();
         restartFirstMirror();
         Replica replica = mirrors.get("first").getReplica();
         String option = " --discard-after-version " + replica.getLatestVersion();
         publishVersionWithoutDeltas(replica, key);
-        fillWindowWithEmptyVersions();
+        fillWindowWithEmptyVersions(holdsAllShards);
+        if (restartsMirror) {
+            restartFirstMirror();
+        }
 
         assertThat(executeCommand(CONFIRMED_RESTORE).errors().strip()).endsWith(option);
         runCommand(RESTORE + option);
@@ -707,11 +712,23 @@ class RestoreTest {
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
     }
 
-    /** Expected failure, for a known issue: the manifests that link the version to key epoch 2 have left the window. */
     @Test
     void lastCompleteVersionBeforeARotationIsAdvisedAfterItHasLeftTheWindow() throws Exception {
         String option = " --discard-after-version " + loseOriginAfterIncompleteRotation(true);
-        fillWindowWithEmptyVersions();
+        fillWindowWithEmptyVersions(true);
+
+        assertThat(executeCommand(CONFIRMED_RESTORE).errors().strip()).endsWith(option);
+        runCommand(RESTORE + option);
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    /** Expected failure, for a known issue: no mirror has the manifests that link the version to key epoch 2. */
+    @Test
+    void lastCompleteVersionBeforeARotationIsAdvisedAfterEveryMirrorHasRestarted() throws Exception {
+        String option = " --discard-after-version " + loseOriginAfterIncompleteRotation(true);
+        fillWindowWithEmptyVersions(true);
+        restartFirstMirror();
 
         String errors = executeCommand(CONFIRMED_RESTORE).errors().strip();
 
@@ -951,10 +968,12 @@ class RestoreTest {
     private long loseOriginAfterIncompleteRotation(boolean isAncestor) throws Exception {
         SigningKey key = proposeKnownKey();
         loseOriginAfterTakedown();
+        JsonFiles.writeFile(
+                MirrorConfig.readFile(directory.resolve("first/mirror.json")).resolvePath("trust.json"),
+                Map.of("format", 1, "trust_roots", List.of(Files.readString(directory.resolve("next.trust")))));
         restartFirstMirror();
         Replica replica = mirrors.get("first").getReplica();
         VersionManifest complete = replica.getNewestManifest();
-        replica.addTrustRoot(TrustRoot.decode(Files.readAllBytes(directory.resolve("next.trust"))));
         publishVersionWithoutDeltas(replica, key, isAncestor ? complete.computeHash() : VersionManifest.NO_PREVIOUS);
         publishVersionWithoutDeltas(replica, key);
         return complete.getVersion();
@@ -972,11 +991,11 @@ class RestoreTest {
                 replica, key, previousHash, topTree.withBucketHashes(Map.of(0, topTree.getRootHash())));
     }
 
-    private void fillWindowWithEmptyVersions() throws Exception {
+    private void fillWindowWithEmptyVersions(boolean holdsAllShards) throws Exception {
         Replica replica = mirrors.get("first").getReplica();
         SigningKey key = KeyFiles.readKey(directory.resolve("online.key"));
         // A restarted mirror sets this when it applies its first version, and these versions bypass that code.
-        replica.setHoldsAllShards(true);
+        replica.setHoldsAllShards(holdsAllShards);
         for (int index = 0; index < Replica.WINDOW_SIZE; index++) {
             Hash previousHash = replica.getNewestManifest().computeHash();
             replica.activate(SignedRoot.sign(
