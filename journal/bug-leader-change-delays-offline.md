@@ -5,6 +5,7 @@
 - **Cause.** The leader transferred the leadership. Its successor chose new random audit times, and counted failures from zero.
 - **Fix.** A mirror's audit times follow from its id and the cluster time. Before such a transfer, the leader commits the failure counts as status reasons,
   with the existing `record_audits` command, and the successor audits those mirrors at once. The transfer waits for half an interval of failures, which keeps the lower bound of 15 s.
+- **Result.** `offline` after 51 s in the same scenario, one run.
 - **Cost.** One log entry per transfer. Under a successor of release 0.5.0, the count starts again, and a mirror that passes keeps that reason.
 - **Limit.** A leader that crashes or shuts down passes on no counts. By calculation, if packets to the mirror and between all origin URLs are dropped
   instead of refused, the checks' timeouts can still add up to over 60 s.

@@ -15,8 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
- * A token bucket for the announcements to mirrors without a slot. The least recently served mirror goes first, and
- * delisted mirrors go last. Thread-safe.
+ * A token bucket for the announcements that no slot needs. Mirrors without a slot, which ask only when a topic is overdue,
+ * go first, and delisted mirrors last; among equals, the least recently served goes first. Thread-safe.
  */
 final class AnnouncementQueue {
     static final int MAX_BUDGET_BYTES = 32 * 1024;
@@ -27,13 +27,15 @@ final class AnnouncementQueue {
     private record Waiter(
             String mirrorId,
             boolean isDelisted,
+            boolean holdsSlot,
             long lastSequence,
             int byteCount,
             CompletableFuture<Boolean> admission) {}
 
     private final ScheduledExecutorService scheduler;
-    private final Queue<Waiter> waiters =
-            new PriorityQueue<>(Comparator.comparing(Waiter::isDelisted).thenComparingLong(Waiter::lastSequence));
+    private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparing(Waiter::isDelisted)
+            .thenComparing(Waiter::holdsSlot)
+            .thenComparingLong(Waiter::lastSequence));
 
     /** The value of {@link #servedCount} at each mirror's last announcement. */
     private final Map<String, Long> sequencesByMirror = new HashMap<>();
@@ -53,10 +55,11 @@ final class AnnouncementQueue {
     }
 
     /** Queues a request until {@link #serveWaiters}. Refuses a second one of the same mirror. */
-    synchronized CompletableFuture<?> enqueueRequest(DirectoryEntry mirror, int byteCount) {
+    synchronized CompletableFuture<?> enqueueRequest(DirectoryEntry mirror, boolean holdsSlot, int byteCount) {
         var waiter = new Waiter(
                 mirror.id(),
                 mirror.status() == DirectoryEntry.Status.DELISTED,
+                holdsSlot,
                 sequencesByMirror.getOrDefault(mirror.id(), 0L),
                 byteCount,
                 new CompletableFuture<>());

@@ -122,8 +122,8 @@ final class FallbackQueue {
     }
 
     /** Completes when the budget covers an announcement of {@code byteCount} bytes. Announcements get at most half of it. */
-    CompletableFuture<?> enqueueAnnouncement(DirectoryEntry mirror, int byteCount) {
-        CompletableFuture<?> admission = announcements.enqueueRequest(mirror, byteCount);
+    CompletableFuture<?> enqueueAnnouncement(DirectoryEntry mirror, boolean holdsSlot, int byteCount) {
+        CompletableFuture<?> admission = announcements.enqueueRequest(mirror, holdsSlot, byteCount);
         creditIdleBudget();
         serveWaiters();
         serveAnnouncements();

@@ -14,15 +14,17 @@ import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
 
 /**
  * Bounds an origin node's feed egress. The holder of a {@link SlotSchedule} slot gets each payload of its term once and
- * at once. Every other download, and every announcement to a mirror without a slot,
+ * at once. Every other download, and every announcement that no slot needs,
  * waits in the {@link FallbackQueue}. Thread-safe.
  */
 final class OriginPolicy implements FeedPolicy {
@@ -52,6 +54,9 @@ final class OriginPolicy implements FeedPolicy {
 
     /** The lowest version that each slot holder can still get without queueing. */
     private final Map<Grant, Long> nextVersions = new HashMap<>();
+
+    /** The shard slots whose holder has received an announcement in its term. */
+    private final Set<Grant> announcedGrants = new HashSet<>();
 
     private volatile boolean hasDirectory;
     private SlotSchedule schedule = new SlotSchedule(List.of(), List.of());
@@ -90,6 +95,7 @@ final class OriginPolicy implements FeedPolicy {
             newestTimestampMillis = header.timestampMillis();
             newestOfferNanos = System.nanoTime();
             nextVersions.keySet().removeIf(grant -> !isScheduled(grant));
+            announcedGrants.removeIf(grant -> !isScheduled(grant));
             copies = FALLBACK_COPIES / originCount;
             releasedBytes = Math.max(0, unusedSlotBytes);
             double guaranteedCopies = GUARANTEED_SLOT_SHARE * schedule.countSlots(ownNodeId);
@@ -118,14 +124,23 @@ final class OriginPolicy implements FeedPolicy {
     @Override
     public CompletableFuture<?> admitAnnouncement(FeedCredential credential, int byteCount) {
         DirectoryEntry mirror = requireSigner(credential);
-        return holdsSlot(mirror)
+        return tryGrantAnnouncement(mirror)
                 ? CompletableFuture.completedFuture(true)
-                : fallbackQueue.enqueueAnnouncement(mirror, byteCount);
+                : fallbackQueue.enqueueAnnouncement(mirror, holdsSlot(mirror), byteCount);
     }
 
     /** Call after a version is announced, so that its budget is not spent on the previous announcement. */
     void serveAnnouncements() {
         fallbackQueue.serveAnnouncements();
+    }
+
+    /** Roots enter the mesh through the global slots. A shard's slot needs one announcement to request its deltas. */
+    private synchronized boolean tryGrantAnnouncement(DirectoryEntry mirror) {
+        return announcedGrants.addAll(mirror.shards().stream()
+                        .map(shard -> new Grant(mirror.id(), Topics.ofShard(shard)))
+                        .filter(this::isScheduled)
+                        .toList())
+                || isScheduled(new Grant(mirror.id(), Topics.GLOBAL));
     }
 
     private synchronized boolean holdsSlot(DirectoryEntry mirror) {
