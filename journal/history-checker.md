@@ -340,7 +340,7 @@ A model that wrote none of these changes compared each with its predecessor.
 | Nine scenarios became random draws (87dc54a) | Less strict, since a full schedule could miss them. They are fixed scenarios again |
 | Overriding the vote gate on every waiting node (237f4b1) | It stays. It needs a majority of damaged disks, and excuses no lost write |
 | Journals from the network (21e6aed, 7dd36fa) | Unchanged and documented. Their contents are not derived, but every answer and repeated write is still compared |
-| The recorded directory (397e96cd) | Less strict: it was skipped above 112 mirrors. It holds 120 again, then with at most 7 origin nodes and one range of lost versions |
+| The recorded directory (397e96cd) | Less strict: it was skipped from 112 mirrors, not 120. It now holds 120, then with at most 5 origin nodes and no lost versions |
 | `PurgeTest` (dd62d7f), `availability.test.ts` (ecc6c39d) | The same assertions, moved |
 | The edit rate of `bench network` (efbc928) | A benchmark's default, which decides no verdict |
 | The retargeted mutants `time-proof` and `ts-time-proof` | Both are reported as `fresh` |
@@ -353,7 +353,7 @@ These runs used the stricter checker, with 3 origin nodes on 4 busy cores.
 | 4102 | The nine restored scenarios | Passed |
 | 2302 | `random`, 518 s; it drew no theft | Passed |
 | 4103 | `random`, 437 s, changed to always draw a theft | Failed: 11 lookups despite a witness. Those printed were TypeScript's, with attempt timeouts while the median lookup in their process took up to 16 s. A lack of CPU is likely, but not shown. Not repeated |
-| 4104 | `key-rotation` with 120 mirrors | Stopped after 6 minutes, without a verdict |
+| 4104 | `key-rotation` with 120 mirrors | Stopped after 6 minutes, without a verdict. Its directory answers had a cursor at a limit of 120, so the limit is now 121; not run since |
 
 ## Earlier totals
 

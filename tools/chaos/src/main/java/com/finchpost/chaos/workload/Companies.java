@@ -60,7 +60,8 @@ public final class Companies {
 
     /** Divides one query's record limit among the directory's partitions, because the checker skips an answer with a cursor. */
     static List<Event.Range> createDirectoryQuery(int mirrorCount) {
-        int mirrorLimit = Math.clamp(mirrorCount + 1L, 112, 120);
+        // A range that reaches its limit has a cursor, even if no record follows.
+        int mirrorLimit = Math.clamp(mirrorCount + 1L, 112, 121);
         int lostVersionsLimit = Math.max(1, 120 - mirrorLimit);
         return List.of(
                 createRange("origin", "", LAST_KEY_BYTE, Limits.MAX_QUERY_RECORDS - mirrorLimit - lostVersionsLimit),
