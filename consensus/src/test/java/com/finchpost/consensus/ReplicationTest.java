@@ -226,6 +226,22 @@ class ReplicationTest {
     }
 
     @Test
+    void leaderWhoseLargePacketsAreLostIsReplaced() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.awaitIdenticalEntries();
+            group.limitPacketsFrom(group.awaitLeader(), 9_000);
+
+            String entry = "x".repeat(600_000);
+            group.append(entry);
+
+            awaitCondition()
+                    .until(() -> group.nodes.stream()
+                            .allMatch(node -> node.state.getEntries().contains(entry)));
+        }
+    }
+
+    @Test
     void changeFromAnOutdatedMembershipFails() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

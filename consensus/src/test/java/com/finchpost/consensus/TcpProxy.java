@@ -1,6 +1,7 @@
 package com.finchpost.consensus;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -18,6 +19,8 @@ final class TcpProxy implements AutoCloseable {
     private final Duration oneWayDelay;
     private volatile boolean blocked;
     volatile long bytesPerSecond = Long.MAX_VALUE;
+    /** A larger packet and all that follow it on its connection are lost, as in a path-MTU black hole. */
+    volatile int maxPacketBytes = Integer.MAX_VALUE;
 
     TcpProxy(int targetPort, Duration oneWayDelay) throws IOException {
         this.oneWayDelay = oneWayDelay;
@@ -53,7 +56,9 @@ final class TcpProxy implements AutoCloseable {
             for (int count = source.getInputStream().read(buffer);
                     count > 0;
                     count = source.getInputStream().read(buffer)) {
-                if (blocked) {
+                if (count > maxPacketBytes) {
+                    source.getInputStream().transferTo(OutputStream.nullOutputStream());
+                } else if (blocked) {
                     bytesLost = true;
                 } else if (bytesLost) {
                     break;

@@ -255,6 +255,11 @@ public final class TestGroup implements AutoCloseable {
         }
     }
 
+    void limitPacketsFrom(Node node, int maxPacketBytes) {
+        proxies.forEach((link, proxy) ->
+                proxy.maxPacketBytes = link.source().equals(node) ? maxPacketBytes : Integer.MAX_VALUE);
+    }
+
     void limitLinks(long bytesPerSecond) {
         proxies.values().forEach(proxy -> proxy.bytesPerSecond = bytesPerSecond);
     }

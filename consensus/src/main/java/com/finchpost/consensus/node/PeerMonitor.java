@@ -7,6 +7,8 @@ import com.finchpost.consensus.peer.PeerClient;
 import com.finchpost.consensus.peer.PeerMethod;
 import com.finchpost.consensus.ratis.RatisServer;
 import com.finchpost.protocol.codec.Json;
+import com.google.common.primitives.Bytes;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -73,8 +75,14 @@ final class PeerMonitor {
                 .orElse(new byte[0]);
     }
 
+    /** On a path that drops large packets, the padding blocks the heartbeats too, so the peer elects another leader. */
+    private byte[] createPaddedPing() {
+        return Bytes.concat(ping, " ".repeat(PeerClient.PATH_PROBE_BYTES).getBytes(StandardCharsets.US_ASCII));
+    }
+
     private void sendPing(String peerId) {
-        var _ = peers.call(peerId, PeerMethod.PING, ping, PING_TIMEOUT).whenComplete((reply, failure) -> {
+        byte[] request = peers.needsPathProbe(peerId) ? createPaddedPing() : ping;
+        var _ = peers.call(peerId, PeerMethod.PING, request, PING_TIMEOUT).whenComplete((reply, failure) -> {
             if (failure == null && reply.length > 0) {
                 stallDetector.recordPeer(peerId, Json.decode(reply, Indexes.class));
             } else {

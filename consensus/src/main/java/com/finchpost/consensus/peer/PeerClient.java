@@ -31,6 +31,9 @@ import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
 /** Calls other members. It never retries, so a call is delivered at most once. Thread-safe. */
 public final class PeerClient implements AutoCloseable {
+    /** More than the largest packet of any link. */
+    public static final int PATH_PROBE_BYTES = 10_000;
+
     private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
     private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     private static final int BULK_REQUEST_BYTES = 256 << 10;
@@ -89,6 +92,7 @@ public final class PeerClient implements AutoCloseable {
     /** The members whose last large call failed without an established connection. */
     private final Set<String> unconnectedBulkIds = ConcurrentHashMap.newKeySet();
 
+    private final Set<String> unverifiedPathIds = ConcurrentHashMap.newKeySet();
     private final TransferTimeouts transferTimeouts = new TransferTimeouts();
     private boolean closed;
     private volatile boolean appendsSuspended;
@@ -146,6 +150,11 @@ public final class PeerClient implements AutoCloseable {
                 if (failure != null && route.bulk() && connection.channel.getState(false) != ConnectivityState.READY) {
                     unconnectedBulkIds.add(route.memberId());
                 }
+                if (failure != null && route.bulk()) {
+                    unverifiedPathIds.add(route.memberId());
+                } else if (failure == null && request.length >= PATH_PROBE_BYTES) {
+                    unverifiedPathIds.remove(route.memberId());
+                }
             });
             CallOptions options =
                     CallOptions.DEFAULT.withDeadlineAfter(timeout).withCompression(isPadded(request) ? "gzip" : null);
@@ -158,6 +167,11 @@ public final class PeerClient implements AutoCloseable {
             reply.completeExceptionally(e);
         }
         return reply;
+    }
+
+    /** Whether a large call has failed, and no request of {@link #PATH_PROBE_BYTES} has succeeded since. */
+    public boolean needsPathProbe(String memberId) {
+        return unverifiedPathIds.contains(memberId);
     }
 
     /** While {@code suspended}, every append and heartbeat fails without being sent. */
