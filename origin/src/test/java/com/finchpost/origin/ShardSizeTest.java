@@ -165,6 +165,21 @@ class ShardSizeTest {
     }
 
     @Test
+    void lowerQuotaIsAcceptedWithoutAScanAndAppliedByTheRebalancer() throws Exception {
+        writeAndFlush("review/1");
+        long totalBytes = estimateTotalBytes();
+        enrolOnlineMirror(2 * totalBytes);
+
+        enrolOnlineMirror(totalBytes / 2);
+
+        assertThat(sizes.isFullyMeasured() || sizes.isPartlyMeasured())
+                .as("a scan has started")
+                .isFalse();
+        rebalanceShards();
+        assertThat(getAssignedShards()).hasSizeBetween(1, getLayout().shardCount() / 2);
+    }
+
+    @Test
     void recordsDeletedSinceTheMeasurementCauseNoSplit() throws Exception {
         int initialCount = getLayout().shardCount();
         writeAndFlush("review/1");

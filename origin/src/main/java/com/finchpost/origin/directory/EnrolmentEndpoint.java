@@ -12,7 +12,6 @@ import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.ReplicatedState;
-import com.finchpost.origin.state.ShardSizes;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;
@@ -103,24 +102,18 @@ public final class EnrolmentEndpoint {
             throws InterruptedException {
         ControlState control = state.requireControl();
         long nowMillis = time.requireMillis();
-        ShardSizes sizes = state.requireStore().shardSizes();
-        boolean isMeasured = sizes.isFullyMeasured();
+        boolean isMeasured = state.requireStore().shardSizes().isFullyMeasured();
         ShardBudget budget = ShardBudget.of(state, control);
-        RegisterMirror command = new RegisterMirror(
-                statement,
-                invitationHash,
-                budget.shardCount(),
-                budget.planMirror(control, statement, operator, nowMillis),
-                nowMillis);
-        MirrorRecord result = simulateCommand(control, command);
+        List<Integer> shards = budget.planMirror(control, statement, operator, nowMillis);
         MirrorRecord existing = control.mirrors().get(statement.id());
         if (!isMeasured
                 && existing != null
-                && !result.entry().shards().containsAll(existing.entry().shards())) {
-            // Only the first scan runs here, so that a mirror cannot cause scans at will.
-            sizes.measureMissingRanges();
-            return registerMirror(statement, invitationHash, operator);
+                && !shards.containsAll(existing.entry().shards())) {
+            // File sizes include overwritten data. The rebalancer measures the shards, and then removes any excess.
+            shards = existing.entry().shards();
         }
+        RegisterMirror command = new RegisterMirror(statement, invitationHash, budget.shardCount(), shards, nowMillis);
+        MirrorRecord result = simulateCommand(control, command);
         state.commitCommand(command);
         return result;
     }
