@@ -108,6 +108,21 @@ describe("Node's connections", { concurrency: true }, () => {
     );
   });
 
+  it('carry concurrent POST requests', async (context) => {
+    const responders: (() => void)[] = [];
+    const bodies = ['q=1', 'q=2', 'q=3'];
+    const { url } = await startHttp2Server(context, (request, response) => {
+      responders.push(() => request.pipe(response));
+      if (responders.length === bodies.length) responders.forEach((respond) => respond());
+    });
+    const { fetch } = createRequester();
+    const signal = AbortSignal.timeout(30_000);
+    const texts = bodies.map(async (body) =>
+      (await fetch(url, { method: 'POST', body, signal })).text(),
+    );
+    assert.deepEqual(await Promise.all(texts), bodies);
+  });
+
   it('are reused after large responses', async (context) => {
     const { url, sessions } = await startHttp2Server(context, (_request, response) =>
       response.end(Buffer.alloc(200_000)),

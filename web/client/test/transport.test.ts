@@ -91,7 +91,7 @@ describe('the private-address rule', () => {
       [],
     );
     assert.deepEqual(
-      ['mirror.example', '172.32.0.1', '[2a00::1]'].filter((host) =>
+      ['mirror.example', '172.32.0.1', '[2a00::1]', '[64:ff9b::ac20:1]'].filter((host) =>
         isPrivateUrl(`https://${host}`),
       ),
       [],

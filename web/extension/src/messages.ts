@@ -56,8 +56,15 @@ export interface LookupSource {
   readonly viewId: string;
   /** The mode in which the badge was created. The popup has none. */
   readonly badgeMode?: LookupMode;
-  /** Whether an `AnswerNotification` caused the lookup. Its answer then causes no further one. */
-  readonly isFollowUp?: boolean;
+  /**
+   * The view's last records, if an `AnswerNotification` caused the lookup. An answer with the same
+   * records causes no further one: two views would otherwise chase each other's versions.
+   */
+  readonly supersededRecords?: string | undefined;
+}
+
+export function serializeRecords({ company, score, reviews }: SiteAnswer): string {
+  return JSON.stringify([company, score, reviews]);
 }
 
 export interface LookupRequest extends LookupSource {

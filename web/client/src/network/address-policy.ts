@@ -17,6 +17,9 @@ export function isPrivateUrl(url: string): boolean {
 
 export function isPrivateAddress(address: string): boolean {
   const parsed = ipaddr.process(address);
+  // NAT64 forwards it to the IPv4 address in its last 32 bits.
+  if (parsed.range() === 'rfc6052')
+    return isPrivateAddress(parsed.toByteArray().slice(-4).join('.'));
   return (
     parsed.range() !== 'unicast' ||
     (parsed.kind() === 'ipv6' && !parsed.match(ipaddr.parseCIDR('2000::/3')))

@@ -125,9 +125,14 @@ export class HostSession {
         ended,
         new Promise<void>((resolve) => (this.#endHandshake = resolve)),
       ]);
+      // undici would queue a POST or a streamed body behind other requests, and can throw while it resumes that queue.
+      const overrides = {
+        idempotent: true,
+        ...(typeof init.body === 'string' && { body: init.body }),
+      };
       const dispatcher = base.compose(
         (dispatch) => (options, handler) =>
-          dispatch(options, this.#observeResponse(handler, endRequest)),
+          dispatch({ ...options, ...overrides }, this.#observeResponse(handler, endRequest)),
       );
       return await fetch(url, { ...init, headers, dispatcher });
     } catch (error) {

@@ -24,11 +24,11 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
   ): Promise<LookupAddress[]> => {
     if (isIP(hostname)) return [{ address: hostname, family: isIP(hostname) }];
     const addresses = await resolveHost(hostname, signal);
-    const isExempt = config.allow_private_addresses || originHosts.has(hostname);
-    if (!isExempt && addresses.some(({ address }) => isPrivateAddress(address))) {
+    if (config.allow_private_addresses || originHosts.has(hostname)) return addresses;
+    const publicAddresses = addresses.filter(({ address }) => !isPrivateAddress(address));
+    if (publicAddresses.length === 0)
       throw new Error(`host ${hostname} resolves to a private address`);
-    }
-    return addresses;
+    return publicAddresses;
   };
 
   const { ca_certificate: certificate } = config;

@@ -14,6 +14,7 @@ import {
   broadcastAnswer,
   type Diagnostics,
   type LookupRequest,
+  serializeRecords,
   type SiteAnswer,
   type SiteFailure,
   type WorkerRequest,
@@ -116,7 +117,7 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
     if (!result) return { kind: 'unavailable', cause: 'consent' };
     const { answer, metadata } = result;
     log.recordAnswer(metadata);
-    if (!request.isFollowUp) {
+    if (request.supersededRecords !== serializeRecords(answer)) {
       const { keyEpoch, version } = answer;
       const candidateHosts = listCandidateHosts(host);
       void broadcastAnswer({ type: 'answer', viewId, candidateHosts, keyEpoch, version });

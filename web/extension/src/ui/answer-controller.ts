@@ -12,6 +12,7 @@ import {
   type PageCursor,
   requestLookup,
   requestRevalidation,
+  serializeRecords,
   type SiteAnswer,
   type SiteFailure,
 } from '../messages.js';
@@ -57,8 +58,7 @@ export interface ControllerEnvironment {
   readonly document: EventTarget & { readonly hidden: boolean };
 }
 
-/** `follow-up` is a timer's request that another view's newer answer has made due. */
-type Trigger = 'user' | 'timer' | 'follow-up';
+type Trigger = 'user' | 'timer';
 
 /** When a request left. That precedes acceptance, so an age counted from `sentAt` is an upper bound. */
 interface RequestStart {
@@ -88,7 +88,8 @@ export class AnswerController {
   #interruptionCount = 0;
   #lastUpdateMs = Infinity;
   #isRevalidating = false;
-  #isSuperseded = false;
+  /** Set from another view's newer answer until the next request. */
+  #supersededRecords: string | undefined;
   #nextRequestMs = -Infinity;
   #retryDelayMs = INITIAL_RETRY_MS;
 
@@ -164,7 +165,7 @@ export class AnswerController {
       (!this.#current || ageMs > REFRESH_AGE_MS) && now.monotonicMs >= this.#nextRequestMs;
     const isPaused = this.view.isPaused?.() ?? false;
     if (isDue && !isPaused && !this.#pendingRequest && !hidden) {
-      void this.#requestPage(this.#pages, this.#isSuperseded ? 'follow-up' : 'timer');
+      void this.#requestPage(this.#pages, 'timer');
     }
     this.view.renderState(
       this.#current && isConfirmed
@@ -215,7 +216,7 @@ export class AnswerController {
     const coversHost = candidateHosts.some((host) => `.${this.host}`.endsWith(`.${host}`));
     const isNewerVersion = coversHost && BigInt(version) > BigInt(answer.version);
     if (!isNewerVersion && BigInt(keyEpoch) <= BigInt(answer.keyEpoch)) return;
-    this.#isSuperseded = true;
+    this.#supersededRecords = serializeRecords(answer);
     this.#discardAnswer();
     this.updateView();
   }
@@ -223,11 +224,12 @@ export class AnswerController {
   async #requestPage(pages: readonly PageCursor[], trigger: Trigger): Promise<void> {
     const start = { sentAt: this.environment.clock(), interruptionCount: this.#interruptionCount };
     const request = (this.#pendingRequest = { ...start, trigger });
-    this.#isSuperseded = false;
+    const supersededRecords = trigger === 'timer' ? this.#supersededRecords : undefined;
+    this.#supersededRecords = undefined;
     const response = await this.environment.requestLookup(
       this.host,
       pages.at(-1),
-      { viewId: this.#viewId, badgeMode: this.view.badgeMode, isFollowUp: trigger === 'follow-up' },
+      { viewId: this.#viewId, badgeMode: this.view.badgeMode, supersededRecords },
       this.#stopController.signal,
     );
     if (request !== this.#pendingRequest) return;

@@ -94,6 +94,31 @@ describe('the badge', () => {
         });
 
       if (target === 'chromium')
+        it("follows a change that another tab finds in the lookup that this tab's answer caused", async () => {
+          await setRating('linked', 4.5);
+          const first = await session.openVerifiedShop('linked', SHOP_PATH);
+          await first.page.emulateFocusedPage(true);
+          await setRating('linked', 4.4);
+          const holdNextLookup = () => {
+            proxy.lookupMode = 'hold';
+            const lookupCount = proxy.lookups.length;
+            return waitUntil(() => proxy.lookups.length > lookupCount);
+          };
+          const [, second] = await Promise.all([
+            holdNextLookup(),
+            session.openShop('outlet.linked', SHOP_PATH),
+          ]);
+          proxy.releaseLookups();
+          await holdNextLookup();
+          await second.waitForText('.rating', /4\.4/);
+          await setRating('linked', 1.2);
+          proxy.releaseLookups();
+          await first.waitForText('.rating', /1\.2/);
+          await second.waitForText('.rating', /1\.2/);
+          await first.page.close();
+        });
+
+      if (target === 'chromium')
         it('shows no older version than the toolbar popup has shown', async () => {
           await setRating('popup', 4.5);
           const badge = await session.openVerifiedShop('popup', SHOP_PATH);

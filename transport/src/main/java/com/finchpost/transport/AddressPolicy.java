@@ -1,5 +1,6 @@
 package com.finchpost.transport;
 
+import com.google.common.net.InetAddresses;
 import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import java.net.InetAddress;
@@ -21,6 +22,8 @@ public final class AddressPolicy {
 
     private static final List<IpSubnetFilterRule> UNICAST =
             parseSubnets("0.0.0.0/1", "128.0.0.0/2", "192.0.0.0/3", "2000::/3");
+
+    private static final IpSubnetFilterRule NAT64 = parseSubnets("64:ff9b::/96").getFirst();
 
     // Includes Teredo and 6to4, which embed an IPv4 address that could be private.
     private static final List<IpSubnetFilterRule> SPECIAL_PURPOSE = parseSubnets(
@@ -61,9 +64,13 @@ public final class AddressPolicy {
                         false, exemptUrls.stream().map(Endpoint::parse).collect(Collectors.toSet()));
     }
 
-    /** Returns whether {@code address} is a globally routable unicast address. */
+    /** Returns whether {@code address} is a globally routable unicast address, or the NAT64 form of one. */
     public static boolean isPublic(InetAddress address) {
         InetSocketAddress socketAddress = new InetSocketAddress(address, 0);
+        if (NAT64.matches(socketAddress)) {
+            return isPublic(InetAddresses.fromInteger(
+                    InetAddresses.toBigInteger(address).intValue()));
+        }
         return UNICAST.stream().anyMatch(subnet -> subnet.matches(socketAddress))
                 && SPECIAL_PURPOSE.stream().noneMatch(subnet -> subnet.matches(socketAddress));
     }
