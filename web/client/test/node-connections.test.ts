@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
 import { once } from 'node:events';
 import {
   createSecureServer,
@@ -8,6 +9,8 @@ import {
 } from 'node:http2';
 import { type AddressInfo, connect, createServer, type Server, type Socket } from 'node:net';
 import { describe, it, type TestContext } from 'node:test';
+import { createServer as createTlsServer } from 'node:tls';
+import { promisify } from 'node:util';
 import { gzipSync } from 'node:zlib';
 import { NodeConnection } from '../src/network/node-connection.js';
 import { createNodeFetch } from '../src/node.js';
@@ -121,6 +124,37 @@ describe("Node's connections", { concurrency: true }, () => {
       (await fetch(url, { method: 'POST', body, signal })).text(),
     );
     assert.deepEqual(await Promise.all(texts), bodies);
+  });
+
+  it('do not abort the process if they close after a header block without a status', async (context) => {
+    const settingsFrame = Buffer.from('000000040000000000', 'hex');
+    const headersFrame = Buffer.from('0000050105000000010001610162', 'hex');
+    const server = createTlsServer({ cert: pem, key: pem, ALPNProtocols: ['h2'] }, (socket) => {
+      socket.on('error', () => undefined).write(settingsFrame);
+      socket.once('data', () => setTimeout(() => socket.write(headersFrame), 100));
+    });
+    const { url } = await listenOnLoopback(context, server);
+    const script = `
+      import { createNodeFetch } from '${new URL('../src/node.ts', import.meta.url).href}';
+      const config = { origins: [], ca_certificate: ${JSON.stringify(pem)} };
+      const results = await Promise.allSettled(Array.from({ length: 30 }, () => {
+        const fetch = createNodeFetch(config);
+        return fetch('${url}', {}).catch(() => {
+          fetch.closeConnections();
+          gc();
+          throw 'failed';
+        });
+      }));
+      console.log(results.filter(({ reason }) => reason === 'failed').length);`;
+    const { stdout } = await promisify(execFile)(process.execPath, [
+      '--expose-gc',
+      '--import',
+      'tsx',
+      '--input-type=module',
+      '--eval',
+      script,
+    ]);
+    assert.match(stdout, /30/);
   });
 
   it('are reused after large responses', async (context) => {

@@ -118,6 +118,17 @@ it('an answer that expired on its way from the worker is not shown', async () =>
   assert.equal(view.readDisplay(), 'loading');
 });
 
+it('a failure is shown within 10 s after an answer has expired soon after its lookup', async () => {
+  const view = new TestView();
+  view.controller.start();
+  await view.sendResponse(0, { ...ANSWER, signedAt: -297_500, ageMs: 297_500 });
+  assert.equal(view.readDisplay(), '1');
+  advanceTime(1000);
+  assert.equal(view.readDisplay(), 'loading');
+  advanceTime(10_000);
+  assert.deepEqual([view.readDisplay(), view.requests.length], ['unavailable', 2]);
+});
+
 it('a long search is shown as failing, and its answer still counts', async () => {
   const view = new TestView();
   view.controller.start();

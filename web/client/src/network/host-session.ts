@@ -12,6 +12,7 @@ import {
   type Response,
 } from 'undici';
 import { DEFAULT_PARAMETERS } from '../policy/policy-parameters.js';
+import { startRetainedSession } from './http2-retention.js';
 
 const MAX_CONCURRENT_STREAMS = 100;
 const IDLE_TIMEOUT_MS = DEFAULT_PARAMETERS.keepAliveMillis;
@@ -76,7 +77,7 @@ export class HostSession {
           (socket) => {
             this.#addSocket(socket);
             this.#endHandshake?.();
-            callback(null, socket);
+            startRetainedSession(socket, () => callback(null, socket));
           },
           (error: unknown) => {
             this.#endHandshake?.();

@@ -157,6 +157,9 @@ export class AnswerController {
       (this.#pendingRequest?.trigger === 'user' && this.#isOverdue(now))
     ) {
       this.#current = undefined;
+      // Not at once: the worker may return the same answer until it has expired.
+      if (current && !this.#failure)
+        this.#nextRequestMs = Math.min(this.#nextRequestMs, now.monotonicMs + TICK_MS / 2);
     }
     const isConfirmed = current?.interruptionCount === this.#interruptionCount;
     if (!isConfirmed && !hidden) void this.#revalidateAnswer();
