@@ -139,11 +139,18 @@ public final class FinchpostClient implements Closeable {
         maintenance.awaitTasks(MAINTENANCE_DRAIN_TIMEOUT);
         keyEpochMonitor.awaitCheck();
         searcher.closeSearches();
+        boolean wasInterrupted = Thread.interrupted();
         executor.shutdownNow();
+        // A lookup's callback runs on the executor, so shutdownNow can have interrupted this thread.
+        var _ = Thread.interrupted();
         hints.waitForWrites(MAINTENANCE_DRAIN_TIMEOUT);
         try (ownedEventLoops;
                 transport) {
             trust.saveState();
+        } finally {
+            if (wasInterrupted) {
+                Thread.currentThread().interrupt();
+            }
         }
     }
 

@@ -2,12 +2,14 @@ package com.finchpost.client;
 
 import static com.finchpost.client.FakeNetwork.COMPANY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ConcurrentLookupTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -89,6 +92,21 @@ class ConcurrentLookupTest {
             lookups = startLookups(client);
         }
         await().atMost(TIMEOUT).until(() -> lookups.stream().allMatch(CompletableFuture::isCompletedExceptionally));
+    }
+
+    @Test
+    void closeInALookupCallbackDoesNotInterruptItsThread(@TempDir Path directory) throws IOException {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        network.origin.behavior = (_, response) -> release.thenApply(_ -> response);
+        FinchpostClient client =
+                network.configureClient().stateFile(directory.resolve("state")).build();
+        CompletableFuture<Boolean> isInterrupted = client.lookupCompany(COMPANY, 0)
+                .thenApply(_ -> {
+                    assertThatCode(client::close).doesNotThrowAnyException();
+                    return Thread.currentThread().isInterrupted();
+                });
+        release.complete(null);
+        assertThat(isInterrupted).succeedsWithin(TIMEOUT).isEqualTo(false);
     }
 
     @Test
