@@ -4,6 +4,7 @@ import { setTimeout } from 'node:timers/promises';
 import { LookupError, MemoryStateStore } from '../src/index.js';
 import { BROWSER_PARAMETERS } from '../src/policy/policy-parameters.js';
 import { Search } from '../src/policy/search.js';
+import { AdjustableClock } from './support/adjustable-clock.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
 import { ReferenceTree } from './support/reference-tree.js';
 import {
@@ -427,6 +428,25 @@ it('refused searches have at most 64 pending requests to a silent origin', async
     .filter(({ nodeId, init }) => nodeId === 'origin' && !init.signal?.aborted);
   assert.ok(requests.length <= 64, `${requests.length} pending requests`);
 });
+
+for (const hasRecovered of [true, false]) {
+  it(`a refused lookup whose timer is delayed retries once before it fails, hasRecovered=${hasRecovered}`, async (context) => {
+    const fleet = new FakeFleet(1);
+    fleet.config = { ...fleet.config, origins: [] };
+    const clock = new AdjustableClock();
+    const client = await fleet.openClient({ clock: clock.readClock });
+    context.after(() => client.close());
+    fleet.intercept = ({ path }) => {
+      if (path !== '/v1/lookup' || (hasRecovered && clock.wallOffsetMs > 0)) return undefined;
+      return new Response(null, { status: 429, headers: { 'Retry-After': '20' } });
+    };
+    const lookup = client.lookupCompanies(SHOP);
+    await waitUntil(() => fleet.failures.length > 0);
+    clock.wallOffsetMs = clock.monotonicOffsetMs = fleet.timeOffsetMs = 65_000;
+    await (hasRecovered ? lookup : assert.rejects(lookup, LookupError));
+    assert.equal(fleet.listRequests('/v1/lookup').length, 2);
+  });
+}
 
 it('an unknown minTimeSource is refused', () =>
   assert.rejects(new FakeFleet().openClient({ minTimeSource: 'PROOF' as 'proof' }), {

@@ -3,7 +3,7 @@ import type { MirrorSelector } from './mirror-selector.js';
 import type { NodeEntry } from './node-directory.js';
 import type { PolicyContext } from './policy-context.js';
 import type { ScanSchedule } from './scan-schedule.js';
-import { type Attempt, NEVER, type Search } from './search.js';
+import { type Attempt, type FailedNode, NEVER, type Search } from './search.js';
 
 const FIRST_ROUND = 0;
 const NEARBY_ROUND = 1;
@@ -141,10 +141,20 @@ export class HedgeSchedule {
     }
   }
 
-  /** Asks mirrors again that were busy or behind. A liar can say either, so they get a share of the attempts or an idle round. */
-  #repeatAttempts(search: Search, isRoundIdle: boolean): void {
+  /** Asks up to `laterWidth` mirrors again that were busy or behind, beginning with those that have answered other lookups. */
+  startFinalRound(search: Search): void {
     const { context } = this;
-    const due = search
+    const isPreferred = ({ node }: FailedNode) => context.preferredUrls.includes(node.url);
+    const due = this.#listDueRepeats(search).sort(
+      (left, right) => Number(isPreferred(right)) - Number(isPreferred(left)),
+    );
+    for (const { node } of due.slice(0, context.parameters.laterWidth))
+      context.startAttempt(search, node);
+  }
+
+  #listDueRepeats(search: Search): FailedNode[] {
+    const { context } = this;
+    return search
       .listFailures()
       .filter(
         ({ node, failure, retryMillis }) =>
@@ -154,7 +164,12 @@ export class HedgeSchedule {
           !context.directory.isOrigin(node),
       )
       .sort((left, right) => left.failureCount - right.failureCount);
-    for (const [index, { node }] of due.entries()) {
+  }
+
+  /** Asks mirrors again that were busy or behind. A liar can say either, so they get a share of the attempts or an idle round. */
+  #repeatAttempts(search: Search, isRoundIdle: boolean): void {
+    const { context } = this;
+    for (const [index, { node }] of this.#listDueRepeats(search).entries()) {
       const exceedsShare =
         (search.repeatCount + 1) * context.parameters.repeatDivisor > search.attemptCount + 1;
       if (exceedsShare && !(isRoundIdle && index === 0)) return;

@@ -51,6 +51,9 @@ export class Search {
   hasPostponedOrigin = false;
   hasAskedOrigin = false;
   hasLimitedDownloads = false;
+  /** A timer was over `maxDelayMillis` late, as beside thousands of refused searches, so retries were skipped. */
+  hasDelayedTimer = false;
+  hasStartedFinalRound = false;
   /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
   responderRegion: string | undefined;
   /** Of a time search: when an answer began to wait for it. */

@@ -161,6 +161,8 @@ export class SelectionPolicy {
 
   #handleSearchEvent(search: Search, event: SearchEvent): void {
     const context = this.#context;
+    search.hasDelayedTimer ||=
+      context.nowMillis - context.parameters.maxDelayMillis > search.timerMillis;
     switch (event.type) {
       case 'TimerFired':
         search.timerMillis = NEVER;
@@ -232,12 +234,24 @@ export class SelectionPolicy {
       return nowMillis + parameters.laterHedgeMillis;
     }
     if (this.#isExhausted(search)) {
+      if (this.#advanceFinalRound(search)) return nowMillis + parameters.maxDelayMillis;
       this.#failSearch(search);
       return NEVER;
     }
     if (nowMillis >= search.originDueMillis) this.#origins.askOrigin(search);
     if (nowMillis >= search.hedgeDueMillis) this.#hedges.startRound(search);
     return Math.min(search.hedgeDueMillis, search.originDueMillis);
+  }
+
+  /** Repeats a delayed lookup's refused attempts once, because the refusals may be outdated. Returns whether any is pending. */
+  #advanceFinalRound(search: Search): boolean {
+    const wasRefused = search.listFailures().some(({ failure }) => isTemporary(failure));
+    if (search.hasDelayedTimer && wasRefused && !search.hasStartedFinalRound) {
+      search.hasStartedFinalRound = true;
+      this.#hedges.startFinalRound(search);
+      this.#origins.askOrigin(search);
+    }
+    return search.hasStartedFinalRound && search.attemptsByUrl.size > 0;
   }
 
   #recordConnection(search: Search, node: NodeEntry): void {

@@ -153,15 +153,28 @@ final class HedgeSchedule {
         }
     }
 
-    /** Asks mirrors again that were busy or behind. A liar can say either, so they get a share of the attempts or an idle round. */
-    private void repeatAttempts(Search search, boolean isRoundIdle) {
-        List<FailedNode> due = search.failuresByUrl.values().stream()
+    /** Asks up to {@code laterWidth} mirrors again that were busy or behind, beginning with those that have answered other lookups. */
+    void startFinalRound(Search search) {
+        listDueRepeats(search).stream()
+                .map(FailedNode::node)
+                .sorted(Comparator.comparing(node -> !context.preferredUrls.contains(node.url())))
+                .limit(parameters.laterWidth())
+                .forEachOrdered(node -> context.startAttempt(search, node));
+    }
+
+    private List<FailedNode> listDueRepeats(Search search) {
+        return search.failuresByUrl.values().stream()
                 .filter(failed -> failed.failure().isTemporary()
                         && failed.retryMillis() <= context.nowMillis
                         && !search.isPending(failed.node())
                         && !context.directory.isOrigin(failed.node()))
                 .sorted(Comparator.comparingInt(FailedNode::failureCount))
                 .toList();
+    }
+
+    /** Asks mirrors again that were busy or behind. A liar can say either, so they get a share of the attempts or an idle round. */
+    private void repeatAttempts(Search search, boolean isRoundIdle) {
+        List<FailedNode> due = listDueRepeats(search);
         for (int index = 0; index < due.size(); index++) {
             if ((search.repeatCount + 1) * parameters.repeatDivisor() > search.attemptCount + 1
                     && !(isRoundIdle && index == 0)) {

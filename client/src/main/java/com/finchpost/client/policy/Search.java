@@ -67,6 +67,11 @@ final class Search {
     boolean hasAskedOrigin;
     boolean hasLimitedDownloads;
 
+    /** A timer was over {@code maxDelayMillis} late, as beside thousands of refused searches, so retries were skipped. */
+    boolean hasDelayedTimer;
+
+    boolean hasStartedFinalRound;
+
     /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
     @Nullable
     String responderRegion;

@@ -165,6 +165,7 @@ public final class SelectionPolicy {
     }
 
     private void handleSearchEvent(Search search, SearchEvent event) {
+        search.hasDelayedTimer |= context.nowMillis - parameters.maxDelayMillis() > search.timerMillis;
         switch (event) {
             case TimerFired _ -> search.timerMillis = Search.NEVER;
             case Connected(int _, NodeAddress node) -> {
@@ -230,6 +231,9 @@ public final class SelectionPolicy {
             return nowMillis + parameters.laterHedgeMillis();
         }
         if (isExhausted(search)) {
+            if (advanceFinalRound(search)) {
+                return nowMillis + parameters.maxDelayMillis();
+            }
             failSearch(search);
             return Search.NEVER;
         }
@@ -240,6 +244,18 @@ public final class SelectionPolicy {
             hedges.startRound(search);
         }
         return Math.min(search.hedgeDueMillis, search.originDueMillis);
+    }
+
+    /** Repeats a delayed lookup's refused attempts once, because the refusals may be outdated. Returns whether any is pending. */
+    private boolean advanceFinalRound(Search search) {
+        boolean wasRefused = search.failuresByUrl.values().stream()
+                .anyMatch(failed -> failed.failure().isTemporary());
+        if (search.hasDelayedTimer && wasRefused && !search.hasStartedFinalRound) {
+            search.hasStartedFinalRound = true;
+            hedges.startFinalRound(search);
+            origins.askOrigin(search);
+        }
+        return search.hasStartedFinalRound && !search.attemptsByUrl.isEmpty();
     }
 
     private void recordConnection(Search search, NodeAddress node) {

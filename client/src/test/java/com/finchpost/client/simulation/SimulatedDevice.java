@@ -53,6 +53,9 @@ final class SimulatedDevice {
     /** The node of each time request. Null unless a test sets it. */
     List<SimulatedNode> timeRequestNodes;
 
+    /** Added to each timer, as a client does beside thousands of refused searches. */
+    long timerDelayMillis;
+
     /** A busy mirror that nevertheless answers the queries of the lookups that start from now on. */
     SimulatedNode holder;
 
@@ -160,7 +163,7 @@ final class SimulatedDevice {
             case PolicyAction.SetTimer(int searchId, long dueMillis) -> {
                 RunningSearch search = searchesById.get(searchId);
                 search.timerMillis = dueMillis;
-                time.scheduleAction((double) dueMillis - time.nowMillis, () -> {
+                time.scheduleAction((double) dueMillis + timerDelayMillis - time.nowMillis, () -> {
                     if (searchesById.containsKey(searchId) && search.timerMillis == dueMillis) {
                         dispatchEvent(new PolicyEvent.TimerFired(searchId));
                     }

@@ -288,6 +288,23 @@ class SingleSearchTest {
         assertThat(winners).hasSize(500).isSubsetOf(fleet.origins);
     }
 
+    @ParameterizedTest
+    @CsvSource({"HONEST", "BUSY", "SILENT"})
+    void lookupWithDelayedTimersRetriesOnceBeforeItFails(Behavior finalBehavior) {
+        startFleet(1, Behavior.BUSY, Behavior.REFUSING);
+        SimulatedNode mirror = fleet.mirrors.getFirst();
+        device.policy.setDirectory(new NodeDirectory(List.of(), List.of(mirror.address)));
+        List<SimulatedNode> winners = new ArrayList<>();
+        device.startLookup(600_000, winners::add);
+        fleet.time.advanceTime(35_000);
+        device.timerDelayMillis = 30_000;
+        fleet.time.advanceTime(10_000);
+        mirror.behavior = finalBehavior;
+
+        fleet.time.advanceTime(45_000);
+        assertThat(winners).containsExactly(finalBehavior == Behavior.HONEST ? mirror : null);
+    }
+
     @Test
     void exhaustedLookupDoesNotFailAConcurrentOneWithAnotherQuery() {
         startFleet(175, Behavior.BUSY, Behavior.REFUSING);
