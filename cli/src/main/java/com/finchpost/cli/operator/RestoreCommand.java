@@ -3,16 +3,13 @@ package com.finchpost.cli.operator;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.setup.KeyFiles;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.origin.setup.NetworkRestorer;
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.version.SignedRoot;
 import java.io.Console;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -118,10 +115,8 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     }
 
     private static SignedRoot readSignedRoot(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            String text = new String(input.readNBytes(SignedNote.MAX_BYTES), StandardCharsets.UTF_8);
-            String note = text.replace("\uFEFF", "").replace("\r", "").strip() + "\n";
-            return SignedRoot.decode(note.getBytes(StandardCharsets.UTF_8));
+        try {
+            return SignedRoot.decode(KeyFiles.readNote(file));
         } catch (VerificationException e) {
             throw new IOException(
                     "--origin-root " + file + " is not a response to GET /v1/root in UTF-8: " + e.getMessage(), e);
