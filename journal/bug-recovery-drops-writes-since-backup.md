@@ -24,3 +24,8 @@ If only one successor exists, it is likewise either's. The command then refuses 
 
 **Tests.** In `RestoreTest`: `keyRecoveryKeepsATakedownSinceTheBackup`, `keyRecoveryReplaysASurvivorsLogThatNoMirrorReceived`,
 `keyRecoveryFromASurvivorNeitherAdoptsNorSilentlyDropsALaterOffer`.
+
+**Second reading** of the replaced test, by a model that did not write the fix. `keyRecoveryKeepsATakedownSinceTheBackup` was an expected failure without evidence, and now supplies a root.
+That is justified: by the argument above, its old assertion can hold only if forgeries are adopted too. But the case without evidence was not tested as strictly as possible,
+since one refusal's text was all that remained. `keyRecoveryWithoutEvidenceDropsATakedownOnlyExplicitly` adds that neither `--supersede-running-origin` nor the mirror's version number
+gets past the refusal, that it writes nothing, that the advised option works, and that `review spread` then reports the takedown as lost. It keeps the old assertion as an expected failure.

@@ -3,6 +3,7 @@ package com.finchpost.origin.setup;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.files.DurableFiles;
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.control.ClusterSecret;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A temporary copy of a backup, which can be rolled forward from mirrors. The backup itself is only read. */
 final class BackupCopy implements AutoCloseable {
+    private final Path backupDirectory;
     private final StagingDirectory staging;
     private StateStore store;
     private final StateHead backupHead;
@@ -49,11 +51,10 @@ final class BackupCopy implements AutoCloseable {
     /** Copies {@code backupDirectory} into a new directory under {@code parent}. */
     BackupCopy(Path backupDirectory, Path parent) throws IOException {
         StateStore.checkComplete(backupDirectory);
+        this.backupDirectory = backupDirectory;
         staging = new StagingDirectory(parent);
         try {
-            for (Path file : MoreFiles.listFiles(backupDirectory)) {
-                Files.copy(file, staging.getPath().resolve(file.getFileName()));
-            }
+            copyFiles(backupDirectory, staging.getPath());
             ManifestCheck.checkTableFilesListed(staging.getPath());
             store = StateStore.open(staging.getPath());
             backupHead = store.readHead();
@@ -132,22 +133,39 @@ final class BackupCopy implements AutoCloseable {
         store = StateStore.open(staging.getPath());
     }
 
+    /** Returns the versions that a restart of the survivor would sign. The copy can only be closed afterwards. */
+    List<VersionHeader> computeLogHeaders(SurvivorLog log, ClusterSecret secret) throws IOException {
+        closeBaseSnapshot();
+        store.close();
+        // A roll-forward has changed the records.
+        for (Path file : MoreFiles.listFiles(staging.getPath())) {
+            DurableFiles.deleteRecursively(file);
+        }
+        copyFiles(backupDirectory, staging.getPath());
+        return LogReplay.replayLog(log, staging.getPath(), secret);
+    }
+
     /** Adopts the newest replayed version that is known to be committed. Another leader can have reused later numbers. */
-    void adoptCommittedVersion(SurvivorLog log, RestoreSources.Offers offers) {
+    void adoptCommittedVersion(SurvivorLog log, RestoreSources sources) {
+        List<VersionHeader> offeredHeaders = sources.listHeadersSinceKeyEpoch(getKeyEpoch());
         recovered = replayedHeaders.reversed().stream()
-                .filter(header -> header.version() <= log.getCommittedVersion()
-                        || offers.headers().contains(header))
+                .filter(header -> header.version() <= log.getCommittedVersion() || offeredHeaders.contains(header))
                 .findFirst()
                 .orElse(recovered);
     }
 
-    /** Returns the newest offer that is later than {@link #getVersion} and has other records than the store. */
-    Optional<VersionHeader> findOfferWithLaterWrites(RestoreSources.Offers offers) {
+    /**
+     * Returns the newest offer that is later than {@link #getVersion} and differs from the store in either tree. The
+     * store's newest key epoch excludes no offer, because a replayed rotation can be uncommitted.
+     */
+    Optional<VersionHeader> findOfferWithLaterWrites(RestoreSources sources) {
         try (StoreSnapshot snapshot = store.records().openSnapshot()) {
-            Hash dataRoot = snapshot.getTopTree(TreeId.DATA).getRootHash();
-            return offers.headers().stream()
+            List<Hash> roots = List.of(
+                    snapshot.getTopTree(TreeId.DATA).getRootHash(),
+                    snapshot.getTopTree(TreeId.DIRECTORY).getRootHash());
+            return sources.listHeadersSinceKeyEpoch(getKeyEpoch()).stream()
                     .filter(header ->
-                            isNewerVersion(header) && !header.dataRoot().equals(dataRoot))
+                            isNewerVersion(header) && !listRoots(header).equals(roots))
                     .findFirst();
         }
     }
@@ -193,9 +211,19 @@ final class BackupCopy implements AutoCloseable {
         staging.close();
     }
 
+    private static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {
+        for (Path file : MoreFiles.listFiles(sourceDirectory)) {
+            Files.copy(file, targetDirectory.resolve(file.getFileName()));
+        }
+    }
+
+    /** Returns the key epoch of {@link #getVersion}. */
+    private long getKeyEpoch() {
+        return recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
+    }
+
     private boolean isNewerVersion(VersionHeader header) {
-        long heldKeyEpoch = recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
-        return header.keyEpoch() > heldKeyEpoch || header.version() > getVersion();
+        return header.keyEpoch() > getKeyEpoch() || header.version() > getVersion();
     }
 
     private List<VersionHeader> selectTrustedHeaders(RestoreSources.Offers offers) {

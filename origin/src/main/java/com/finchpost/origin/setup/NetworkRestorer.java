@@ -98,7 +98,11 @@ public record NetworkRestorer(
                         new SurvivorLog(backupDirectory, copy.getStore().readHead());
                 boolean replaysLog = isRecovery && rollForward && originRoot == null && log.hasContiguousEntries();
                 if (replaysLog) {
-                    copy.replayLog(log, readSurvivorSecret());
+                    ClusterSecret secret = readSurvivorSecret();
+                    // An uncommitted 'keys rotate --recovery' in the log would make the current key's offers
+                    // unverifiable.
+                    var _ = sources.awaitOffers();
+                    copy.replayLog(log, secret);
                     sources.addListedNodes(copy.getStore());
                 }
                 do {
@@ -111,9 +115,9 @@ public record NetworkRestorer(
                     }
                     checkNothingNewer(copy, sources);
                     if (!replaysLog || log.hasGap()) {
-                        checkLogRecovered(copy, sources, log);
+                        checkLogRecovered(copy, sources, log, isRecovery);
                     }
-                    confirmVersion(copy, confirmation);
+                    confirmVersion(copy, confirmation, isRecovery);
                     checkOriginStopped(sources);
                 } while (!supersedeRunningOrigin
                         && (isRecovery
@@ -129,18 +133,18 @@ public record NetworkRestorer(
         // Normalised, because data/ can be a symbolic link to another file system.
         Path secretFile =
                 new NodeFiles(backupDirectory.toAbsolutePath().resolve("../..").normalize()).getClusterSecretFile();
-        checkArgument(
-                Files.exists(secretFile),
-                "a recovery replays the log beside %s, which needs that node's cluster secret at %s",
-                backupDirectory,
-                secretFile);
+        if (!Files.exists(secretFile)) {
+            throw new IOException("a replay of the log beside %s needs that node's cluster secret at %s"
+                    .formatted(backupDirectory, secretFile));
+        }
         return ClusterSecret.readFile(secretFile);
     }
 
     /** The stolen key can have signed any offer, so only the survivor's log or {@code originRoot} selects the records. */
     private void recoverTrustedVersion(BackupCopy copy, RestoreSources sources, SurvivorLog log)
             throws IOException, InterruptedException {
-        copy.adoptCommittedVersion(log, sources.awaitOffers());
+        var _ = sources.awaitOffers();
+        copy.adoptCommittedVersion(log, sources);
         if (originRoot != null) {
             try {
                 new TrustHistory(sources.getTrustRoots()).verifyRoot(originRoot);
@@ -153,19 +157,16 @@ public record NetworkRestorer(
         }
         Optional<VersionHeader> offer = findUnrecoveredOffer(copy, sources);
         if (offer.isPresent()) {
-            throw new IOException(
-                    ("a mirror offers version %d with writes after version %d, which either the origin or the stolen key"
-                                    + " signed. To keep the origin's, pass the data/store of the most current surviving node as"
-                                    + " --backup, or the origin's last root as --origin-root%s")
-                            .formatted(offer.get().version(), copy.getVersion(), describeDiscard(copy.getVersion())));
+            throw new IOException(("a mirror offers version %d with writes or directory changes after version %d, which"
+                            + " either the origin or the stolen key signed. To keep the origin's, pass the data/store of the"
+                            + " most current surviving node as --backup, or the origin's last root as --origin-root%s")
+                    .formatted(offer.get().version(), copy.getVersion(), describeDiscard(copy.getVersion())));
         }
     }
 
     /** Returns an offer whose writes a recovery would lose without the operator's consent. */
     private Optional<VersionHeader> findUnrecoveredOffer(BackupCopy copy, RestoreSources sources) {
-        return discardAfterVersion == null && rollForward
-                ? copy.findOfferWithLaterWrites(sources.getOffers())
-                : Optional.empty();
+        return discardAfterVersion == null && rollForward ? copy.findOfferWithLaterWrites(sources) : Optional.empty();
     }
 
     private void rollCopyForward(BackupCopy copy, RestoreSources sources, SurvivorLog log)
@@ -180,11 +181,11 @@ public record NetworkRestorer(
             } catch (IOException e) {
                 // A mirror can have become ready, or have caught up, during the attempt.
                 if (supersedeRunningOrigin || sources.awaitOffers().equals(offers)) {
-                    throw new IOException(
-                            e.getMessage()
-                                    + describeLogRecovery(copy, sources, log)
-                                    + describeOlderOffers(copy, sources),
-                            e);
+                    // In this order, because both descriptions overwrite the copy.
+                    boolean isBehindLog = isBehindLog(copy, log);
+                    String discardAdvice = describeOlderOffers(copy, sources);
+                    String logAdvice = isBehindLog ? describeLogRecovery(copy, sources, log) : "";
+                    throw new IOException(e.getMessage() + logAdvice + discardAdvice, e);
                 }
             }
             // An origin that still signs always has a later version.
@@ -207,35 +208,55 @@ public record NetworkRestorer(
                 .formatted(version, version);
     }
 
-    private void checkLogRecovered(BackupCopy copy, RestoreSources sources, SurvivorLog log) throws IOException {
+    private void checkLogRecovered(BackupCopy copy, RestoreSources sources, SurvivorLog log, boolean isRecovery)
+            throws IOException {
         if (discardAfterVersion == null && isBehindLog(copy, log)) {
             throw new IOException("the log beside %s has writes after version %d, which may have been acknowledged%s%s"
                     .formatted(
                             backupDirectory,
                             copy.getVersion(),
-                            describeLogRecovery(copy, sources, log),
+                            // A restart would keep the stolen secrets.
+                            isRecovery ? describeReplay(log) : describeLogRecovery(copy, sources, log),
                             describeDiscard(copy.getVersion())));
         }
     }
 
-    /** Returns no advice if the log may end before a signed version: that node would sign a second history. */
+    private static String describeReplay(SurvivorLog log) {
+        return log.hasGap()
+                ? ""
+                : ". To replay the survivor's log, pass --recovery without --origin-root and --accept-data-loss";
+    }
+
+    /** Advises no restart if the log may end before a signed version: that node would sign a second history. */
     private String describeLogRecovery(BackupCopy copy, RestoreSources sources, SurvivorLog log) {
         RestoreSources.Offers offers = sources.getOffers();
-        if (!isBehindLog(copy, log)
-                || !offers.headers().stream().allMatch(log::containsVersion)
-                || (minVersion == null && !sources.listMissingMirrors().isEmpty())) {
-            return "";
+        try {
+            if ((minVersion == null && !sources.listMissingMirrors().isEmpty()) || !containsOffers(copy, log, offers)) {
+                return describeReplay(log);
+            }
+        } catch (IOException e) {
+            return ". The survivor's log may have those writes, but its replay failed: " + e.getMessage();
         }
         if (minVersion != null && minVersion > Math.max(log.getCommittedVersion(), offers.getNewestVersion())) {
             return log.reachesVersion(minVersion)
                     ? (". Its seals after version %d may be uncommitted. Only if the old origin's last version has exactly the"
                                     + " timestamp %s, repeat the command with --min-version %1$d to see how to keep those writes")
                             .formatted(log.getCommittedVersion(), log.getReplayedTime())
-                    : "";
+                    : describeReplay(log);
         }
         return ". If the old origin signed nothing after " + log.getReplayedTime()
                 + ", keep the writes in the survivor's log instead of restoring: start that node, start its peers with an empty"
                 + " data/, and run 'finchpost origin override-gate' for each, the survivor first";
+    }
+
+    /** A seal by size has no entry, and another leader's can have the same timestamp, so only a replay identifies it. */
+    private boolean containsOffers(BackupCopy copy, SurvivorLog log, RestoreSources.Offers offers) throws IOException {
+        List<VersionHeader> unmatchedHeaders = offers.headers().stream()
+                .filter(header -> !log.containsVersion(header))
+                .toList();
+        return unmatchedHeaders.isEmpty()
+                || (log.hasContiguousEntries()
+                        && copy.computeLogHeaders(log, readSurvivorSecret()).containsAll(unmatchedHeaders));
     }
 
     private static boolean isBehindLog(BackupCopy copy, SurvivorLog log) {
@@ -244,11 +265,16 @@ public record NetworkRestorer(
     }
 
     /** No signature says that a version was the last, and every mirror can lack a later one. Only the operator knows. */
-    private void confirmVersion(BackupCopy copy, BiPredicate<Long, Instant> confirmation) throws IOException {
+    private void confirmVersion(BackupCopy copy, BiPredicate<Long, Instant> confirmation, boolean isRecovery)
+            throws IOException {
         long version = copy.getVersion();
         if (minVersion != null && version < minVersion) {
             throw new IOException("the newest version that the backup or a mirror confirms is " + version
-                    + ", but --min-version is " + minVersion);
+                    + ", but --min-version is " + minVersion
+                    + (isRecovery
+                            ? ". In a recovery, only a survivor's log or --origin-root confirms a later one. If --backup"
+                                    + " and its log have every write and command, pass --min-version " + version
+                            : ""));
         }
         if (discardAfterVersion != null && version != discardAfterVersion) {
             throw new IOException("the nearest available version is " + version + ", but --discard-after-version is "

@@ -239,6 +239,14 @@ final class RestoreSources implements AutoCloseable {
                 List.copyOf(sourceUrls));
     }
 
+    /** Returns the offered versions of {@code minKeyEpoch} and later key epochs, newest first. */
+    List<VersionHeader> listHeadersSinceKeyEpoch(long minKeyEpoch) {
+        return offeredHeaders.stream()
+                .filter(header -> header.keyEpoch() >= minKeyEpoch)
+                .sorted(Comparator.comparingLong(VersionHeader::version).reversed())
+                .toList();
+    }
+
     /** Returns the offers once every expected mirror makes one, or after {@link #READINESS_TIMEOUT}. */
     Offers awaitOffers() throws InterruptedException {
         long deadlineNanos = System.nanoTime() + READINESS_TIMEOUT.toNanos();

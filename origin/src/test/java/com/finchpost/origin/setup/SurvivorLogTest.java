@@ -1,7 +1,6 @@
 package com.finchpost.origin.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.TestSpecs;
@@ -57,19 +56,6 @@ class SurvivorLogTest {
 
         assertThat(log.getCommittedVersion()).isEqualTo(13);
         assertThat(log.containsVersion(createHeader(13, 1_003))).isTrue();
-    }
-
-    /** Expected failure, for a known issue: without this, {@code restore} does not advise a restart from the survivor. */
-    @Test
-    void versionSealedBySizeAfterTheLastSealIsInTheLog() throws IOException {
-        SurvivorLog log = new SurvivorLog(directory, HEAD);
-        for (int index = 1; index <= 4; index++) {
-            log.addEntry(index, encodeBatch("token-hash", index));
-        }
-
-        boolean isInLog = log.containsVersion(createHeader(11, 1_001));
-
-        assertThrows(AssertionError.class, () -> assertThat(isInLog).isTrue());
     }
 
     @ParameterizedTest

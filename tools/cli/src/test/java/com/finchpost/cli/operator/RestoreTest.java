@@ -5,7 +5,9 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
+import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.LogReader;
+import com.finchpost.consensus.ratis.StateMachineAdapter;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.mirror.MirrorConfig;
@@ -16,8 +18,15 @@ import com.finchpost.origin.TestSpecs;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.origin.state.EncodedTransaction;
 import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.state.OriginStateMachine;
+import com.finchpost.origin.state.RecordingListener;
+import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.ReadPaths;
@@ -36,6 +45,7 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
 import com.finchpost.replica.BinaryParameters;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.Handler;
@@ -56,10 +66,12 @@ import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.LoopbackPorts;
+import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -77,6 +89,10 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -455,6 +471,120 @@ class RestoreTest {
         runCommand(recovery + " --discard-after-version " + parseVersion(refusal.errors()));
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @Test
+    void keyRecoveryWithoutEvidenceDropsATakedownOnlyExplicitly() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        awaitMirror("first", takedownVersion);
+        origin.stopNodes();
+        String recovery = RESTORE + " --recovery";
+        String option;
+        try (StateStore store = StateStore.open(directory.resolve("backup"))) {
+            option = " --discard-after-version " + store.readHead().version();
+        }
+
+        for (String options : List.of("", " --min-version 1", " --min-version 1 --supersede-running-origin")) {
+            OriginFixture.assertFails(
+                    executeCommand(recovery + options), "either the origin or the stolen key", option);
+        }
+        OriginFixture.assertFails(
+                executeCommand(recovery + " --discard-after-version " + takedownVersion),
+                "the nearest available version is");
+        assertThat(directory.resolve("restored")).isEmptyDirectory();
+        runCommand(recovery + option);
+
+        String page = startRestoredOriginAndLookUp();
+        assertThat(page).contains("4.5");
+        OriginFixture.assertFails(
+                executeCommand("review spread --wait 90 " + takedownVersion + RESTORED_ADMIN), "was lost in a restore");
+        // Expected failure, for a known issue: the mirror's version is indistinguishable from a forged one.
+        assertThrows(AssertionError.class, () -> assertThat(page).doesNotContain("defamatory"));
+    }
+
+    @Test
+    void keyRecoveryDropsAMirrorRevocationOnlyExplicitly() throws Exception {
+        joinMirror("revoked", ADMIN);
+        runCommand("backup --output @backup" + ADMIN);
+        runCommand("admin revoke-mirror revoked" + ADMIN);
+        awaitMirror("first", origin.nodes.get("origin").getStatus().signedVersion() + 2);
+        origin.stopNodes();
+
+        CommandResult refusal = executeCommand(CONFIRMED_RESTORE + " --recovery");
+
+        OriginFixture.assertFails(refusal, "a mirror offers version", "--discard-after-version");
+        runCommand(RESTORE + " --recovery --discard-after-version " + parseVersion(refusal.errors()));
+    }
+
+    @Test
+    void keyRecoveryNeverAdvisesARestartWithTheStolenSecrets() throws Exception {
+        Files.writeString(directory.resolve("root.txt"), fetchFromMirror("first", ReadPaths.ROOT));
+        mirrors.get("first").close(Duration.ZERO);
+        runCommand("backup --output @backup" + ADMIN);
+        writeEdit("takedown", DELETE, ADMIN);
+        origin.stopNodes();
+        replaceStoreWithBackup("network");
+        startMirror("first", Duration.ZERO);
+        String recovery = SURVIVOR_RESTORE + " --recovery";
+
+        for (String options : List.of(" --origin-root @root.txt --min-version 1", " --accept-data-loss")) {
+            CommandResult refusal = executeCommand(recovery + options);
+            assertThat(refusal.errors()).doesNotContain("override-gate");
+            OriginFixture.assertFails(refusal, "pass --recovery without --origin-root and --accept-data-loss");
+        }
+        runCommand(recovery + " --min-version 1");
+
+        assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", " --recovery"})
+    void uncommittedRotationInASurvivorsLogHidesNoLaterOffer(String rotationOptions) throws Exception {
+        SigningKey key = proposeKnownKey(rotationOptions);
+        origin.stopNodes();
+        KeyEpoch epoch = KeyEpoch.of(KeyFiles.readTrustRoot(directory.resolve("next.trust")), key, readClusterSecret());
+        createSurvivor(
+                "deposed", tokenHash -> List.of(new LogEntry.Control(tokenHash, new ControlCommand.RotateKey(epoch))));
+        origin.startNodes(spec);
+        awaitMirror("first", writeEdit("takedown", DELETE, ADMIN));
+        origin.stopNodes();
+
+        for (String options : List.of("", " --supersede-running-origin --min-key-epoch 1")) {
+            OriginFixture.assertFails(
+                    executeCommand(
+                            CONFIRMED_RESTORE.replace("@backup", "@deposed/data/store") + " --recovery" + options),
+                    "a mirror offers version",
+                    "most current surviving node");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restartIsAdvisedOnlyIfTheLogReplaysToTheVersionThatWasSealedBySize(boolean hasSameWrites) throws Exception {
+        origin.stopNodes();
+        createSurvivor("leader", tokenHash -> createFullVersionBatches(tokenHash, "bulk.example"));
+        createSurvivor(
+                "survivor",
+                tokenHash -> createFullVersionBatches(tokenHash, hasSameWrites ? "bulk.example" : "other.example"));
+        List<SealedVersion> versions = new ArrayList<>();
+        try (OriginStateMachine machine = new OriginStateMachine(
+                directory.resolve("leader/data/store"), readClusterSecret(), new RecordingListener(versions))) {
+            LogReader.readEntries(
+                    directory.resolve("leader/data/log"),
+                    machine.getLastApplied().orElseThrow().index(),
+                    (index, entry) -> {
+                        if (entry != null) {
+                            var _ = machine.apply(new LogPosition(1, index), entry);
+                        }
+                    });
+        }
+
+        CommandResult refusal = executeCommand(CONFIRMED_RESTORE.replace("@backup", "@survivor/data/store")
+                + " --mirror " + startRootServer(versions.getLast()::root));
+
+        OriginFixture.assertFails(refusal, hasSameWrites ? "override-gate" : "pass --recovery");
+        assertThat(refusal.errors().contains("override-gate")).isEqualTo(hasSameWrites);
     }
 
     @Test
@@ -861,6 +991,50 @@ class RestoreTest {
                 .containsExactly(directory.resolve("backups/daily"));
     }
 
+    private ClusterSecret readClusterSecret() throws IOException {
+        return ClusterSecret.readFile(directory.resolve("network/origin/cluster.secret"));
+    }
+
+    /** Copies the stopped node to {@code name}, and appends the entries that {@code entryFactory} returns for the admin's token hash. */
+    private void createSurvivor(String name, Function<String, List<LogEntry>> entryFactory) throws IOException {
+        Path source = directory.resolve("network/origin");
+        Path target = directory.resolve(name);
+        for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
+            Files.copy(path, target.resolve(source.relativize(path)));
+        }
+        List<Long> indexes = new ArrayList<>();
+        LogReader.readEntries(target.resolve("data/log"), 0, (index, _) -> indexes.add(index));
+        long nextIndex = indexes.getLast() + 1;
+        Path segmentFile = target.resolve("data/log/log_inprogress_" + nextIndex);
+        try (StateStore store = StateStore.open(target.resolve("data/store"));
+                SegmentedRaftLogOutputStream segment = new SegmentedRaftLogOutputStream(
+                        segmentFile.toFile(), false, 32 << 20, 1 << 10, ByteBuffer.allocateDirect(8 << 20))) {
+            String tokenHash = Iterables.getOnlyElement(
+                            store.readControlState().credentials().values())
+                    .tokenHash();
+            for (LogEntry entry : entryFactory.apply(tokenHash)) {
+                ByteString data = StateMachineAdapter.DATA_PREFIX.concat(ByteString.copyFrom(entry.encode()));
+                segment.write(LogEntryProto.newBuilder()
+                        .setIndex(nextIndex++)
+                        .setStateMachineLogEntry(
+                                StateMachineLogEntryProto.newBuilder().setLogData(data))
+                        .build());
+            }
+        }
+    }
+
+    /** Returns four entries of 5 MB, the last of which seals a version by size. */
+    private static List<LogEntry> createFullVersionBatches(String tokenHash, String company) {
+        Transaction put = Transaction.of(Operation.ofPut(company, "score", BULK_VALUE));
+        return IntStream.range(0, 4)
+                .<LogEntry>mapToObj(batchIndex -> new LogEntry.Transactions(
+                        tokenHash,
+                        IntStream.range(0, BULK_RECORD_COUNT)
+                                .mapToObj(index -> EncodedTransaction.of(batchIndex + "-" + index, put))
+                                .toList()))
+                .toList();
+    }
+
     private long readLastSealedVersion() throws Exception {
         List<byte[]> entries = new ArrayList<>();
         LogReader.readEntries(directory.resolve("network/origin/data/log"), 0, (_, entry) -> entries.add(entry));
@@ -966,7 +1140,7 @@ class RestoreTest {
      * @param isAncestor whether the first manifest of epoch 2 has the hash of that version's manifest
      */
     private long loseOriginAfterIncompleteRotation(boolean isAncestor) throws Exception {
-        SigningKey key = proposeKnownKey();
+        SigningKey key = proposeKnownKey("");
         loseOriginAfterTakedown();
         JsonFiles.writeFile(
                 MirrorConfig.readFile(directory.resolve("first/mirror.json")).resolvePath("trust.json"),
@@ -1039,18 +1213,18 @@ class RestoreTest {
     }
 
     private SigningKey rotateToKnownKey() throws IOException {
-        SigningKey key = proposeKnownKey();
+        SigningKey key = proposeKnownKey("");
         runCommand("keys rotate --trust-root @next.trust --online-key @online.key" + ADMIN);
         await().atMost(TIMEOUT).until(() -> getServedHeader("first").keyEpoch() == 2);
         return key;
     }
 
     /** Writes the signed trust root of key epoch 2 to {@code next.trust}, and returns its online key. */
-    private SigningKey proposeKnownKey() throws IOException {
+    private SigningKey proposeKnownKey(String options) throws IOException {
         String verifier =
                 runCommand("keys generate --name online-2 --output @online.key").strip();
         runCommand("keys propose --client-config @network/client.json --offline-key @network/offline/offline-1.key"
-                + " --output @next.trust --online-verifier " + verifier);
+                + " --output @next.trust --online-verifier " + verifier + options);
         runCommand("keys sign --offline-key @network/offline/offline-2.key @next.trust");
         return KeyFiles.readKey(directory.resolve("online.key"));
     }
