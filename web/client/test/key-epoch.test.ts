@@ -164,6 +164,25 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
       assert.equal(await lookupKeyEpoch(6), 2n);
     });
 
+  it('a second mirror on that key does not end the check of a slow honest one', async () => {
+    const { fleet, recoverKey, lookupKeyEpoch } = createDevice(200);
+    await lookupKeyEpoch(0);
+    const { intercept: serveForged } = fleet;
+    let honestId: string | undefined;
+    fleet.intercept = (request) => {
+      if (request.nodeId === 'origin') return Promise.reject(new TypeError('refused'));
+      if (request.path === '/v1/root') honestId ??= request.nodeId;
+      const isCheck = ['/v1/root', '/v1/trust'].includes(request.path);
+      return isCheck && request.nodeId === honestId
+        ? sleep(2000, undefined, { signal: request.init.signal ?? undefined })
+        : serveForged(request);
+    };
+    recoverKey();
+    await lookupKeyEpoch(6);
+    fleet.intercept = serveForged;
+    assert.equal(await lookupKeyEpoch(6), 2n);
+  });
+
   it('a slow origin delays no lookup of the next process', async () => {
     const fleet = new FakeFleet(1);
     const store = new MemoryStateStore();

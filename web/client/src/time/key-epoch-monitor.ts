@@ -92,8 +92,9 @@ export class KeyEpochMonitor {
     const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source.url));
     const mirrorOutcomes = [this.#askNodes(mirrors.slice(0, 1))];
     const askSecondMirror = () => mirrorOutcomes.push(this.#askNodes(mirrors.slice(1, 2)));
+    // Every mirror is awaited, because the first to respond may be the thief's.
     const awaitMirror = (timeoutMs: number) =>
-      awaitWithTimeout(awaitSuccess(mirrorOutcomes), timeoutMs);
+      awaitWithTimeout(awaitSuccess(mirrorOutcomes, mirrorOutcomes.length), timeoutMs);
     if (includesOrigin) await this.#askOrigins(askSecondMirror);
     else if (!(await awaitMirror(HEDGE_DELAY_MS))) askSecondMirror();
     await awaitMirror(

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -199,6 +200,27 @@ class KeyEpochTest {
         assertThat(askedOrigins.subList(0, 3)).containsAll(origins);
         assertThat(askedOrigins.subList(4, 7)).containsAll(origins);
         assertThat(askedOrigins.subList(7, 10)).containsAll(origins);
+    }
+
+    @Test
+    void secondMirrorOnTheStolenKeyDoesNotEndTheCheck() throws IOException {
+        ClientBuilder builder = configureClientOfForgers(200);
+        lookupVersion(builder);
+        recoverAfter(Duration.ofSeconds(301));
+        network.origin.behavior = FakeNetwork.REFUSING;
+        var hasRootRequest = new AtomicBoolean();
+        FakeNetwork.Behavior honestFirstCheck = (path, response) -> path.equals("/v1/trust")
+                        || (path.equals("/v1/root") && !hasRootRequest.getAndSet(true))
+                ? delayResponse(
+                        network.serveHonestly(new FakeNetwork.Request(network.origin, path, Map.of("after", "1"))),
+                        2000)
+                : FakeNetwork.HONEST.respond(path, response);
+        network.mirrors.forEach(mirror -> mirror.behavior = honestFirstCheck);
+
+        lookupVersion(builder);
+
+        network.origin.behavior = FakeNetwork.HONEST;
+        assertThat(lookupVersion(builder)).isEqualTo(2);
     }
 
     @Test

@@ -186,8 +186,11 @@ public final class KeyEpochMonitor {
             askSecondMirror.run();
         }
         Check originCheck = includesOrigin ? lastCheck : null;
+        // Every mirror is awaited, because the first to respond may be the thief's.
         var _ = awaitSuccess(
-                mirrorRequests, 1, originCheck != null && originCheck.hasSucceeded() ? HEDGE_DELAY : CHECK_TIMEOUT);
+                mirrorRequests,
+                mirrorRequests.size(),
+                originCheck != null && originCheck.hasSucceeded() ? HEDGE_DELAY : CHECK_TIMEOUT);
     }
 
     private void askOrigins(LongSupplier provenTimeMillis, Runnable onHedge) throws InterruptedException {
