@@ -1,6 +1,6 @@
 # An uncommitted key rotation hid later writes from a recovery
 
-**Found by** an independent tester of the recovery, a model, as a lead. A test that appends the entry to a copy of a node's log reproduced it.
+**Found by** an independent tester of the recovery, a model, on three origin processes whose leader failed during `keys rotate`.
 
 **Symptom.** A survivor's log ended in a rotation that was never committed. `restore --recovery` from it exited 0 without a later takedown that a mirror offered.
 
