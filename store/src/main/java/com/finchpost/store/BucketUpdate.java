@@ -52,6 +52,7 @@ final class BucketUpdate {
     private @Nullable List<TrieLeaf> newLeaves = new ArrayList<>();
 
     private long heapBytes;
+    private long overwrittenBytes;
 
     BucketUpdate(StoredTree base, int bucketIndex, Hash uneditedHash) {
         this.base = base;
@@ -81,7 +82,9 @@ final class BucketUpdate {
             case Mutation.Put put -> {
                 heapBytes += HEAP_BYTES_PER_PUT + put.value().length();
                 TrieLeaf leaf = TrieLeaf.of(put.key(), put.value());
-                deleteValue(getEditor().putLeaf(leaf));
+                TrieLeaf replacedLeaf = getEditor().putLeaf(leaf);
+                overwrittenBytes += replacedLeaf == null ? 0 : put.value().length();
+                deleteValue(replacedLeaf);
                 if (newLeaves != null) {
                     newLeaves.add(leaf);
                 }
@@ -110,6 +113,11 @@ final class BucketUpdate {
 
     long estimateHeapBytes() {
         return heapBytes;
+    }
+
+    /** Assumes that each overwritten value had the length of its replacement. */
+    long estimateOverwrittenBytes() {
+        return overwrittenBytes;
     }
 
     /** Ends the update. The trie is released at once, because encoding decodes every node of its loaded pages. */

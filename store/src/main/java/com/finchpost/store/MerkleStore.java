@@ -156,6 +156,14 @@ public final class MerkleStore implements AutoCloseable {
         return state.purgeScheduler().isPurgePending();
     }
 
+    /**
+     * Requests a purge if 1/32 of the store's size was overwritten since the last such purge. Returns whether that or
+     * another purge is unfinished, and so may still free space. Does not wait for it.
+     */
+    public boolean tryReclaimSpace() {
+        return state.purgeScheduler().tryReclaimSpace();
+    }
+
     /** Returns the size of all files, including the write-ahead log and unfinished compaction output. */
     public long getDiskUsageBytes() {
         return state.engine().getDiskUsageBytes();
@@ -253,6 +261,12 @@ public final class MerkleStore implements AutoCloseable {
             listener.accept(openSnapshot());
         });
         backgroundCommit = new BackgroundCommit(write, dataHashes, directoryHashes);
+    }
+
+    void recordOverwrites(long byteCount) {
+        if (byteCount > 0) {
+            state.purgeScheduler().recordOverwrites(state.snapshot().getSequence(), byteCount);
+        }
     }
 
     void startPurgeIfDue(long clearedBytes) {

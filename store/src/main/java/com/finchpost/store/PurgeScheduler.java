@@ -40,6 +40,11 @@ final class PurgeScheduler {
     private long lastStartMillis;
     private long clearedBytes;
     private boolean running;
+    private long overwrittenBytes;
+    private long lastOverwriteSequence;
+
+    /** A purge for space starts once no open snapshot precedes this sequence number. Null if none is requested. */
+    private @Nullable Long reclaimSequence;
 
     PurgeScheduler(Engine engine, Duration interval, Runnable purge) {
         this.purge = purge;
@@ -57,6 +62,8 @@ final class PurgeScheduler {
             SystemEntries.writePurgeTime(engine, lastStartMillis);
         } else {
             lastStartMillis = storedTime;
+            // The count is not stored, so a reopened store starts with its upper bound.
+            overwrittenBytes = engine.getDiskUsageBytes();
         }
     }
 
@@ -75,7 +82,21 @@ final class PurgeScheduler {
     }
 
     synchronized boolean isPurgePending() {
-        return running || purgedVersion < requestedVersion;
+        return running || reclaimSequence != null || purgedVersion < requestedVersion;
+    }
+
+    synchronized void recordOverwrites(long sequence, long byteCount) {
+        lastOverwriteSequence = sequence;
+        overwrittenBytes += byteCount;
+    }
+
+    synchronized boolean tryReclaimSpace() {
+        if (!running && !hasFailed && reclaimSequence == null && exceedsPurgeThreshold(overwrittenBytes)) {
+            reclaimSequence = lastOverwriteSequence;
+            overwrittenBytes = 0;
+        }
+        startPurgeIfDue(0);
+        return running || reclaimSequence != null;
     }
 
     synchronized void recordVersion(long sequence, long version, long newRequestedVersion) {
@@ -100,7 +121,11 @@ final class PurgeScheduler {
         long nowMillis = System.currentTimeMillis();
         long erasableVersion = findErasableVersion();
         boolean isRequested = purgedVersion < requestedVersion && requestedVersion <= erasableVersion && !hasFailed;
-        if (!running && (isRequested || isDue(nowMillis))) {
+        boolean isReclaimable = reclaimSequence != null && reclaimSequence <= engine.getOldestSnapshotSequence();
+        if (!running && (isRequested || isReclaimable || isDue(nowMillis))) {
+            if (isReclaimable) {
+                reclaimSequence = null;
+            }
             running = true;
             clearedBytes = 0;
             // The compaction blocks in native code, where it would pin a virtual thread's carrier.
@@ -127,8 +152,11 @@ final class PurgeScheduler {
 
     private boolean isDue(long nowMillis) {
         // The absolute value keeps a start time recorded by a fast clock from postponing purges indefinitely.
-        return Math.abs(nowMillis - lastStartMillis) >= intervalMillis
-                || (clearedBytes > 0 && clearedBytes >= MIN_CLEARED_SHARE * engine.getDiskUsageBytes());
+        return Math.abs(nowMillis - lastStartMillis) >= intervalMillis || exceedsPurgeThreshold(clearedBytes);
+    }
+
+    private boolean exceedsPurgeThreshold(long obsoleteBytes) {
+        return obsoleteBytes > 0 && obsoleteBytes >= MIN_CLEARED_SHARE * engine.getDiskUsageBytes();
     }
 
     private void purgeStore(long startMillis, long erasableVersion) {

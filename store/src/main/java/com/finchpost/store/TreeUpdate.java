@@ -134,6 +134,12 @@ final class TreeUpdate {
                 .sum();
     }
 
+    long estimateOverwrittenBytes() {
+        return buckets.values().stream()
+                .mapToLong(BucketUpdate::estimateOverwrittenBytes)
+                .sum();
+    }
+
     long estimateClearedBytes() {
         return clearedRanges.stream()
                 .mapToLong(range ->

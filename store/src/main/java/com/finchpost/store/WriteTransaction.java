@@ -116,6 +116,7 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
             long clearedBytes = dataUpdate.estimateClearedBytes();
             store.commitBatch(
                     durability, dataHashes, directoryHashes, batch -> writeChanges(batch, store.minimizesWrites()));
+            store.recordOverwrites(dataUpdate.estimateOverwrittenBytes());
             store.startPurgeIfDue(clearedBytes);
         } finally {
             close();

@@ -118,6 +118,44 @@ class DiskQuotaTest {
         }
     }
 
+    @Test
+    void overwrittenValuesAreReclaimedOnceNoSnapshotHoldsThem() {
+        try (MerkleStore store = openStore()) {
+            Map<RecordKey, Bytes> records = createRecords();
+            commitRecords(store, records);
+            assertThat(store.tryReclaimSpace()).as("without overwrites").isFalse();
+
+            try (StoreSnapshot _ = store.openSnapshot()) {
+                records.replaceAll((_, _) -> createRandomBytes(random, VALUE_BYTES));
+                commitRecords(store, records);
+                await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(store::tryReclaimSpace);
+                assertThat(store.isPurgePending()).isTrue();
+            }
+
+            assertOneCopyAfterReclaiming(store, records);
+        }
+    }
+
+    @Test
+    void valuesOverwrittenBeforeARestartAreReclaimed() {
+        Map<RecordKey, Bytes> records = createRecords();
+        for (int writeCount = 0; writeCount < 2; writeCount++) {
+            try (MerkleStore store = openStore()) {
+                records.replaceAll((_, _) -> createRandomBytes(random, VALUE_BYTES));
+                commitRecords(store, records);
+            }
+        }
+        try (MerkleStore store = openStore()) {
+            assertOneCopyAfterReclaiming(store, records);
+        }
+    }
+
+    private void assertOneCopyAfterReclaiming(MerkleStore store, Map<RecordKey, Bytes> records) {
+        await().atMost(TIMEOUT).until(() -> !store.tryReclaimSpace());
+        assertThat(store.estimateDiskBytes(0, 1 << BUCKET_BITS)).isLessThan(3L * records.size() * VALUE_BYTES / 2);
+        assertThat(readAllRecords(store)).isEqualTo(records);
+    }
+
     private void dropFirstHalf(MerkleStore store) {
         int clearedBucketCount = 1 << (BUCKET_BITS - 1);
         try (WriteTransaction transaction = store.beginTransaction()) {

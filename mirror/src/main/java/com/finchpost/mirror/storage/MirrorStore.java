@@ -264,6 +264,12 @@ public final class MirrorStore implements AutoCloseable {
         return opened == null ? 0 : opened.getStore().getReservedBytes();
     }
 
+    /** Calls {@link MerkleStore#tryReclaimSpace}, or returns false before the store is open. */
+    boolean tryReclaimSpace() {
+        StoreWriter opened = writer;
+        return opened != null && opened.getStore().tryReclaimSpace();
+    }
+
     /** Returns {@link DiskMonitor#pollRequiredQuotaBytes}. */
     long pollRequiredQuotaBytes() {
         return diskMonitor.pollRequiredQuotaBytes();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -40,8 +41,14 @@ final class QuotaPolicy {
     /** Limits the downloads of changed shards that still do not fit. */
     private static final long MAX_RETRY_INTERVAL_NANOS = HOURS.toNanos(24);
 
+    /** The origin scans a mirror's shards before it reduces the assignment. */
+    private static final long REASSIGNMENT_TIMEOUT_NANOS = MINUTES.toNanos(10);
+
     private final long quotaBytes;
     private final IntFunction<@Nullable Hash> shardHashLookup;
+
+    /** Called while the store is full. Returns whether space may still be freed without dropping an assigned shard. */
+    private final BooleanSupplier spaceReclaimer;
 
     /** The size of each dropped shard when it was last held. A lower bound if its download was unfinished. */
     private Map<Integer, Long> bytesByDroppedShard = new HashMap<>();
@@ -57,13 +64,28 @@ final class QuotaPolicy {
     private long refusalExpiryNanos;
     private long nextDropNanos;
     private long nextAddNanos;
+    private long reassignmentDeadlineNanos;
 
-    QuotaPolicy(long quotaBytes, IntFunction<@Nullable Hash> shardHashLookup, long nowNanos) {
+    QuotaPolicy(
+            long quotaBytes,
+            IntFunction<@Nullable Hash> shardHashLookup,
+            BooleanSupplier spaceReclaimer,
+            long nowNanos) {
         this.quotaBytes = quotaBytes;
         this.shardHashLookup = shardHashLookup;
+        this.spaceReclaimer = spaceReclaimer;
+        this.reassignmentDeadlineNanos = nowNanos;
         this.nextRetryNanos = nowNanos;
         this.refusalExpiryNanos = nowNanos;
         this.nextDropNanos = nowNanos + MIN_FULL_NANOS;
+    }
+
+    /**
+     * Suspends drops until the shards alone first fit in the quota, for at most REASSIGNMENT_TIMEOUT_NANOS. After a lowered
+     * quota, the origin selects the shards to keep, and a second selection here would leave only the intersection.
+     */
+    void expectReassignment(long nowNanos) {
+        reassignmentDeadlineNanos = nowNanos + REASSIGNMENT_TIMEOUT_NANOS;
     }
 
     /** Keeps the parts of the dropped shards dropped after a split from {@code oldCount} to {@code newCount} shards. */
@@ -110,27 +132,37 @@ final class QuotaPolicy {
         long maxBytes = (long) (MAX_SHARD_FILL * quotaBytes);
         long availableBytes = maxBytes - otherBytes;
         long maxReservedBytes = (long) (MAX_RESERVED_FILL * quotaBytes);
+        long storedBytes =
+                bytesByShard.values().stream().mapToLong(Long::longValue).sum();
+        if (storedBytes <= maxBytes) {
+            reassignmentDeadlineNanos = nowNanos;
+        }
         if (requiredBytes > 0) {
             refusalExpiryNanos = nowNanos + MIN_FULL_NANOS;
-            if (nowNanos - nextDropNanos >= 0 && !bytesByShard.isEmpty()) {
-                dropBlockedShards(
-                        bytesByShard,
-                        readyShards,
-                        quotaBytes - maxReservedBytes,
-                        Math.max(0, requiredBytes - reservedBytes));
-                deferChanges(nowNanos);
-                return;
-            }
+        }
+        boolean isFull = requiredBytes > 0 || reservedBytes > maxReservedBytes || storedBytes > availableBytes;
+        // Overwrites cannot take the files beyond quotaBytes, so such an excess awaits no purge.
+        boolean isReclaiming = isFull && storedBytes + otherBytes <= quotaBytes && spaceReclaimer.getAsBoolean();
+        if (isReclaiming || nowNanos - reassignmentDeadlineNanos < 0) {
+            restartDropTimer(nowNanos);
+            return;
+        }
+        if (requiredBytes > 0 && nowNanos - nextDropNanos >= 0 && !bytesByShard.isEmpty()) {
+            dropBlockedShards(
+                    bytesByShard,
+                    readyShards,
+                    quotaBytes - maxReservedBytes,
+                    Math.max(0, requiredBytes - reservedBytes));
+            deferChanges(nowNanos);
+            return;
         }
         if (reservedBytes <= maxReservedBytes) {
             if (nowNanos - refusalExpiryNanos >= 0) {
-                nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
+                restartDropTimer(nowNanos);
             }
         } else if (nowNanos - nextDropNanos >= 0) {
             // Bytes beyond the quota do not count, because they may belong to shards that await erasure.
             long excessBytes = Math.min(reservedBytes, quotaBytes) - maxReservedBytes;
-            long storedBytes =
-                    bytesByShard.values().stream().mapToLong(Long::longValue).sum();
             availableBytes = Math.min(availableBytes, storedBytes - excessBytes);
         }
         if (dropExcessShards(bytesByShard, readyShards, availableBytes)) {
@@ -140,6 +172,10 @@ final class QuotaPolicy {
                 && (restoreFittingShards(maxBytes - reservedBytes) || retryChangedShard(nowNanos))) {
             nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
         }
+    }
+
+    private void restartDropTimer(long nowNanos) {
+        nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
     }
 
     private void deferChanges(long nowNanos) {

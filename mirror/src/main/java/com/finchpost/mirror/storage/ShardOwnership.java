@@ -35,7 +35,11 @@ public final class ShardOwnership {
         this.store = store;
         this.quotaPolicy = quotaBytes == null
                 ? null
-                : new QuotaPolicy(quotaBytes, shard -> store.getShardHash(shardCount, shard), System.nanoTime());
+                : new QuotaPolicy(
+                        quotaBytes,
+                        shard -> store.getShardHash(shardCount, shard),
+                        store::tryReclaimSpace,
+                        System.nanoTime());
     }
 
     /** Returns whether a directory has assigned shards, possibly none, since the start. Thread-safe. */
@@ -71,6 +75,10 @@ public final class ShardOwnership {
     public void updateShards(int newShardCount, @Nullable DirectoryEntry ownEntry) {
         List<Integer> assignedShards = ownEntry == null ? List.of() : ownEntry.shards();
         long now = System.nanoTime();
+        if (quotaPolicy != null && !isAssigned()) {
+            // The quota changes only with a restart.
+            quotaPolicy.expectReassignment(now);
+        }
         if (quotaPolicy != null && isAssigned() && now - nextQuotaCheckNanos >= 0) {
             nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
             try {

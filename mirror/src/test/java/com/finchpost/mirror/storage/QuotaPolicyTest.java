@@ -22,7 +22,8 @@ class QuotaPolicyTest {
     private static final Hash CHANGED_HASH = TopTree.createEmpty(5).getRootHash();
 
     private Hash shardHash = TopTree.createEmpty(4).getRootHash();
-    private final QuotaPolicy policy = new QuotaPolicy(1_000, _ -> shardHash, 0);
+    private boolean isPurging;
+    private final QuotaPolicy policy = new QuotaPolicy(1_000, _ -> shardHash, () -> isPurging, 0);
 
     private long requiredBytes;
 
@@ -177,6 +178,58 @@ class QuotaPolicyTest {
         shardHash = TopTree.createEmpty(6).getRootHash();
         assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(29))).containsOnly(1);
         assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(30))).hasSize(2);
+    }
+
+    @Test
+    void loweredQuotaDropsShardsOnlyAfterTheReassignmentTimeout() {
+        policy.expectReassignment(0);
+
+        assertThat(updateShards(nCopies(7, 200), 0, 1_500, MINUTES.toNanos(9))).hasSize(7);
+        assertThat(updateShards(nCopies(7, 200), 0, 1_500, MINUTES.toNanos(10))).hasSize(4);
+    }
+
+    @Test
+    void shardsThatFitAtTheStartAwaitNoReassignment() {
+        policy.expectReassignment(0);
+
+        assertThat(updateShards(nCopies(7, 100), 500, 1_300, 0)).hasSize(3);
+        assertThat(updateShards(nCopies(7, 300), 0, 1_000, 1)).hasSize(2);
+    }
+
+    @Test
+    void assignedShardsStayWhileUnassignedOnesAreErased() {
+        policy.expectReassignment(0);
+        assertThat(updateShards(nCopies(7, 200), 0, 1_500, SECONDS.toNanos(60))).hasSize(7);
+        assertThat(updateShards(nCopies(3, 200), 0, 1_500, SECONDS.toNanos(61))).hasSize(3);
+        isPurging = true;
+
+        assertThat(updateShards(nCopies(3, 200), 0, 1_200, MINUTES.toNanos(20))).hasSize(3);
+    }
+
+    @Test
+    void shardsAreDroppedByTheirSizeAfterThePurge() {
+        isPurging = true;
+        assertThat(updateShards(nCopies(4, 120), 500, 1_080, 0)).hasSize(4);
+        isPurging = false;
+
+        assertThat(updateShards(nCopies(4, 100), 500, 1_000, 1)).hasSize(3);
+    }
+
+    @Test
+    void filesBeyondTheQuotaDisplaceShardsDuringAPurge() {
+        isPurging = true;
+
+        assertThat(updateShards(nCopies(7, 100), 500, 1_300, 0)).hasSize(3);
+    }
+
+    @Test
+    void refusedWritesDropAShardOnlyIfTheyOutlastThePurge() {
+        isPurging = true;
+        assertThat(refuseWrites(nCopies(4, 80), 0, 120)).hasSize(4);
+        isPurging = false;
+
+        assertThat(refuseWrites(nCopies(4, 80), 121, 149)).hasSize(4);
+        assertThat(refuseWrites(nCopies(4, 80), 150, 150)).hasSize(3);
     }
 
     /** Checks once per second, with a refused write in every tenth, and returns the shards that are held at the end. */
