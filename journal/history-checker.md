@@ -353,6 +353,7 @@ These runs used the stricter checker, with 3 origin nodes on 4 busy cores.
 | 4102 | The nine restored scenarios | Passed |
 | 2302 | `random`, 518 s; it drew no theft | Passed |
 | 4103 | `random`, 437 s, changed to always draw a theft | Failed: 11 lookups despite a witness. Those printed were TypeScript's, with attempt timeouts while the median lookup in their process took up to 16 s. A lack of CPU is likely, but not shown. Not repeated |
+| 4103 | `random`, 447 s, without that change and not confined to 4 cores (2be4d552) | Passed |
 | 4104 | `key-rotation` with 120 mirrors | Stopped after 6 minutes, without a verdict. Its directory answers had a cursor at a limit of 120, so the limit is now 121; not run since |
 
 ## Earlier totals
