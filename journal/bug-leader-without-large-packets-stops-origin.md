@@ -6,7 +6,7 @@
 
 **Cause.** The append stalled on the connection for large calls, while the small heartbeats on the other one prevented an election.
 
-**Fix.** After a large call has failed, pings are padded beyond one packet until one succeeds. On such a link they block the heartbeats' connection.
+**Fix.** After a large call has failed, the leader's pings are padded beyond one packet until one succeeds. On such a link they block the heartbeats' connection.
 
 **Rejected.** Resigning after failed appends would also depose every leader on [slow links](bug-slow-peer-link-stops-origin.md), before its timeouts have grown.
 

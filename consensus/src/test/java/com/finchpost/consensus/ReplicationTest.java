@@ -242,6 +242,28 @@ class ReplicationTest {
     }
 
     @Test
+    void followerWhoseLargePacketsAreLostForwardsSmallEntries() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            group.awaitIdenticalEntries();
+            Node follower = group.getPeers(group.awaitLeader()).getFirst();
+            group.limitPacketsFrom(follower, 9_000);
+
+            assertThatThrownBy(() -> follower.log
+                            .append("x".repeat(600_000).getBytes(StandardCharsets.UTF_8))
+                            .get())
+                    .hasCauseInstanceOf(AppendException.class);
+            // Longer than the interval between pings.
+            Thread.sleep(Duration.ofMillis(1_500));
+
+            for (int index = 0; index < 3; index++) {
+                assertThat(follower.log.append(("small-" + index).getBytes(StandardCharsets.UTF_8)))
+                        .succeedsWithin(Duration.ofSeconds(30));
+            }
+        }
+    }
+
+    @Test
     void changeFromAnOutdatedMembershipFails() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();

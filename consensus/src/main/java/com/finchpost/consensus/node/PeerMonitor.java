@@ -50,12 +50,16 @@ final class PeerMonitor {
         List<String> memberIds = server.map(RatisServer::getMembers).orElse(config.members()).stream()
                 .map(Member::id)
                 .toList();
+        Optional<RatisServer> leader =
+                server.filter(running -> running.getDivision().getInfo().isLeader());
         if (++pollCount % POLLS_PER_PING == 0) {
-            memberIds.stream().filter(id -> !id.equals(config.nodeId())).forEach(this::sendPing);
+            memberIds.stream()
+                    .filter(id -> !id.equals(config.nodeId()))
+                    .forEach(id ->
+                            sendPing(id, leader.isPresent() && peers.needsPathProbe(id) ? createPaddedPing() : ping));
         }
         boolean wasStalled = stallDetector.isStalled();
-        server.filter(running -> running.getDivision().getInfo().isLeader())
-                .map(PeerMonitor::getIndexes)
+        leader.map(PeerMonitor::getIndexes)
                 .ifPresentOrElse(own -> stallDetector.checkProgress(own, memberIds), stallDetector::reset);
         peers.setAppendsSuspended(stallDetector.isStalled());
         if (stallDetector.isStalled() && !wasStalled) {
@@ -80,8 +84,7 @@ final class PeerMonitor {
         return Bytes.concat(ping, " ".repeat(PeerClient.PATH_PROBE_BYTES).getBytes(StandardCharsets.US_ASCII));
     }
 
-    private void sendPing(String peerId) {
-        byte[] request = peers.needsPathProbe(peerId) ? createPaddedPing() : ping;
+    private void sendPing(String peerId, byte[] request) {
         var _ = peers.call(peerId, PeerMethod.PING, request, PING_TIMEOUT).whenComplete((reply, failure) -> {
             if (failure == null && reply.length > 0) {
                 stallDetector.recordPeer(peerId, Json.decode(reply, Indexes.class));
