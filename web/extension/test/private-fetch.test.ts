@@ -49,3 +49,20 @@ it('a mirror is excluded while its policy lasts, also after a restart, and an or
   context.mock.timers.tick(60_000);
   await sendRequest('mirror.example');
 });
+
+it(
+  'a mirror that names a new port in each alternative service is excluded',
+  { todo: 'Only a host counts as an identifier' },
+  async () => {
+    let port = 20_000;
+    const fetch = createPrivateFetch({
+      fetch: () => Promise.resolve(new Response('', { headers: { 'Alt-Svc': `h2=":${port++}"` } })),
+      store: new MemoryStateStore(),
+      hasConsent: () => Promise.resolve(true),
+      originUrls: [],
+    });
+    await assert.rejects(async () => {
+      for (let count = 0; count < 3; count++) await fetch('https://mirror.example/v1/root', {});
+    }, /tracking header/);
+  },
+);
