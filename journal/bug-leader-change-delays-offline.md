@@ -7,6 +7,6 @@
   with the existing `record_audits` command, and the successor audits those mirrors at once. The transfer waits for half an interval of failures, which keeps the lower bound of 15 s.
 - **Result.** `offline` after 51 s in the same scenario, one run.
 - **Cost.** One log entry per transfer. Under a successor of release 0.5.0, the count starts again, and a mirror that passes keeps that reason.
-- **Limit.** A leader that crashes or shuts down passes on no counts. By calculation, if packets to the mirror and between all origin URLs are dropped
-  instead of refused, the checks' timeouts can still add up to over 60 s.
+- **Limit.** A leader that crashed or shut down passed on no counts ([fixed since](bug-leader-restart-resets-audit-failures.md)).
+  [Dropped packets](bug-silent-mirror-stays-online.md) can still take over 60 s.
 - **Test.** `DirectoryTest.nextLeaderContinuesTheFailureCountOfADeadMirror`.

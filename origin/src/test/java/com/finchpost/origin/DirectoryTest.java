@@ -4,6 +4,7 @@ import static com.finchpost.origin.OriginCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginSettings;
@@ -33,13 +34,19 @@ import com.finchpost.server.Response;
 import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.HttpResponse;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -370,6 +377,107 @@ class DirectoryTest {
             awaitStatus(cluster, Status.OFFLINE, Status.ONLINE);
             // The periodic audit can follow the deciding one at once.
             assertThat(successorAuditCount).hasValueBetween(1, 2);
+        }
+    }
+
+    @Test
+    void leaderShutdownKeepsTheFailureCountAndTheRetryDelay() throws Exception {
+        OriginSettings settings = new OriginSettings(50, 100, 8000, null);
+        try (OriginCluster cluster = OriginCluster.start(directory, OriginCluster.createSpec(3, settings, true));
+                HttpServer mirror = startMirror(cluster)) {
+            enrolMirror(cluster, mirror);
+            awaitStatus(cluster, Status.ONLINE);
+            List<Long> auditNanos = new CopyOnWriteArrayList<>();
+            mirrorBehavior = _ -> {
+                auditNanos.add(System.nanoTime());
+                // The status reason then identifies the deciding audit.
+                return Response.ofText(410 + auditNanos.size(), "failure");
+            };
+            await().atMost(TIMEOUT).until(() -> auditNanos.size() >= 2);
+            // The second failure is not committed yet, so the successor continues from 1 or 2.
+            String leaderId = cluster.findNode(true);
+            cluster.stopNode(leaderId);
+            cluster.startNode(leaderId);
+            cluster.awaitReady();
+
+            MirrorRecord audited = await().atMost(TIMEOUT)
+                    .until(
+                            () -> cluster.admin.fetchOverview().mirrors().getFirst(),
+                            record -> record.entry().status() == Status.OFFLINE);
+            assertThat(audited.statusReason()).matches("lookup ended with status 41[34]");
+            if (audited.statusReason().endsWith("413")) {
+                assertThat(Duration.ofNanos(auditNanos.get(2) - auditNanos.getFirst()))
+                        .isGreaterThan(Duration.ofMillis(3500));
+            }
+        }
+    }
+
+    @Test
+    void knownIssueNextLeaderRepeatsAnInterruptedFirstAudit() throws Exception {
+        OriginSettings settings = new OriginSettings(50, 100, 10_000, null);
+        try (OriginCluster cluster = OriginCluster.start(directory, OriginCluster.createSpec(3, settings, true));
+                HttpServer mirror = startMirror(cluster)) {
+            AtomicBoolean dropsPackets = new AtomicBoolean();
+            List<Long> auditNanos = new CopyOnWriteArrayList<>();
+            for (String id : List.copyOf(cluster.nodes.keySet())) {
+                restartNode(cluster, id, cluster.runtime.withClientCustomizer((channel, address) -> {
+                    if (dropsPackets.get() && address.getPort() == mirror.getPort()) {
+                        auditNanos.add(System.nanoTime());
+                        channel.pipeline().addLast(new WriteDiscardingHandler());
+                    }
+                }));
+            }
+            enrolMirror(cluster, mirror);
+            awaitStatus(cluster, Status.ONLINE);
+            dropsPackets.set(true);
+            await().atMost(TIMEOUT).until(() -> !auditNanos.isEmpty());
+
+            // Above a tenth of the interval, and below the audit's timeout.
+            Thread.sleep(1200);
+            cluster.stopNode(cluster.findNode(true));
+
+            await().atMost(TIMEOUT).until(() -> auditNanos.size() >= 2);
+            Duration delay = Duration.ofNanos(auditNanos.get(1) - auditNanos.getFirst());
+            assertThrows(AssertionError.class, () -> assertThat(delay).isLessThan(Duration.ofSeconds(6)));
+        }
+    }
+
+    @Test
+    void knownIssueSilentMirrorGoesOfflineInTimeWhileOriginUrlsAreSilent() throws Exception {
+        OriginSettings settings = new OriginSettings(50, 100, 1000, null);
+        try (OriginCluster cluster = OriginCluster.start(directory, OriginCluster.createSpec(3, settings, true));
+                HttpServer deadMirror = startMirror(cluster);
+                HttpServer liveMirror = startMirror(cluster)) {
+            AtomicBoolean dropsPackets = new AtomicBoolean();
+            for (String id : List.copyOf(cluster.nodes.keySet())) {
+                restartNode(cluster, id, cluster.runtime.withClientCustomizer((channel, address) -> {
+                    if (dropsPackets.get() && address.getPort() != liveMirror.getPort()) {
+                        channel.pipeline().addLast(new WriteDiscardingHandler());
+                    }
+                }));
+            }
+            enrolMirror(cluster, deadMirror);
+            enrolOtherMirror(cluster, liveMirror.getLocalUrl());
+            awaitStatus(cluster, Status.ONLINE, Status.ONLINE);
+
+            dropsPackets.set(true);
+            // The documented 60 s are 1.5 intervals and three timeouts of 5 s. This adds a margin of 3 s.
+            Thread.sleep(1500 + 15_000 + 3000);
+
+            List<Status> statuses =
+                    readDirectory(cluster).stream().map(DirectoryEntry::status).toList();
+            assertThat(statuses.getLast()).isEqualTo(Status.ONLINE);
+            assertThrows(
+                    AssertionError.class, () -> assertThat(statuses.getFirst()).isEqualTo(Status.OFFLINE));
+        }
+    }
+
+    /** Simulates packet loss: requests end with a timeout. */
+    private static final class WriteDiscardingHandler extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            ReferenceCountUtil.release(message);
+            promise.trySuccess();
         }
     }
 

@@ -58,10 +58,6 @@ public final class MirrorAuditor {
     /** Bounds the changes of leader while no node can audit. */
     private static final Duration MIN_TRANSFER_INTERVAL = Duration.ofMinutes(10);
 
-    /** The status reasons that pass the failure count (index + 1) of an online mirror to the next leader. */
-    private static final List<String> HANDOVER_REASONS = List.of(
-            "one failed audit before a leadership transfer", "repeated failed audits before a leadership transfer");
-
     private final ReplicatedState state;
     private final ClusterTime time;
     private final ConnectivityCheck connectivity;
@@ -151,7 +147,7 @@ public final class MirrorAuditor {
                 return;
             }
         }
-        List<AuditResult> changes = collectChanges(control, results);
+        List<AuditResult> changes = collectChanges(control, results, nowMillis);
         control.listMirrorEntries().stream()
                 .filter(mirror -> mirror.status() != DirectoryEntry.Status.DELISTED)
                 .forEach(mirror -> startAuditIfDue(mirror, control, nowMillis));
@@ -170,7 +166,7 @@ public final class MirrorAuditor {
         }
     }
 
-    /** Commits the failure counts of online mirrors, including the pending {@code results}, as status reasons. */
+    /** Commits the failure counts of online mirrors, including the pending {@code results}, as retries that are due. */
     private void recordFailureCounts(ControlState control, List<AuditResult> results, long nowMillis)
             throws InterruptedException {
         Map<String, Integer> failureCounts =
@@ -179,15 +175,19 @@ public final class MirrorAuditor {
                 failureCounts.computeIfPresent(result.mirrorId(), (_, count) -> countFailures(count, result)));
         List<AuditResult> records = new ArrayList<>();
         for (DirectoryEntry mirror : SplitPolicy.listOnlineMirrors(control)) {
-            int failureCount = Math.min(failureCounts.getOrDefault(mirror.id(), 0), HANDOVER_REASONS.size());
+            int failureCount = Math.min(failureCounts.getOrDefault(mirror.id(), 0), FAILURES_UNTIL_OFFLINE - 1);
             if (failureCount > 0) {
-                records.add(new AuditResult(
-                        mirror.id(), mirror.url(), mirror.status(), HANDOVER_REASONS.get(failureCount - 1)));
+                records.add(createRetryResult(mirror, failureCount, nowMillis));
             }
         }
         if (!records.isEmpty()) {
             state.commitCommand(new ControlCommand.RecordAudits(records, nowMillis));
         }
+    }
+
+    private static AuditResult createRetryResult(DirectoryEntry mirror, int failureCount, long dueMillis) {
+        return new AuditResult(
+                mirror.id(), mirror.url(), mirror.status(), new AuditRetry(failureCount, dueMillis).formatReason());
     }
 
     private static int countFailures(int previousCount, AuditResult result) {
@@ -260,11 +260,15 @@ public final class MirrorAuditor {
     /** Continues the previous leader's schedule, and repeats the audits that were due just before the change. */
     private Schedule createSchedule(MirrorRecord mirror, long nowNanos, long nowMillis) {
         Schedule schedule = new Schedule(nowNanos);
-        schedule.failureCount = HANDOVER_REASONS.indexOf(mirror.statusReason()) + 1;
-        schedule.failingSinceNanos = nowNanos - schedule.failureCount * intervalNanos / 4;
-        if (schedule.failureCount == 0) {
+        AuditRetry retry = AuditRetry.parseReason(mirror.statusReason()).orElse(null);
+        if (retry == null || retry.isExpired(nowMillis)) {
             schedule.dueNanos += computeDelayNanos(mirror.entry().id(), nowMillis, -intervalNanos / 10);
+        } else {
+            schedule.failureCount = retry.failureCount();
+            schedule.dueNanos +=
+                    Math.clamp(TimeUnit.MILLISECONDS.toNanos(retry.dueMillis() - nowMillis), 0, intervalNanos / 4);
         }
+        schedule.failingSinceNanos = schedule.dueNanos - schedule.failureCount * intervalNanos / 4;
         return schedule;
     }
 
@@ -286,7 +290,7 @@ public final class MirrorAuditor {
                 && connectivity.areReferencesUnreachable();
     }
 
-    private List<AuditResult> collectChanges(ControlState control, List<AuditResult> results) {
+    private List<AuditResult> collectChanges(ControlState control, List<AuditResult> results, long nowMillis) {
         List<AuditResult> changes = new ArrayList<>();
         for (AuditResult result : results) {
             requireNonNull(auditCounts.get(result.status())).increment();
@@ -300,8 +304,13 @@ public final class MirrorAuditor {
                 changes.add(result);
             } else if (schedule.failureCount > 0 && schedule.failureCount < FAILURES_UNTIL_OFFLINE) {
                 schedule.dueNanos = System.nanoTime() + intervalNanos / 4;
+                if (mirror.entry().status() == DirectoryEntry.Status.ONLINE) {
+                    long dueMillis = nowMillis + TimeUnit.NANOSECONDS.toMillis(intervalNanos / 4);
+                    // First, so that another result of this round for the same mirror overrides it.
+                    changes.addFirst(createRetryResult(mirror.entry(), schedule.failureCount, dueMillis));
+                }
             } else if (result.status() != mirror.entry().status()
-                    || HANDOVER_REASONS.contains(mirror.statusReason())
+                    || AuditRetry.parseReason(mirror.statusReason()).isPresent()
                     // This replaces "not audited yet" with the reason why a new mirror fails.
                     || schedule.failureCount == FAILURES_UNTIL_OFFLINE) {
                 changes.add(result);

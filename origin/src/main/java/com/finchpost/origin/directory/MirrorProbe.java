@@ -38,7 +38,7 @@ final class MirrorProbe {
     private static final int MAX_STATUS_BYTES = 256 * 1024;
 
     /** An honest mirror is seconds behind. Beyond this it is of little use, although clients still accept its root. */
-    private static final Duration MAX_LAG = Duration.ofSeconds(60);
+    static final Duration MAX_LAG = Duration.ofSeconds(60);
 
     /** Each audit gets a new transport: an old connection or TLS session hides a closed port or an expired certificate. */
     private final Supplier<HttpTransport> transports;
