@@ -55,6 +55,10 @@ final class Prober {
                 peer.finishProbe(Peer.ProbeResult.UNREADABLE, null, e.toString());
             } else if (response == null || PeerOutcome.ofErrorStatus(response.status()) == PeerOutcome.BUSY) {
                 peer.finishProbe(Peer.ProbeResult.UNREACHABLE, null, "");
+                if (failure instanceof TransportException e && e.isLocal()) {
+                    // The node received no request, so a long backoff would save it no work.
+                    peer.limitUnreachableProbeDelay();
+                }
             } else {
                 if (warm) {
                     peer.recordLatency(peers.getScheduler().getNowNanos() - startNanos);

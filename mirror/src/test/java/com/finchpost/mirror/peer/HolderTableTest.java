@@ -35,6 +35,20 @@ class HolderTableTest {
         assertThat(Set.copyOf(listProbeUrls())).hasSize(SimulatedFleet.SHARD_COUNT * HolderTable.WARM_HOLDER_COUNT);
     }
 
+    @Test
+    void holdersAreUsableWithinSecondsAfterALocalFailureEnds() {
+        for (int shard = 0; shard < SimulatedFleet.SHARD_COUNT; shard++) {
+            fleet.addMirror(shard, SimulatedFleet.withProbes(true, _ -> null));
+        }
+        assertThat(countUsableHoldersAfter(5)).isEqualTo(SimulatedFleet.SHARD_COUNT);
+        fleet.failsLocally = true;
+        assertThat(countUsableHoldersAfter(120)).isZero();
+
+        fleet.failsLocally = false;
+
+        assertThat(countUsableHoldersAfter(5)).isEqualTo(SimulatedFleet.SHARD_COUNT);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"<html>\n", "{\"format\":2,\"latest_version\":1,\"shard_count\":1,\"shards\":[]}"})
     void unreadableProbeResponseIsLoggedOnce(String body) {
@@ -45,6 +59,22 @@ class HolderTableTest {
 
             assertThat(log.readLines(url)).singleElement().asString().contains("WARN", "unreadable");
         }
+    }
+
+    /** Selects one holder of each shard once per second, and returns the number found in the last second. */
+    private int countUsableHoldersAfter(int durationSeconds) {
+        int usableCount = 0;
+        for (int second = 0; second < durationSeconds; second++) {
+            fleet.scheduler.advanceTime(Duration.ofSeconds(1));
+            usableCount = 0;
+            for (int shard = 0; shard < SimulatedFleet.SHARD_COUNT; shard++) {
+                usableCount += fleet.holders
+                        .selectHolders(shard, 1, _ -> true)
+                        .usable()
+                        .size();
+            }
+        }
+        return usableCount;
     }
 
     private void addHolders(SimulatedFleet.Node node) {

@@ -29,6 +29,9 @@ public final class SimulatedFleet implements HttpTransport {
     public final HolderTable holders = new HolderTable(peers, () -> 1, this);
     public final List<HttpRequest> requests = new ArrayList<>();
 
+    /** While true, every request ends with {@code LOCAL_FAILURE}. */
+    boolean failsLocally;
+
     private final List<DirectoryEntry> mirrors = new ArrayList<>();
     private final Map<String, Node> nodesByUrl = new HashMap<>();
     private final Set<String> connectedUrls = new HashSet<>();
@@ -80,6 +83,10 @@ public final class SimulatedFleet implements HttpTransport {
     @Override
     public CompletableFuture<HttpResponse> send(HttpRequest request) {
         requests.add(request);
+        if (failsLocally) {
+            return CompletableFuture.failedFuture(
+                    new TransportException(TransportException.Reason.LOCAL_FAILURE, "too many open files"));
+        }
         String url = getBaseUrl(request.url());
         HttpResponse response = nodesByUrl.get(url).answerRequest(request);
         var result = new CompletableFuture<HttpResponse>();
