@@ -7,6 +7,7 @@ in `AdmissionControllerTest`, whose `knownIssue` cases are the expected failures
   rate each are the same input as a real crowd. No rule can separate them.
 - **Refusals to tens of addresses** fill the share reserved for lookups, at up to 2% each. Charging them elsewhere would displace sync or exceed the cap,
   and a lower limit would close the connections of honest peers and shared addresses.
+- **Refresh, repair and bulk responses** are [displaced by a higher class](bug-flood-displaces-repair.md).
 - **A shared address** gets 34% of its lookups in an overload, against 76% for others. With 100 users it is the same input as one flooder with 100
   connections. Each weighting that gave it more also [weakened the containment of a flood](admission-control.md).
 - **Slot collisions** affect 0.2% of the clients per flooding address. More slots would only lower that share, while about 30 tables per node, and the scans

@@ -319,6 +319,20 @@ class AdmissionControllerTest {
                 AssertionError.class, () -> assertThat(clients.admittedRatio()).isGreaterThan(0.9));
     }
 
+    @ParameterizedTest
+    @CsvSource({"REFRESH,20,10000", "REPAIR,0.5,1000000", "CLIENT,0.25,2000000"})
+    void knownIssueHigherClassFloodLeavesRefreshRepairAndBulkResponsesServed(
+            TrafficClass trafficClass, double requestsPerSecond, int responseBytes) throws IOException {
+        Source flooders = new Source(TrafficClass.SYNC, 0, 3, 5000, 10_000);
+        Source clients = new Source(trafficClass, 200, 20, requestsPerSecond, responseBytes);
+        Source baseline = new Source(trafficClass, 200, 20, requestsPerSecond, responseBytes);
+        simulateTraffic(baseline);
+        assertThat(baseline.admittedRatio()).isGreaterThan(0.9);
+        simulateTraffic(flooders, clients);
+        assertThrows(
+                AssertionError.class, () -> assertThat(clients.admittedRatio()).isGreaterThan(0.5));
+    }
+
     @Test
     void knownIssueFloodingAddressTakesNoOtherAddressesQuota() {
         ClientKey key = new ClientKey();
