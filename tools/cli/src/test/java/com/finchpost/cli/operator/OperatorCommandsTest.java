@@ -3,6 +3,7 @@ package com.finchpost.cli.operator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.consensus.Member;
@@ -125,6 +126,31 @@ class OperatorCommandsTest {
         await().atMost(TIMEOUT)
                 .until(() -> !runCommand("admin client-config" + ADMIN).contains(alias));
         assertThat(runCommand("admin mirrors" + ADMIN)).contains("alias");
+    }
+
+    @Test
+    void knownIssueClientConfigOmitsAnAliasThatIsUnreachableAtExport() throws Exception {
+        String followerId = origins.findNode(false);
+        String alias = origins.nodes.get(followerId).getUrl().replace("127.0.0.1", "localhost");
+        String invitation = origins.admin
+                .createInvitation("other", 1, Instant.now().plusSeconds(600))
+                .encodeToken();
+        origins.stopNode(followerId);
+        await().atMost(TIMEOUT)
+                .untilAsserted(() -> runCommand("mirror join " + invitation
+                        + " --enrol-only --id alias --region europe --directory @alias --url " + alias));
+        await().atMost(TIMEOUT)
+                .until(() -> runCommand("admin mirrors" + ADMIN)
+                        .lines()
+                        .anyMatch(line -> line.contains("alias") && line.contains("unreachable")));
+
+        String clientConfig = runCommand("admin client-config" + ADMIN);
+
+        origins.startNode(followerId);
+        await().atMost(TIMEOUT)
+                .untilAsserted(
+                        () -> assertThat(runCommand("admin mirrors" + ADMIN)).contains("served by node"));
+        assertThrows(AssertionError.class, () -> assertThat(clientConfig).doesNotContain(alias));
     }
 
     @Test
