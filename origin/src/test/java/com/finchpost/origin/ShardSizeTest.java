@@ -52,8 +52,13 @@ class ShardSizeTest {
 
     @BeforeEach
     void startCluster() throws IOException {
+        startClusterWithAuditInterval(0);
+    }
+
+    private void startClusterWithAuditInterval(int intervalMillis) throws IOException {
         cluster = OriginCluster.start(
-                directory.resolve("network"), OriginCluster.createSpec(1, new OriginSettings(50, 100, 0, null), true));
+                directory.resolve("network-" + intervalMillis),
+                OriginCluster.createSpec(1, new OriginSettings(50, 100, intervalMillis, null), true));
         state = cluster.nodes.get(NODE).getState();
         sizes = state.requireStore().shardSizes();
     }
@@ -166,6 +171,8 @@ class ShardSizeTest {
 
     @Test
     void lowerQuotaIsAcceptedWithoutAScanAndAppliedByTheRebalancer() throws Exception {
+        cluster.close();
+        startClusterWithAuditInterval(3_600_000);
         writeAndFlush("review/1");
         long totalBytes = estimateTotalBytes();
         enrolOnlineMirror(2 * totalBytes);
@@ -175,7 +182,19 @@ class ShardSizeTest {
         assertThat(sizes.isFullyMeasured() || sizes.isPartlyMeasured())
                 .as("a scan has started")
                 .isFalse();
+        assertThat(getAssignedShards()).hasSize(getLayout().shardCount());
         rebalanceShards();
+        assertThat(getAssignedShards()).hasSizeBetween(1, getLayout().shardCount() / 2);
+    }
+
+    @Test
+    void lowerQuotaIsAppliedAtOnceIfAuditsAreDisabled() throws Exception {
+        writeAndFlush("review/1");
+        long totalBytes = estimateTotalBytes();
+        enrolOnlineMirror(2 * totalBytes);
+
+        enrolOnlineMirror(totalBytes / 2);
+
         assertThat(getAssignedShards()).hasSizeBetween(1, getLayout().shardCount() / 2);
     }
 

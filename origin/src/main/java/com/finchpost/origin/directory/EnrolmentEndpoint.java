@@ -40,6 +40,7 @@ public final class EnrolmentEndpoint {
     private final ReplicatedState state;
     private final String networkId;
     private final boolean allowPrivateAddresses;
+    private final boolean isRebalancerEnabled;
     private final ClusterTime time;
     private final UrlChecker publicAddressChecker = new UrlChecker(AdvertisedUrl::checkPublic);
     private final Cache<String, Boolean> recentlyUpdatedKeys =
@@ -50,6 +51,7 @@ public final class EnrolmentEndpoint {
         this.time = time;
         networkId = config.decodeTrustRoot().policy().networkId();
         allowPrivateAddresses = config.allowPrivateAddresses();
+        isRebalancerEnabled = config.settings().auditIntervalMillis() > 0;
     }
 
     public void registerRoutes(Router router, Executor executor) {
@@ -108,6 +110,7 @@ public final class EnrolmentEndpoint {
         MirrorRecord existing = control.mirrors().get(statement.id());
         if (!isMeasured
                 && existing != null
+                && (isRebalancerEnabled || !isQuotaLowered(existing, statement))
                 && !shards.containsAll(existing.entry().shards())) {
             // File sizes include overwritten data. The rebalancer measures the shards, and then removes any excess.
             shards = existing.entry().shards();
@@ -116,6 +119,11 @@ public final class EnrolmentEndpoint {
         MirrorRecord result = simulateCommand(control, command);
         state.commitCommand(command);
         return result;
+    }
+
+    private static boolean isQuotaLowered(MirrorRecord existing, MirrorStatement statement) {
+        MirrorRecord.Enrolment enrolment = existing.enrolment();
+        return enrolment == null || statement.diskQuotaBytes() < enrolment.diskQuotaBytes();
     }
 
     private static MirrorRecord simulateCommand(ControlState control, RegisterMirror command) {
