@@ -124,6 +124,38 @@ class RestartedMirrorTest extends FleetTestBase {
         assertThrows(AssertionError.class, () -> assertThat(status).isEqualTo(200));
     }
 
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void fullMirrorKeepsItsLastCompleteVersionThroughARestartAfterALongLag() throws Exception {
+        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
+        PublishedVersion complete = origin.getReplica().getLatest();
+        int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
+        Hash bucketHash = complete.getBucketHash(TreeId.DATA, bucketIndex);
+        TestMirror mirror = startMirror("mirror", "europe", ALL_SHARDS);
+        waitUntilRepaired(mirror);
+        offerLatestManifest(mirror.replica());
+        origin.getServer().setFault(TestServer.Fault.STALL);
+        for (int index = 0; index < 2 * Replica.WINDOW_SIZE; index++) {
+            Mutation delivered = createPut(0, "new " + index);
+            var root = origin.sealVersion(List.of(delivered, createPut(1, "new " + index)));
+            applyLatestVersion(
+                    mirror, new DeltaBatch(List.of(delivered), ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
+            offerLatestManifest(mirror.replica());
+            mirror.replica().activate(root);
+        }
+        try (StoreSnapshot snapshot = mirror.replica().acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash)) {
+            assertThat(snapshot).isNotNull();
+        }
+
+        stopMirror(mirror);
+        Replica restarted = addMirror("mirror", "europe", ALL_SHARDS).replica();
+        await().atMost(TIMEOUT).until(() -> restarted.findManifest(complete.getVersion()) != null);
+
+        try (StoreSnapshot snapshot = restarted.acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash)) {
+            assertThrows(AssertionError.class, () -> assertThat(snapshot).isNotNull());
+        }
+    }
+
     /** Runs a holder of {@code shards} until it has stored only {@code deltas} of a version that changes both shards. */
     private void stopWithLateDelta(List<Integer> shards, List<Mutation> deltas) throws Exception {
         TestMirror mirror = startMirror("mirror", "europe", shards);
