@@ -111,8 +111,14 @@ final class GapResolver {
         });
     }
 
-    /** An origin node queues one request per mirror, so a download from it would replace the request for a checkpoint. */
+    /**
+     * Only a checkpoint can follow a head of a superseded key epoch. An origin node queues one request per mirror, so a
+     * download from it would replace the request for a checkpoint.
+     */
     boolean isReservedForCheckpoint(Upstream upstream) {
+        if (chain.isHeadEpochSuperseded()) {
+            return upstream.getRange(Topics.GLOBAL) != null;
+        }
         return deadlineExpired
                 && upstream.isOrigin()
                 && upstream.getRange(Topics.GLOBAL) != null

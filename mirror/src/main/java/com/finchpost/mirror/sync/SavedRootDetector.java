@@ -73,6 +73,8 @@ final class SavedRootDetector {
                 announced.add(header);
             }
         }
+        // A later upstream in the loop may have superseded the key epoch.
+        announced.removeIf(header -> header.keyEpoch() < trustStore.getKeyEpoch());
         candidates = announced;
         updateTarget(current, now);
         return target;
@@ -80,7 +82,7 @@ final class SavedRootDetector {
 
     /** Prefers the newest candidate. After a timeout, the choice is random, so that a faulty upstream cannot control it. */
     private void updateTarget(@Nullable VersionHeader current, long now) {
-        if (target == null || !isNewerVersion(target, current)) {
+        if (target == null || target.keyEpoch() < trustStore.getKeyEpoch() || !isNewerVersion(target, current)) {
             target = candidates.isEmpty() ? null : candidates.last();
             targetStartMillis = now;
         } else if (now - targetStartMillis >= TARGET_TIMEOUT_MILLIS) {
@@ -98,17 +100,23 @@ final class SavedRootDetector {
         Announcement announcement = upstream.getAnnouncement();
         SignedRoot root = announcement == null ? null : announcement.root();
         VersionRange range = upstream.getRange(Topics.GLOBAL);
-        if (root == null
-                || (range != null && range.last() >= root.getVersion())
-                || root.header().keyEpoch() != trustStore.getKeyEpoch()) {
+        if (announcement == null || root == null) {
             return null;
         }
         VersionHeader header = root.header();
+        boolean offersPayloads =
+                range != null && announcement.keyEpoch() >= header.keyEpoch() && range.last() >= header.version();
+        if (offersPayloads || header.keyEpoch() < trustStore.getKeyEpoch()) {
+            return null;
+        }
         boolean isNewest = isNewerVersion(header, newestVerified);
         if (!isNewest && !isNewerVersion(header, current)) {
             return null;
         }
         try {
+            if (header.keyEpoch() > trustStore.getKeyEpoch()) {
+                trustStore.adoptSuccessors(trustStore.verifyRoot(root, upstream.getCandidateTrustRoots()));
+            }
             if (!header.equals(candidates.floor(header))) {
                 sink.activateRoot(root);
             }

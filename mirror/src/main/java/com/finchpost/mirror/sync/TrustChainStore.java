@@ -7,6 +7,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionManifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,13 +80,23 @@ public final class TrustChainStore {
      * with it. An epoch needs a manifest, so that a peer cannot move the mirror to one that signs nothing yet.
      */
     TrustChain verifyManifest(VersionManifest manifest, List<TrustRoot> candidates) throws VerificationException {
-        long keyEpoch = manifest.header().keyEpoch();
-        TrustChain successors = new TrustChain(candidates.stream()
-                        .takeWhile(root -> root.getKeyEpoch() <= keyEpoch)
-                        .toList())
-                .skipThrough(getKeyEpoch());
+        TrustChain successors = selectSuccessors(candidates, manifest.header().keyEpoch());
         successors.verifyFrom(roots.getLast()).verifyManifest(manifest);
         return successors;
+    }
+
+    /** Like {@link #verifyManifest}, for a root whose manifest no peer offers. It too proves that its epoch is in use. */
+    TrustChain verifyRoot(SignedRoot root, List<TrustRoot> candidates) throws VerificationException {
+        TrustChain successors = selectSuccessors(candidates, root.header().keyEpoch());
+        successors.verifyFrom(roots.getLast()).verifyRoot(root);
+        return successors;
+    }
+
+    private TrustChain selectSuccessors(List<TrustRoot> candidates, long maxKeyEpoch) {
+        return new TrustChain(candidates.stream()
+                        .takeWhile(root -> root.getKeyEpoch() <= maxKeyEpoch)
+                        .toList())
+                .skipThrough(getKeyEpoch());
     }
 
     void adoptSuccessors(TrustChain successors) throws VerificationException {

@@ -302,12 +302,16 @@ final class Upstream {
         return root == null ? 0 : root.getVersion();
     }
 
-    /** Adopts {@code received} once the peer has shown the trust roots up to its key epoch. */
+    /** Adopts {@code received} once the peer has shown the trust roots up to the key epochs of its manifest and root. */
     private void acceptAnnouncement(Announcement received) {
         candidateTrustRoots.removeIf(root -> root.getKeyEpoch() <= trustStore.getKeyEpoch());
         TrustRoot newestTrustRoot =
                 candidateTrustRoots.isEmpty() ? trustStore.getNewestRoot() : candidateTrustRoots.getLast();
-        if (received.keyEpoch() > newestTrustRoot.getKeyEpoch()) {
+        SignedRoot receivedRoot = received.root();
+        long keyEpoch = Math.max(
+                received.keyEpoch(),
+                receivedRoot == null ? 0 : receivedRoot.header().keyEpoch());
+        if (keyEpoch > newestTrustRoot.getKeyEpoch()) {
             String target = ReadPaths.TRUST + "?after=" + newestTrustRoot.getKeyEpoch();
             var _ = sendRequest(target, RESPONSE_TIMEOUT_MILLIS, TrustChain.MAX_ENCODED_BYTES, body -> {
                 TrustChain page = TrustChain.decode(body);
@@ -315,7 +319,7 @@ final class Upstream {
                 if (candidateTrustRoots.addAll(page.roots())) {
                     acceptAnnouncement(received);
                 } else {
-                    close(DropReason.WITHHELD, "no trust root for announced key epoch " + received.keyEpoch());
+                    close(DropReason.WITHHELD, "no trust root for announced key epoch " + keyEpoch);
                 }
             });
             return;

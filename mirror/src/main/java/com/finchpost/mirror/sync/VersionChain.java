@@ -58,6 +58,11 @@ final class VersionChain {
         return head;
     }
 
+    /** Returns whether a later key epoch than the head's is adopted, so that the next manifests may not be verifiable. */
+    boolean isHeadEpochSuperseded() {
+        return head != null && head.header().keyEpoch() < trustStore.getKeyEpoch();
+    }
+
     /** Returns the number of shards in the newest manifest. */
     int getShardCount() {
         return shardHistory.periods().getLast().shardCount();

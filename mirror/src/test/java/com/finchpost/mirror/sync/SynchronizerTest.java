@@ -414,6 +414,45 @@ class SynchronizerTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stalledMirrorsMoveToARootOfALaterKeyEpochAndRejoinTheFeed(boolean isRecovery) throws IOException {
+        network.setVersion(10_000);
+        RecordingMirror relay = network.addRelay();
+        RecordingMirror running = addFollower(relay);
+        running.followMirrors();
+        relay.fault = FeedFault.hideAllTopics();
+        await().atMost(TIMEOUT)
+                .until(() -> running.synchronizer.getStatus().upstreams().isEmpty());
+        awaitNewVersions(3, List.of(relay));
+        if (isRecovery) {
+            network.recoverAtVersion(1_000);
+        } else {
+            network.startNextEpoch(false);
+        }
+        await().atMost(TIMEOUT).until(() -> relay.getActiveRoot().header().keyEpoch() == 2);
+        network.stopSealing();
+        long rootVersion = network.getVersion() - 1;
+        RecordingMirror started = network.addMirror();
+        List<RecordingMirror> subjects = List.of(running, started);
+
+        running.followMirrors(relay);
+        await().atMost(TIMEOUT).until(() -> running.appliedVersion == rootVersion);
+        // This upstream announces a root of key epoch 2, and payloads of key epoch 1.
+        started.followMirrors(running);
+        await().atMost(TIMEOUT).until(() -> started.appliedVersion == rootVersion);
+
+        relay.fault = HandlerDecorator.NONE;
+        network.sealVersion();
+        network.sealVersion();
+        network.publishDirectory();
+        for (RecordingMirror subject : subjects) {
+            await().atMost(TIMEOUT).until(() -> subject.appliedVersion == network.getVersion());
+            assertThat(subject.trustRoots).hasSize(2);
+            assertThat(subject.countDrops(DropReason.INVALID)).isZero();
+        }
+    }
+
     @Test
     void stalledMirrorMovesToAnOlderRootWhileTheNewestIsUnavailable() throws IOException {
         RecordingMirror older = network.addRelay();
