@@ -47,7 +47,8 @@ final class NextEpochOptions {
         }
         checkArgument(
                 trustRootFile == null && onlineKeyFile == null && !offlineKeyFiles.isEmpty(),
-                "give either --offline-key (optionally with --recovery), or --trust-root and --online-key");
+                "give either --offline-key (optionally with --recovery), or --trust-root and --online-key."
+                        + " For a recovery with --trust-root, omit --recovery, and create that file with 'keys propose --recovery'");
         List<SigningKey> offlineKeys = new ArrayList<>();
         for (Path file : offlineKeyFiles) {
             offlineKeys.add(KeyFiles.readKey(file));

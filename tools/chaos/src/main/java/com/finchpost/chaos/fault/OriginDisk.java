@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Inspects the files of an origin node, and damages them while the node is stopped. */
 public record OriginDisk(NodeDirectory files) {
@@ -40,7 +41,12 @@ public record OriginDisk(NodeDirectory files) {
     /** Merges {@code source} into {@code target} durably, across file systems. */
     static void moveFiles(Path source, Path target) throws IOException {
         runCommand("cp", "--archive", "--no-target-directory", source, target);
-        DurableFiles.syncTree(target);
+        // Other files under target can belong to running mirrors, which delete them at any time.
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                DurableFiles.syncPath(target.resolve(source.relativize(path)));
+            }
+        }
         DurableFiles.deleteRecursively(source);
     }
 

@@ -533,6 +533,9 @@ class RestoreTest {
             assertThat(refusal.errors()).doesNotContain("override-gate");
             OriginFixture.assertFails(refusal, "pass --recovery without --origin-root and --accept-data-loss");
         }
+        OriginFixture.assertFails(
+                executeCommand(recovery.replace(OFFLINE_KEYS, " --trust-root @next.txt --online-key @next.key")),
+                "keys propose --recovery");
         runCommand(recovery + " --min-version 1");
 
         assertThat(startRestoredOriginAndLookUp()).contains("4.5").doesNotContain("defamatory");
