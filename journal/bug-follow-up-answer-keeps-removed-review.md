@@ -8,6 +8,6 @@
 
 **Fix.** It is announced if its records differ from those that it replaces.
 
-**Cost.** One more lookup per visible view and change.
+**Cost.** One more lookup per visible view and change, [also if each lookup finds one](bug-views-refresh-each-other.md).
 
 **Tests.** `page-lifecycle.test.ts`, "follows a change that another tab finds in the lookup that this tab's answer caused".

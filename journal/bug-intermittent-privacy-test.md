@@ -8,3 +8,4 @@
 Traces of passing runs show that the mirror often gets only a directory or time request, which races with another mirror's and can be cancelled. docs/privacy.md states that such headers go unseen.
 
 **Fix.** The test waits for the stored exclusion before it closes the page, and fails if none appears. Its assertions are unchanged.
+An independent reader found that it no longer covers a cancelled request by chance. An unseen `NEL` is a known issue, with the redirect case as its expected failure.

@@ -59,6 +59,15 @@ async function startHttp2Server(
   return { ...(await listenOnLoopback(context, server)), sessions };
 }
 
+/** Returns the output of `script`, which can use `createNodeFetch`, `config` and `gc`. */
+async function runWithGarbageCollector(script: string): Promise<string> {
+  const prelude = `
+    import { createNodeFetch } from '${new URL('../src/node.ts', import.meta.url).href}';
+    const config = { origins: [], ca_certificate: ${JSON.stringify(pem)} };`;
+  const options = ['--expose-gc', '--import', 'tsx', '--input-type=module', '--eval'];
+  return (await promisify(execFile)(process.execPath, [...options, prelude + script])).stdout;
+}
+
 describe("Node's connections", { concurrency: true }, () => {
   it('end when the client is closed', async (context) => {
     const { url, sockets } = await startHttp2Server(context);
@@ -135,8 +144,6 @@ describe("Node's connections", { concurrency: true }, () => {
     });
     const { url } = await listenOnLoopback(context, server);
     const script = `
-      import { createNodeFetch } from '${new URL('../src/node.ts', import.meta.url).href}';
-      const config = { origins: [], ca_certificate: ${JSON.stringify(pem)} };
       const results = await Promise.allSettled(Array.from({ length: 30 }, () => {
         const fetch = createNodeFetch(config);
         return fetch('${url}', {}).catch(() => {
@@ -146,15 +153,27 @@ describe("Node's connections", { concurrency: true }, () => {
         });
       }));
       console.log(results.filter(({ reason }) => reason === 'failed').length);`;
-    const { stdout } = await promisify(execFile)(process.execPath, [
-      '--expose-gc',
-      '--import',
-      'tsx',
-      '--input-type=module',
-      '--eval',
-      script,
-    ]);
-    assert.match(stdout, /30/);
+    assert.match(await runWithGarbageCollector(script), /30/);
+  });
+
+  it('are freed after the node has closed them', async (context) => {
+    const { url } = await startHttp2Server(context, (request) => request.stream.session?.destroy());
+    const script = `
+      import tls from 'node:tls';
+      const { connect } = tls;
+      const sockets = [];
+      tls.connect = (options) => {
+        const socket = connect(options);
+        sockets.push(new WeakRef(socket));
+        return socket;
+      };
+      const fetch = createNodeFetch(config);
+      while (sockets.length < 20) await fetch('${url}', {}).catch(() => undefined);
+      await new Promise((resolve) => setTimeout(resolve, 100));
+      gc();
+      console.log(String(sockets.slice(1, 11).filter((socket) => socket.deref()).length));
+      fetch.closeConnections();`;
+    assert.equal(await runWithGarbageCollector(script), '0\n');
   });
 
   it('are reused after large responses', async (context) => {

@@ -27,12 +27,17 @@ export async function connectToAddresses(
 ): Promise<Socket> {
   let winner: Socket | undefined;
   const connectToAddress = async (hostname: string, signal: AbortSignal) => {
+    closeSignal.throwIfAborted();
     let socket!: Socket;
     const handshake = new Promise<Error | null>((resolve) => {
       socket = (connect as SocketConnector)({ ...target, hostname }, (...[error]) =>
         resolve(error),
       );
     });
+    // With the socket's own `signal` option, `closeSignal` would retain every closed socket.
+    const destroySocket = () => socket.destroy(closeSignal.reason as Error);
+    closeSignal.addEventListener('abort', destroySocket);
+    socket.once('close', () => closeSignal.removeEventListener('abort', destroySocket));
     signal.addEventListener(
       'abort',
       () => socket !== winner && socket.destroy(signal.reason as Error),

@@ -72,6 +72,9 @@ export class HostSession {
       allowH2: true,
       keepAliveTimeout: IDLE_TIMEOUT_MS,
       pingInterval: 0,
+      // Each request has its own deadline. These timers would retain a failed stream and its socket.
+      headersTimeout: 0,
+      bodyTimeout: 0,
       connect: (target, callback) => {
         connect(target, () => [...this.#connectListeners].forEach((listener) => listener())).then(
           (socket) => {

@@ -36,7 +36,7 @@ export function createNodeFetch(config: ClientConfig): FetchFunction {
     certificate ? { ca: [...rootCertificates, certificate] } : {},
   );
   const createConnector = (signal: AbortSignal): HostConnector => {
-    const connect = buildConnector({ allowH2: true, secureContext, signal });
+    const connect = buildConnector({ allowH2: true, secureContext });
     return async (target, onConnected) => {
       const addresses = await resolveAllowedHost(target.hostname, signal);
       return connectToAddresses(connect, target, addresses, signal, onConnected);

@@ -311,6 +311,18 @@ class OriginPolicyTest {
                 .isInstanceOf(AssertionError.class);
     }
 
+    @Test
+    void knownIssueMirrorsWithoutAMeshStayWithin60VersionsOfAnIdleStream() {
+        List<FeedCredential> credentials = CREDENTIALS.subList(0, 48);
+        for (int index = 0; index < 120; index++) {
+            requestFromAll(credentials, sealVersion(1_100));
+        }
+
+        assertThat(sentBytes.sum()).isPositive();
+        assertThatThrownBy(() -> assertThat(sentBytes.sum()).isGreaterThan(credentials.size() * 60L * 1_100))
+                .isInstanceOf(AssertionError.class);
+    }
+
     private long countAdmittedAnnouncements() {
         return CREDENTIALS.stream()
                 .filter(credential -> policy.admitAnnouncement(credential, 420).state() == Future.State.SUCCESS)
