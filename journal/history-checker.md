@@ -413,7 +413,7 @@ started at 16,384. We reserved the harness's ports on all machines, and started 
 
 ## Schedules during the work on 0.6.0
 
-All ran on one busy machine, with both clients. None lost an acknowledged write.
+All ran on one busy machine, with both clients. None showed a lost write.
 
 | Seed | Commit | Schedule | History | Answers compared | Result |
 |---|---|---|--:|--:|---|
@@ -423,3 +423,5 @@ All ran on one busy machine, with both clients. None lost an acknowledged write.
 | 3105 | 5c82fbd4 | The same, with those fixes | 124 s | 2,307 | Aborted: a paused mirror process disappeared without a log line. Cause unknown |
 | 3105 | 5c82fbd4 | The same again | 1,659 s | 113,103 | Passed |
 | 3109 | 5c82fbd4 | `random-nodes`, 5 nodes, 100 partial mirrors | 510 s | 30,881 | Passed |
+| 3104 | 4a1e2fc1 | Fixed, in the new order; 5 nodes, partial mirrors | 919 s | 66,685 | Aborted during a restore, so no final audit confirmed its writes. The harness had synced a running mirror's files, and no longer does |
+| 3104 | 56d86158 | Six of those scenarios, with both restores | 434 s | 39,845 | Failed on one lookup: [busy mirrors hid the honest one](bug-busy-mirrors-hide-honest-one.md) |

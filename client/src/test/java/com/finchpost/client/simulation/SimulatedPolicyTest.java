@@ -1,6 +1,7 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.client.policy.Failure;
 import com.finchpost.client.policy.NodeDirectory;
@@ -349,6 +350,19 @@ class SimulatedPolicyTest {
             }
             assertThat(winners).as("mirror %s", index).contains(honest);
         }
+    }
+
+    @Test
+    void knownIssueHonestMirrorThatWasBusyOnceIsFoundAmong200BusyOnes() {
+        List<SimulatedNode> winners = new ArrayList<>();
+        for (int index = 0; index < 200; index += 20) {
+            var network = new SimulatedFleet(PolicyParameters.DEFAULT, index).addNodes(25);
+            isolateHonestMirror(network, index, Behavior.BUSY, 1);
+            new SimulatedDevice(network, 0, null, SimulatedDevice.Recorder.NONE).startLookup(60_000, winners::add);
+            network.time.advanceTime(60_001);
+        }
+        assertThat(winners).hasSize(10);
+        assertThrows(AssertionError.class, () -> assertThat(winners).doesNotContainNull());
     }
 
     @Test
