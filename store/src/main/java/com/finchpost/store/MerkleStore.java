@@ -164,6 +164,11 @@ public final class MerkleStore implements AutoCloseable {
         return state.purgeScheduler().tryReclaimSpace();
     }
 
+    /** Returns the number of background purges that have succeeded or failed since the engine was last opened. */
+    public long getFinishedPurgeCount() {
+        return state.purgeScheduler().getFinishedPurgeCount();
+    }
+
     /** Returns the size of all files, including the write-ahead log and unfinished compaction output. */
     public long getDiskUsageBytes() {
         return state.engine().getDiskUsageBytes();

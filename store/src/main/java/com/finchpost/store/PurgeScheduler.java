@@ -40,6 +40,7 @@ final class PurgeScheduler {
     private long lastStartMillis;
     private long clearedBytes;
     private boolean running;
+    private long finishedPurgeCount;
     private long overwrittenBytes;
     private long lastOverwriteSequence;
 
@@ -79,6 +80,10 @@ final class PurgeScheduler {
 
     synchronized long getPurgedVersion() {
         return purgedVersion;
+    }
+
+    synchronized long getFinishedPurgeCount() {
+        return finishedPurgeCount;
     }
 
     synchronized boolean isPurgePending() {
@@ -180,6 +185,7 @@ final class PurgeScheduler {
         hasFailed = erasedVersion == null;
         purgedVersion = requireNonNullElse(erasedVersion, purgedVersion);
         lastStartMillis = startMillis;
+        finishedPurgeCount++;
         running = false;
     }
 }

@@ -152,6 +152,7 @@ class DiskQuotaTest {
 
     private void assertOneCopyAfterReclaiming(MerkleStore store, Map<RecordKey, Bytes> records) {
         await().atMost(TIMEOUT).until(() -> !store.tryReclaimSpace());
+        assertThat(store.getFinishedPurgeCount()).isPositive();
         assertThat(store.estimateDiskBytes(0, 1 << BUCKET_BITS)).isLessThan(3L * records.size() * VALUE_BYTES / 2);
         assertThat(readAllRecords(store)).isEqualTo(records);
     }

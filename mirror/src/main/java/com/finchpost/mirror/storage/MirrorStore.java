@@ -270,6 +270,12 @@ public final class MirrorStore implements AutoCloseable {
         return opened != null && opened.getStore().tryReclaimSpace();
     }
 
+    /** Returns {@link MerkleStore#getFinishedPurgeCount}, or 0 before the store is open. */
+    long getFinishedPurgeCount() {
+        StoreWriter opened = writer;
+        return opened == null ? 0 : opened.getStore().getFinishedPurgeCount();
+    }
+
     /** Returns {@link DiskMonitor#pollRequiredQuotaBytes}. */
     long pollRequiredQuotaBytes() {
         return diskMonitor.pollRequiredQuotaBytes();

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +45,19 @@ final class QuotaPolicy {
     /** The origin scans a mirror's shards before it reduces the assignment. */
     private static final long REASSIGNMENT_TIMEOUT_NANOS = MINUTES.toNanos(10);
 
+    /** One purge is too few: it keeps the values of retained versions, and the repair after it overwrites more. */
+    private static final int MAX_POSTPONING_PURGES = 2;
+
     private final long quotaBytes;
     private final IntFunction<@Nullable Hash> shardHashLookup;
 
     /** Called while the store is full. Returns whether space may still be freed without dropping an assigned shard. */
     private final BooleanSupplier spaceReclaimer;
+
+    private final LongSupplier finishedPurgeCount;
+
+    /** The hash of each owned shard when finishedPurgeCount reached purgeCountLimit. Empty before that. */
+    private final Map<Integer, @Nullable Hash> hashByShardAtPurgeLimit = new HashMap<>();
 
     /** The size of each dropped shard when it was last held. A lower bound if its download was unfinished. */
     private Map<Integer, Long> bytesByDroppedShard = new HashMap<>();
@@ -65,15 +74,20 @@ final class QuotaPolicy {
     private long nextDropNanos;
     private long nextAddNanos;
     private long reassignmentDeadlineNanos;
+    private long purgeCountLimit;
+    private long purgeLimitExpiryNanos;
 
     QuotaPolicy(
             long quotaBytes,
             IntFunction<@Nullable Hash> shardHashLookup,
             BooleanSupplier spaceReclaimer,
+            LongSupplier finishedPurgeCount,
             long nowNanos) {
         this.quotaBytes = quotaBytes;
         this.shardHashLookup = shardHashLookup;
         this.spaceReclaimer = spaceReclaimer;
+        this.finishedPurgeCount = finishedPurgeCount;
+        this.purgeLimitExpiryNanos = nowNanos;
         this.reassignmentDeadlineNanos = nowNanos;
         this.nextRetryNanos = nowNanos;
         this.refusalExpiryNanos = nowNanos;
@@ -143,7 +157,8 @@ final class QuotaPolicy {
         boolean isFull = requiredBytes > 0 || reservedBytes > maxReservedBytes || storedBytes > availableBytes;
         // Overwrites cannot take the files beyond quotaBytes, so such an excess awaits no purge.
         boolean isReclaiming = isFull && storedBytes + otherBytes <= quotaBytes && spaceReclaimer.getAsBoolean();
-        if (isReclaiming || nowNanos - reassignmentDeadlineNanos < 0) {
+        if (nowNanos - reassignmentDeadlineNanos < 0
+                || (isReclaiming && tryPostponeDrop(bytesByShard.keySet(), nowNanos))) {
             restartDropTimer(nowNanos);
             return;
         }
@@ -174,11 +189,32 @@ final class QuotaPolicy {
         }
     }
 
+    /**
+     * Returns whether an unfinished purge postpones drops. New writes can request purges indefinitely, so after
+     * MAX_POSTPONING_PURGES it does only while {@code ownedShards} are unchanged, which leaves a finite repair. The
+     * count restarts after a drop, or after CHANGE_INTERVAL_NANOS without a call.
+     */
+    private boolean tryPostponeDrop(Set<Integer> ownedShards, long nowNanos) {
+        long purgeCount = finishedPurgeCount.getAsLong();
+        // Reopening the store resets purgeCount to 0.
+        if (nowNanos - purgeLimitExpiryNanos >= 0 || purgeCountLimit - purgeCount > MAX_POSTPONING_PURGES) {
+            purgeCountLimit = purgeCount + MAX_POSTPONING_PURGES;
+            hashByShardAtPurgeLimit.clear();
+        }
+        purgeLimitExpiryNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+        if (purgeCount >= purgeCountLimit && hashByShardAtPurgeLimit.isEmpty()) {
+            ownedShards.forEach(shard -> hashByShardAtPurgeLimit.put(shard, shardHashLookup.apply(shard)));
+        }
+        return hashByShardAtPurgeLimit.entrySet().stream()
+                .allMatch(shard -> Objects.equals(shard.getValue(), shardHashLookup.apply(shard.getKey())));
+    }
+
     private void restartDropTimer(long nowNanos) {
         nextDropNanos = nowNanos + Math.max(MIN_FULL_NANOS, nextDropNanos - nowNanos);
     }
 
     private void deferChanges(long nowNanos) {
+        purgeLimitExpiryNanos = nowNanos;
         nextDropNanos = nowNanos + CHANGE_INTERVAL_NANOS;
         nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
     }

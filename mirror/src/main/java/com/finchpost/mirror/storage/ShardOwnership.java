@@ -39,6 +39,7 @@ public final class ShardOwnership {
                         quotaBytes,
                         shard -> store.getShardHash(shardCount, shard),
                         store::tryReclaimSpace,
+                        store::getFinishedPurgeCount,
                         System.nanoTime());
     }
 

@@ -23,7 +23,8 @@ class QuotaPolicyTest {
 
     private Hash shardHash = TopTree.createEmpty(4).getRootHash();
     private boolean isPurging;
-    private final QuotaPolicy policy = new QuotaPolicy(1_000, _ -> shardHash, () -> isPurging, 0);
+    private long purgeCount;
+    private final QuotaPolicy policy = new QuotaPolicy(1_000, _ -> shardHash, () -> isPurging, () -> purgeCount, 0);
 
     private long requiredBytes;
 
@@ -230,6 +231,63 @@ class QuotaPolicyTest {
 
         assertThat(refuseWrites(nCopies(4, 80), 121, 149)).hasSize(4);
         assertThat(refuseWrites(nCopies(4, 80), 150, 150)).hasSize(3);
+    }
+
+    @Test
+    void repeatedPurgesOfChangingShardsStopPostponingADrop() {
+        refuseWritesDuringPurges(2);
+        shardHash = CHANGED_HASH;
+
+        assertThat(refuseWrites(nCopies(4, 80), 121, 149)).hasSize(4);
+        assertThat(refuseWrites(nCopies(4, 80), 150, 150)).hasSize(3);
+    }
+
+    @Test
+    void repeatedPurgesOfUnchangedShardsDropNone() {
+        refuseWritesDuringPurges(1);
+        shardHash = CHANGED_HASH;
+        assertThat(refuseWrites(nCopies(4, 80), 61, 120)).hasSize(4);
+        purgeCount = 20;
+
+        assertThat(refuseWrites(nCopies(4, 80), 121, 1_200)).hasSize(4);
+    }
+
+    @Test
+    void purgeLimitRestartsAfterADrop() {
+        refuseWritesDuringPurges(2);
+        shardHash = CHANGED_HASH;
+
+        assertThat(updateShards(nCopies(4, 90), 500, 990, SECONDS.toNanos(121))).hasSize(3);
+        assertThat(updateShards(nCopies(4, 120), 500, 990, SECONDS.toNanos(122)))
+                .hasSize(3);
+    }
+
+    @Test
+    void purgeLimitRestartsAfterTenMinutesWithoutAPurge() {
+        refuseWritesDuringPurges(2);
+        shardHash = CHANGED_HASH;
+
+        assertThat(refuseWrites(nCopies(4, 80), 720, 900)).hasSize(4);
+    }
+
+    @Test
+    void purgeLimitRestartsAfterTheStoreIsReopened() {
+        isPurging = true;
+        purgeCount = 100;
+        refuseWrites(nCopies(4, 80), 0, 0);
+        refuseWritesDuringPurges(2);
+        shardHash = CHANGED_HASH;
+
+        assertThat(refuseWrites(nCopies(4, 80), 121, 150)).hasSize(3);
+    }
+
+    /** Refuses writes for {@code minuteCount} minutes, and finishes one purge at the end of each. */
+    private void refuseWritesDuringPurges(int minuteCount) {
+        isPurging = true;
+        for (int second = 0; second <= 60 * minuteCount; second++) {
+            purgeCount = second / 60;
+            assertThat(refuseWrites(nCopies(4, 80), second, second)).hasSize(4);
+        }
     }
 
     /** Checks once per second, with a refused write in every tenth, and returns the shards that are held at the end. */
