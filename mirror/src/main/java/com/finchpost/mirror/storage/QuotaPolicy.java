@@ -154,11 +154,12 @@ final class QuotaPolicy {
         if (requiredBytes > 0) {
             refusalExpiryNanos = nowNanos + MIN_FULL_NANOS;
         }
+        boolean isRefusingWrites = nowNanos - refusalExpiryNanos < 0;
         boolean isFull = requiredBytes > 0 || reservedBytes > maxReservedBytes || storedBytes > availableBytes;
         // Overwrites cannot take the files beyond quotaBytes, so such an excess awaits no purge.
         boolean isReclaiming = isFull && storedBytes + otherBytes <= quotaBytes && spaceReclaimer.getAsBoolean();
         if (nowNanos - reassignmentDeadlineNanos < 0
-                || (isReclaiming && tryPostponeDrop(bytesByShard.keySet(), nowNanos))) {
+                || (isReclaiming && (!isRefusingWrites || tryPostponeDrop(bytesByShard.keySet(), nowNanos)))) {
             restartDropTimer(nowNanos);
             return;
         }
@@ -172,7 +173,7 @@ final class QuotaPolicy {
             return;
         }
         if (reservedBytes <= maxReservedBytes) {
-            if (nowNanos - refusalExpiryNanos >= 0) {
+            if (!isRefusingWrites) {
                 restartDropTimer(nowNanos);
             }
         } else if (nowNanos - nextDropNanos >= 0) {

@@ -281,6 +281,14 @@ class QuotaPolicyTest {
         assertThat(refuseWrites(nCopies(4, 80), 121, 150)).hasSize(3);
     }
 
+    @Test
+    void repeatedPurgesWithoutRefusedWritesDropNoShard() {
+        refuseWritesDuringPurges(2);
+        shardHash = CHANGED_HASH;
+
+        assertThat(updateShards(nCopies(4, 90), 500, 990, SECONDS.toNanos(150))).hasSize(4);
+    }
+
     /** Refuses writes for {@code minuteCount} minutes, and finishes one purge at the end of each. */
     private void refuseWritesDuringPurges(int minuteCount) {
         isPurging = true;
