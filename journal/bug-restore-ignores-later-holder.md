@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **Test.** `RestoreTest.onlyHolderOfTheBucketsMayHaveEnrolledAfterTheBackup`.
+
+**Not examined.** The script's set-up often fails: a new mirror with a quota of 36 MiB and a shard of 17 MB reports a problem for over two minutes, or has no ready shard.
