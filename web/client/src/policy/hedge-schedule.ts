@@ -44,7 +44,7 @@ export class HedgeSchedule {
       else if (this.context.parameters.tailProbeCount > 0) this.#sendTailProbe(pending);
       delayMillis = latency.getColdDelayMillis() - latency.getNearbyDelayMillis();
     } else if (roundIndex > FAILOVER_ROUND && this.scan.tryAcquireScan(search)) {
-      this.scan.startRound(search);
+      this.#rescanRefusingMirrors(search, this.scan.startRound(search));
     } else {
       // The region of the first node that failed is reachable, which the usual region may not be.
       this.#widenSearch(search, search.responderRegion ?? region, roundIndex === FAILOVER_ROUND);
@@ -164,6 +164,22 @@ export class HedgeSchedule {
           !context.directory.isOrigin(node),
       )
       .sort((left, right) => left.failureCount - right.failureCount);
+  }
+
+  /**
+   * Spends the `unusedWidth` of a scan round on mirrors that were busy or behind, because one repeat per idle round would let
+   * hundreds of liars hide an honest one. Each waits `scanDelayMillis`, which bounds the load on an overloaded fleet.
+   */
+  #rescanRefusingMirrors(search: Search, unusedWidth: number): void {
+    const { context } = this;
+    const due = this.#listDueRepeats(search).filter(
+      ({ failedMillis }) => context.nowMillis - failedMillis >= context.parameters.scanDelayMillis,
+    );
+    for (const { node } of due.slice(0, unusedWidth)) {
+      if (!context.budget.allowsScanConnection()) return;
+      search.repeatCount++;
+      context.startAttempt(search, node);
+    }
   }
 
   /** Asks mirrors again that were busy or behind. A liar can say either, so they get a share of the attempts or an idle round. */

@@ -34,8 +34,8 @@ export class ScanSchedule {
     return !search.isPaused() && this.#isDue(search) && this.context.lookups.has(search);
   }
 
-  /** A scan needs no tokens, because one honest mirror must suffice. */
-  startRound(search: Search): void {
+  /** A scan needs no tokens, because one honest mirror must suffice. Returns the width for which no candidate was left. */
+  startRound(search: Search): number {
     const { context } = this;
     search.scanWidth = Math.min(2 * search.scanWidth, context.parameters.maxConnectionStarts);
     this.#roundWidth = Math.min(2 * this.#roundWidth, this.#computeMaxWidth(search));
@@ -44,9 +44,10 @@ export class ScanSchedule {
       : this.#roundWidth;
     for (let count = 0; count < width && context.budget.allowsScanConnection(); count++) {
       const mirror = this.#selectMirror(search);
-      if (!mirror) return;
+      if (!mirror) return width - count;
       context.startAttempt(search, mirror);
     }
+    return 0;
   }
 
   /** Called before the attempts of `search` are cancelled. */

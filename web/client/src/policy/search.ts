@@ -18,6 +18,7 @@ export interface FailedNode {
   readonly failure: Failure;
   readonly failureCount: number;
   readonly retryMillis: number;
+  readonly failedMillis: number;
 }
 
 /** The state of one lookup or one search for a time proof. */

@@ -360,6 +360,7 @@ export class SelectionPolicy {
       failure,
       failureCount: search.countFailures(node) + 1,
       retryMillis: nowMillis + backoffMillis,
+      failedMillis: nowMillis,
     });
     const isUnreachable = failure.kind === 'unreachable';
     context.recordResponse(node, !isUnreachable);

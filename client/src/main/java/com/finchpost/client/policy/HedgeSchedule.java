@@ -53,7 +53,7 @@ final class HedgeSchedule {
             }
             delayMillis = latency.getColdDelayMillis() - latency.getNearbyDelayMillis();
         } else if (roundIndex > FAILOVER_ROUND && scan.tryAcquireScan(search)) {
-            scan.startRound(search);
+            rescanRefusingMirrors(search, scan.startRound(search));
         } else {
             // The region of the first node that failed is reachable, which the usual region may not be.
             widenSearch(
@@ -170,6 +170,24 @@ final class HedgeSchedule {
                         && !context.directory.isOrigin(failed.node()))
                 .sorted(Comparator.comparingInt(FailedNode::failureCount))
                 .toList();
+    }
+
+    /**
+     * Spends the {@code unusedWidth} of a scan round on mirrors that were busy or behind, because one repeat per idle round would let
+     * hundreds of liars hide an honest one. Each waits {@code scanDelayMillis}, which bounds the load on an overloaded fleet.
+     */
+    private void rescanRefusingMirrors(Search search, int unusedWidth) {
+        List<FailedNode> due = listDueRepeats(search).stream()
+                .filter(failed -> context.nowMillis - failed.failedMillis() >= parameters.scanDelayMillis())
+                .limit(unusedWidth)
+                .toList();
+        for (FailedNode failed : due) {
+            if (!context.budget.allowsScanConnection()) {
+                return;
+            }
+            search.repeatCount++;
+            context.startAttempt(search, failed.node());
+        }
     }
 
     /** Asks mirrors again that were busy or behind. A liar can say either, so they get a share of the attempts or an idle round. */

@@ -48,18 +48,19 @@ final class ScanSchedule {
         return !search.isPaused() && isDue(search) && context.lookups.contains(search);
     }
 
-    /** A scan needs no tokens, because one honest mirror must suffice. */
-    void startRound(Search search) {
+    /** A scan needs no tokens, because one honest mirror must suffice. Returns the width for which no candidate was left. */
+    int startRound(Search search) {
         search.scanWidth = Math.min(2 * search.scanWidth, parameters.maxConnectionStarts());
         roundWidth = Math.min(2 * roundWidth, computeMaxWidth(search));
         int width = isRepeatedOutageScan(search) ? Math.min(roundWidth, context.lookups.size()) : roundWidth;
         for (int count = 0; count < width && context.budget.allowsScanConnection(); count++) {
             NodeAddress mirror = selectMirror(search);
             if (mirror == null) {
-                return;
+                return width - count;
             }
             context.startAttempt(search, mirror);
         }
+        return 0;
     }
 
     /** Called before the attempts of {@code search} are cancelled. */

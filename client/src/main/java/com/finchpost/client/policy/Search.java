@@ -18,8 +18,8 @@ final class Search {
         }
     }
 
-    /** A node's last failure in this search, the number of its failures, and when it may be asked again. */
-    record FailedNode(NodeAddress node, Failure failure, int failureCount, long retryMillis) {}
+    /** A node's last failure in this search, the number of its failures, when it may be asked again, and when it last failed. */
+    record FailedNode(NodeAddress node, Failure failure, int failureCount, long retryMillis, long failedMillis) {}
 
     final int id;
     final boolean isLookup;

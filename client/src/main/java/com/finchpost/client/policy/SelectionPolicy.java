@@ -368,7 +368,8 @@ public final class SelectionPolicy {
                         parameters.maxDelayMillis()),
                 Math.min(failure.retryAfterMillis(), parameters.penaltyMillis()));
         search.failuresByUrl.put(
-                node.url(), new FailedNode(node, failure, search.countFailures(node) + 1, nowMillis + backoffMillis));
+                node.url(),
+                new FailedNode(node, failure, search.countFailures(node) + 1, nowMillis + backoffMillis, nowMillis));
         boolean isUnreachable = failure.kind() == Failure.Kind.UNREACHABLE;
         context.recordResponse(node, !isUnreachable);
         if (context.directory.isOrigin(node)) {

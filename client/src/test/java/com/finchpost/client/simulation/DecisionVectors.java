@@ -139,6 +139,12 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.restartDevice();
             run.runLookups(1, 2, 60_000);
         }));
+        Map<String, Integer> earlyScan = Map.of("scan_delay_millis", 3000, "max_connection_starts", 16);
+        vectors.add(recordVector("a scan repeats busy mirrors", "r0", earlyScan, run -> {
+            run.fleet.setMirrors(_ -> true, Behavior.BUSY);
+            run.fleet.setOrigins(Behavior.SILENT);
+            run.runLookups(1, 2, 25_000);
+        }));
         for (int index = 0; index < 4; index++) {
             vectors.add(recordVector("random faults " + index, index % 2 == 0 ? null : "r1", Map.of(), run -> {
                 run.fleet.link = new LinkModel(0.02, 10);

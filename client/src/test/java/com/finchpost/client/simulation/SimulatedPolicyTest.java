@@ -1,7 +1,6 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.client.policy.Failure;
 import com.finchpost.client.policy.NodeDirectory;
@@ -352,17 +351,28 @@ class SimulatedPolicyTest {
         }
     }
 
-    @Test
-    void knownIssueHonestMirrorThatWasBusyOnceIsFoundAmong200BusyOnes() {
-        List<SimulatedNode> winners = new ArrayList<>();
+    @ParameterizedTest
+    @CsvSource({"25, BUSY, 1, 30000", "25, BEHIND, 1, 30000", "175, BUSY, 1, 35000", "25, BUSY, 4, 60000"})
+    void honestMirrorThatWasBusyIsFoundAmongRefusingOnes(
+            int mirrorsPerRegion, Behavior others, int shedCount, int deadlineMillis) {
         for (int index = 0; index < 200; index += 20) {
-            var network = new SimulatedFleet(PolicyParameters.DEFAULT, index).addNodes(25);
-            isolateHonestMirror(network, index, Behavior.BUSY, 1);
-            new SimulatedDevice(network, 0, null, SimulatedDevice.Recorder.NONE).startLookup(60_000, winners::add);
-            network.time.advanceTime(60_001);
+            fleet = new SimulatedFleet(PolicyParameters.DEFAULT, index).addNodes(mirrorsPerRegion);
+            SimulatedNode honest = isolateHonestMirror(fleet, index * mirrorsPerRegion / 25, others, shedCount);
+            assertThat(runLookup(createDevice(null), deadlineMillis))
+                    .as("seed %s", index)
+                    .isEqualTo(honest);
         }
-        assertThat(winners).hasSize(10);
-        assertThrows(AssertionError.class, () -> assertThat(winners).doesNotContainNull());
+    }
+
+    @Test
+    void scanRepeatsBusyMirrorsOncePerScanDelay() {
+        fleet.addNodes(25).setMirrors(_ -> true, Behavior.BUSY);
+        fleet.setOrigins(Behavior.SILENT);
+        SimulatedDevice device = createDevice("r0");
+        assertThat(runLookup(device, 60_000)).isNull();
+        device.askedNodes.removeAll(fleet.origins);
+        // Five passes after the first 10 s, and one repeat in each idle round.
+        assertThat(device.askedNodes).hasSizeBetween(4 * 200, 5 * 200 + 120);
     }
 
     @Test
