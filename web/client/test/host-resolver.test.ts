@@ -4,7 +4,7 @@ import dns from 'node:dns';
 import { once } from 'node:events';
 import fs from 'node:fs/promises';
 import { syncBuiltinESMExports } from 'node:module';
-import { Socket } from 'node:net';
+import { Socket, type TcpSocketConnectOpts } from 'node:net';
 import { it, type TestContext } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
 import { resolveHost } from '../src/network/host-resolver.js';
@@ -209,4 +209,23 @@ it("a slow answer has precedence over a search domain's wildcard", async (contex
   assert.deepEqual(await resolveHost('node.example', new AbortController().signal), [
     { address: '127.0.0.1', family: 4 },
   ]);
+});
+
+it('only the public addresses of a name with private ones are attempted', async (context) => {
+  const [publicIpv6, publicIpv4] = ['2606:2800:220:1::1', '93.184.216.34'];
+  mockRecords(context, 'node.example', ['::1', '::ffff:127.0.0.1', publicIpv6]);
+  context.mock.method(dns.promises.Resolver.prototype, 'resolve4', () =>
+    Promise.resolve(['127.0.0.1', publicIpv4, '127.0.0.2']),
+  );
+  // The mock opens no connection. It fails each attempt, so the client tries every allowed address.
+  const attemptedHosts: (string | undefined)[] = [];
+  context.mock.method(Socket.prototype, 'connect', function (this: Socket, args: unknown) {
+    // `net.connect` passes its arguments as one array.
+    attemptedHosts.push((args as [TcpSocketConnectOpts])[0].host);
+    return this.destroy(new Error('refused by the mock'));
+  });
+  const fetch = createNodeFetch({ ...new FakeFleet().config, allow_private_addresses: false });
+  context.after(() => fetch.closeConnections?.());
+  await assert.rejects(fetch('http://node.example', {}));
+  assert.deepEqual(attemptedHosts, [publicIpv6, publicIpv4]);
 });
