@@ -19,4 +19,4 @@ A plain limit delayed failures: lookups give up on a node once one of them has f
 
 **Cost.** A lookup that finds every origin node at its limit tries again after 1 s or more.
 
-**Tests.** `client.test.ts`, "refused searches have at most 64 pending requests"; `SingleSearchTest.refusedLookupsLimitTheirRequestsToASilentOriginAndStillFail`. No test fails without the reserve.
+**Tests.** `client.test.ts`, "refused searches have at most 64 pending requests"; `SingleSearchTest.refusedLookupsLimitTheirRequestsToASilentOriginAndStillFail`. `OriginSlotsTest` and `origin-slots.test.ts` fail without the reserve.
