@@ -16,6 +16,6 @@ gate's wait and would be unsafe beside nodes of 0.5.0.
 **Rejected.** Replacing only Ratis's `DivisionProperties` left the test failing: a node that has been a candidate since its start uses separate settings.
 Raising the minimum timeout too was not tried, because Ratis reads both limits without a lock.
 
-**Cost.** After two terms without a commit, an election can start up to 8 s after the last contact, instead of 1 s. With 600 ms per fsync, a transfer of leadership paused writes for 14 to 19 s. The class depends on two private fields of Ratis; if they change, no node starts.
+**Cost.** After two terms without a commit, an election can start up to 8 s after the last contact, instead of 1 s. With 600 ms per fsync, a transfer of leadership [paused writes](bug-sigterm-pauses-writes-on-slow-disks.md) for 14 to 19 s. The class depends on two private fields of Ratis; if they change, no node starts.
 
 **Tests.** `ElectionBackoffTest`, and the expected failure `KnownIssuesTest.majorityWhoseVotesOutlastTheirLifetimeElectsALeader`.

@@ -175,7 +175,7 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
 
     @Override
     public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
-        throw new IOException("the test group does not transfer leadership");
+        return getReceiver(request.getServerRequest()).startElection(request);
     }
 
     @Override
