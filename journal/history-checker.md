@@ -356,6 +356,21 @@ These runs used the stricter checker, with 3 origin nodes on 4 busy cores.
 | 4103 | `random`, 447 s, without that change and not confined to 4 cores (2be4d552) | Passed |
 | 4104 | `key-rotation` with 120 mirrors | Stopped after 6 minutes, without a verdict. Its directory answers had a cursor at a limit of 120, so the limit is now 121; not run since |
 
+A second reader, a model, checked the later changes, and wrote none of them.
+
+| Check | Verdict |
+|---|---|
+| `ShardSizeTest.lowerQuotaIsAccepted…` (672123f3) | Stricter. It enables audits, and also requires the old assignment until the rebalancer runs. It fails if the enrolment scans the store |
+| `OriginDisk` (56d86158) | As strict; read only. It still syncs every moved file and directory, and no longer those of running mirrors. It decides no verdict |
+| The dry-run cases of `RestartedMirrorTest` and `SynchronizerTest` (e7fa1aa7) | Less strict, and not restorable: they called the removed dry run; read only. The lost property is a [known issue](bug-saved-root-replaces-complete-version.md). Its expected failure uses a failing source, not a partial peer |
+| `StolenKeyCheck` (2ec9ab13) | Stricter: no interval exceeds the earlier hour, and the mirror timer is new. It allows a whole period, so it does not enforce the later spacing of 30 minutes |
+| The retargeted mutants `key-epoch-check` and `ts-key-epoch-check` (69deb146) | The same mutation: no timer expires. Both were reported as `authentic`, the second in one of two runs |
+| The limit of 64 in `client.test.ts` (e23c8f32) | It omits aborted requests, of which five runs had none, and fails with a limit of 80. `origin-slots.test.ts` now counts every attempt, in virtual time |
+| `OriginPolicyTest.slotHoldersAnnouncements…` (ea84e7aa) | As strict as its predecessor for later announcements, and fails if they are not charged. It omits a slot's first one, which is a [known issue](bug-slot-announcements-exceed-budget.md) with an expected failure |
+
+On two cores, `ts-key-epoch-check` survived a run beside a build, and `ts-mirror-epoch-check` survived both of its runs. In each, the slowed client also
+got an honest node's time proof, and accepted no forged answer after its first lookup. So the checker was right, but whether these scenarios exercise the timers depends on timing.
+
 ## Earlier totals
 
 | Runs | History | Answers | Acknowledged writes | Violations |
