@@ -13,7 +13,12 @@ Each pair now says what the code does. Where that is the weaker statement, this 
 | The configuration of 0.4.0 works unchanged | Two of the three upgrade steps of 0.5.0 are themselves fixes, of tracking and of wrong scores |
 | A node never queues a request | Admission never does. A lookup must wait for the sections that it forwards |
 | Twice the store suffices as disk | Two stores alone take that during a checkpoint copy; the log and the page file are extra |
-| An id may contain spaces | No release accepted one, and the API's schema excluded them. Not changed |
-| Every page file entry expires within 23 hours | One that is current and still read stays. Its next read would fetch the same bytes again. Not changed |
-| Removed bytes leave the log within 4 days | Not while a peer copies a checkpoint: without the entries since, it would have to start again. Not changed |
-| At most 2 s of acknowledged writes are unreadable while their signers are down | About 5 s in a burst, in which several versions share a commit of the store. Not changed |
+
+The stronger statements below were not shown to be impossible. They are open bugs, each with an expected failure.
+
+| Stronger statement | What the code does | Expected failure |
+|---|---|---|
+| An id may contain spaces | No release accepted one, and the API's schema excluded them | `TransactionTest.knownIssueIdMayContainSpaces` |
+| Every page file entry expires within 23 hours | One that is current and still read stays. Its next read would fetch the same bytes again | `EntryCacheTest.knownIssueCurrentEntryThatIsReadLeavesTheDiskWithin23Hours` |
+| Removed bytes leave the log within 4 days | Not while a peer copies a checkpoint: without the entries since, it would have to start again | `LogErasureTest.knownIssueSegmentIsDeletedAfterFourDaysWhileAPeerCopiesACheckpoint` |
+| At most 2 s of acknowledged writes are unreadable while their signers are down | About 5 s in a burst, in which several versions share a commit of the store | `WriteBurstTest.knownIssueRootOfABurstIsReleasedWithinTheRootDelay` |

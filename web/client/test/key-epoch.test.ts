@@ -137,6 +137,22 @@ describe('with every mirror on a stolen key', { concurrency: true }, () => {
   }
 
   it(
+    'the origin reveals the recovery 30 minutes after a failed check',
+    { todo: 'the interval doubles with each failure, to bound the load on the origin' },
+    async () => {
+      const { fleet, recoverKey, lookupKeyEpoch } = createDevice(1);
+      const { intercept: serveForged } = fleet;
+      fleet.intercept = (request) =>
+        request.nodeId === 'origin' ? new Response(null, { status: 429 }) : serveForged(request);
+      for (const minutes of [0, 6, 17, 38]) await lookupKeyEpoch(minutes);
+      fleet.intercept = serveForged;
+      recoverKey();
+      await lookupKeyEpoch(69);
+      assert.equal(await lookupKeyEpoch(69), 2n);
+    },
+  );
+
+  it(
     'the lookup that starts a check rejects that key',
     { todo: 'the check follows the lookup' },
     async () => {

@@ -2,6 +2,7 @@ package com.finchpost.protocol.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.protocol.Limits;
@@ -64,6 +65,18 @@ class TransactionTest {
                 .hasMessageContaining("the limit is 8388608");
         assertThatThrownBy(new Transaction(null, null, Collections.nCopies(10_001, largest))::toMutations)
                 .hasMessageContaining("the limit is 10000");
+    }
+
+    /** Expected failure: journal/contradictory-pages.md. */
+    @Test
+    void knownIssueIdMayContainSpaces() {
+        Transaction transaction = Transaction.of(Operation.ofDelete("a.example", "score"));
+        assertThat(transaction.withId("takedown-4711").toMutations()).hasSize(1);
+
+        assertThatThrownBy(() -> assertThatCode(transaction.withId("takedown 4711")::toMutations)
+                        .doesNotThrowAnyException())
+                .isInstanceOf(AssertionError.class)
+                .hasMessageContaining("without spaces");
     }
 
     private static List<Mutation> decodeMutations(String json) {

@@ -2,6 +2,7 @@ package com.finchpost.replica.cache;
 
 import static java.util.concurrent.TimeUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.files.DiskUsage;
 import com.finchpost.protocol.codec.CompressedBlock;
@@ -127,6 +128,21 @@ class EntryCacheTest extends CacheTestBase {
         }
 
         assertThat(isOnDisk(0)).isFalse();
+    }
+
+    /** Expected failure: journal/contradictory-pages.md. */
+    @Test
+    void knownIssueCurrentEntryThatIsReadLeavesTheDiskWithin23Hours() throws IOException {
+        putEntries(0, 2);
+
+        for (int hour = 1; hour <= 23; hour++) {
+            assertThat(cache.loadEntry(createKey(0), createHash(0), SERVED)).isNotNull();
+            nowMillis += HOURS.toMillis(1);
+            reopenCache(0);
+        }
+
+        assertThat(isOnDisk(1)).as("entry that was not read").isFalse();
+        assertThrows(AssertionError.class, () -> assertThat(isOnDisk(0)).isFalse());
     }
 
     @Test
