@@ -9,6 +9,9 @@ import java.util.Optional;
 final class AdjustableClock implements DeviceClock {
     private long wallOffsetMillis;
     private long monotonicOffsetMillis;
+    private long rawOffsetMillis;
+
+    volatile boolean hasRawClock;
 
     /** If set, the monotonic clock is also the boot clock. */
     volatile String bootId;
@@ -21,6 +24,16 @@ final class AdjustableClock implements DeviceClock {
     synchronized void advanceBoth(Duration elapsed) {
         stepWall(elapsed);
         monotonicOffsetMillis += elapsed.toMillis();
+    }
+
+    /** Sets how far the raw clock is ahead of the monotonic clock. A slew of the other clocks increases {@code offset}. */
+    synchronized void setRawOffset(Duration offset) {
+        rawOffsetMillis = offset.toMillis();
+    }
+
+    @Override
+    public synchronized Optional<Long> readRawMillis() {
+        return hasRawClock ? Optional.of(readMonotonicMillis() + rawOffsetMillis) : Optional.empty();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static com.finchpost.client.FakeNetwork.COMPANY;
 import static com.finchpost.client.FakeNetwork.lookupOnce;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.client.FakeNetwork.Behavior;
 import com.finchpost.client.FakeNetwork.Node;
@@ -160,6 +161,78 @@ class TimeFallbackTest {
         assertLookupFails("1 stale");
     }
 
+    /** Advances the true time and the raw clock by 310 s, and the other clocks by 10% less. */
+    private void slewUntilExpiry() {
+        advanceTime(EXPIRY);
+        clock.advanceBoth(EXPIRY.dividedBy(-10));
+        clock.setRawOffset(EXPIRY.dividedBy(10));
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"previous", "current"})
+    void rawClockRevealsASlewBetweenProcesses(String proofBootId) throws IOException {
+        clock.hasRawClock = true;
+        lookupInBoot(proofBootId);
+        stopSigners();
+        confirmDeviceClock();
+        assertThat(lookupInBoot("current").timeSource()).isEqualTo(TimeSource.STORED_PROOF);
+        slewUntilExpiry();
+        assertLookupFails("makes the root 3\\d\\d s old");
+    }
+
+    @Test
+    void rawClockRevealsASlewToARunningClient() throws IOException {
+        clock.hasRawClock = true;
+        try (FinchpostClient client = configureClient().build()) {
+            client.lookupCompany(COMPANY, 0).join();
+            stopSigners();
+            confirmDeviceClock();
+            slewUntilExpiry();
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("1 stale");
+        }
+    }
+
+    @Test
+    void fastRawClockDoesNotFailALookupWhileASignerIsReachable() throws IOException {
+        clock.hasRawClock = true;
+        try (FinchpostClient client = configureClient().build()) {
+            client.lookupCompany(COMPANY, 0).join();
+            advanceTime(Duration.ofHours(2));
+            clock.setRawOffset(Duration.ofMinutes(10));
+            network.publishScore(2);
+            mirror.behavior = (path, response) -> new CompletableFuture<HttpResponse>()
+                    .completeOnTimeout(response, path.equals("/v1/time") ? 300 : 0, TimeUnit.MILLISECONDS);
+            network.origin.behavior = mirror.behavior;
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
+        }
+    }
+
+    /** Expected failure (README, known issues): the readings equal those of a correct clock 31 s earlier. */
+    @Test
+    void slewWithoutARawClockRejectsAnExpiredRoot() throws IOException {
+        lookupInBoot("current");
+        stopSigners();
+        confirmDeviceClock();
+        slewUntilExpiry();
+        assertThrows(AssertionError.class, () -> assertLookupFails("makes the root 3\\d\\d s old"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-500, 0, 500})
+    void correctClockAcceptsARootNearExpiryDespiteARawFrequencyError(int errorPpm) throws IOException {
+        clock.hasRawClock = true;
+        lookupInBoot("current");
+        Duration proofAge = Duration.ofDays(100);
+        advanceTime(proofAge);
+        clock.setRawOffset(proofAge.multipliedBy(errorPpm).dividedBy(1_000_000));
+        network.publishScore(2);
+        stopSigners();
+        // The drift allowance takes 60 s of the root's lifetime.
+        advanceTime(Duration.ofSeconds(220));
+        assertThat(lookupInBoot("current").timeSource()).isEqualTo(TimeSource.STORED_PROOF);
+    }
+
     /** Without a {@code bootId}, the client writes only what release 0.5.0 writes. */
     private CompanyPage lookupInBoot(String bootId) throws IOException {
         clock.bootId = bootId;
@@ -218,6 +291,7 @@ class TimeFallbackTest {
 
     @Test
     void bootClockOfAnotherBootIsIgnored() throws IOException {
+        clock.hasRawClock = true;
         clock.bootId = "first";
         lookupOnce(configureClient());
         stopSigners();

@@ -53,7 +53,7 @@ record ProofStore(DeviceClock clock, HintStore hints) {
         var lastProof = new TimeSample(
                 stored.keyEpoch(),
                 stored.timestampMillis(),
-                new StoredReading(stored.wallMillis(), null).restoreReading(clock));
+                new StoredReading(stored.wallMillis(), null, null).restoreReading(clock));
         if (bootProof == null || overridesBootProof(lastProof, bootProof)) {
             saveBootProof(lastProof);
             return lastProof;

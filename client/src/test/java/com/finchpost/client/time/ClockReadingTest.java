@@ -3,7 +3,10 @@ package com.finchpost.client.time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.client.selection.DeviceClock;
+import com.finchpost.transport.RawClock;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class ClockReadingTest {
     @Test
@@ -23,6 +26,13 @@ class ClockReadingTest {
                 return nowMillis;
             }
         };
-        assertThat(ClockReading.of(pausingAfterFirstWallRead)).isEqualTo(new ClockReading(20_000, 20_000));
+        assertThat(ClockReading.of(pausingAfterFirstWallRead)).isEqualTo(new ClockReading(20_000, 20_000, null));
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void systemReadingIncludesTheRawClock() {
+        long startMillis = RawClock.readMillis();
+        assertThat(ClockReading.of(DeviceClock.SYSTEM).rawMillis()).isBetween(startMillis, RawClock.readMillis());
     }
 }

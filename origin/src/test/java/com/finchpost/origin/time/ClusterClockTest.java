@@ -2,6 +2,7 @@ package com.finchpost.origin.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.transport.RawClock;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package com.finchpost.origin.time;
+package com.finchpost.transport;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.ADDRESS;
