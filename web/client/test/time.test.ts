@@ -1,7 +1,7 @@
 import assert from 'node:assert/strict';
 import { describe, it } from 'node:test';
 import { setImmediate, setTimeout } from 'node:timers/promises';
-import { LookupError, MemoryStateStore } from '../src/index.js';
+import { LookupError, MemoryStateStore, type TimeSource } from '../src/index.js';
 import { SelectionPolicy } from '../src/policy/selection-policy.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createResponse, FakeFleet } from './support/fake-fleet.js';
@@ -198,10 +198,10 @@ describe('a time proof', () => {
   });
 });
 
-async function openProvenClient(leadMs: number) {
+async function openProvenClient(leadMs: number, minTimeSource?: TimeSource) {
   const fleet = new FakeFleet(1);
   const clock = new AdjustableClock(leadMs);
-  const client = await fleet.openClient({ clock: clock.readClock });
+  const client = await fleet.openClient({ clock: clock.readClock, minTimeSource });
   const answer = await client.lookupCompanies(SHOP);
   const advanceTime = (elapsedMs: number, slewMs: number, rootAgeMs: number) => {
     fleet.timeOffsetMs = elapsedMs;
@@ -257,6 +257,13 @@ describe('a device clock that was correct at the proof', { concurrency: true }, 
     advanceTime(540_000, 0, 245_000);
     assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'stored_proof');
   });
+
+  it('satisfies a demand for a proof within the slew allowance without a signer', async () => {
+    const { fleet, client, advanceTime } = await openProvenClient(0, 'proof');
+    refuseTimeProofs(fleet);
+    advanceTime(1_500_000, 0, 0);
+    assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
+  });
 });
 
 it('the selection policy receives the root age without the slew allowance', async (context) => {
@@ -296,6 +303,35 @@ describe('a device clock that was ahead at the proof', { concurrency: true }, ()
       assert.deepEqual(fleet.failures, []);
     });
   }
+
+  for (const [elapsedMinutes, rootAgeMs] of [
+    [5, 240_000],
+    [25, 0],
+    [40, 0],
+    [60, 0],
+  ] as const) {
+    it(
+      `and stays ahead accepts a root of age ${rootAgeMs} ms after ${elapsedMinutes} minutes without a signer`,
+      {
+        todo:
+          elapsedMinutes === 60 &&
+          'the clocks read as those of a slewed device with an expired root',
+      },
+      async () => {
+        const { fleet, client, advanceTime } = await openProvenClient(YEAR_MS);
+        refuseTimeProofs(fleet);
+        advanceTime(elapsedMinutes * 60_000, 0, rootAgeMs);
+        assert.equal((await client.lookupCompanies(SHOP)).timeSource, 'proof');
+      },
+    );
+  }
+
+  it('and is slewed for 25 minutes rejects an expired root without a signer', async () => {
+    const { fleet, client, advanceTime } = await openProvenClient(YEAR_MS);
+    refuseTimeProofs(fleet);
+    advanceTime(1_500_000, 150_000, 305_000);
+    await assert.rejects(client.lookupCompanies(SHOP), /stale/);
+  });
 
   it('renews the proof early, and tolerates a failed renewal', async () => {
     const { fleet, client, advanceTime } = await openProvenClient(YEAR_MS);

@@ -160,6 +160,10 @@ export class TimeBound {
     const allowanceMs = computeSlewedUpperBound(proof, now) - boundMs;
     // Only a new proof excludes a slew. The factor leaves the caller half of the root's remaining lifetime.
     if (remainingMs >= 0 && remainingMs < 2 * allowanceMs) return undefined;
+    return this.#createProvenClock(proof);
+  }
+
+  #createProvenClock(proof: TimeSample): AnswerClock {
     return { source: 'proof', readUpperBound: () => computeSlewedUpperBound(proof, this.clock()) };
   }
 
@@ -170,6 +174,14 @@ export class TimeBound {
     minSource: TimeSource,
   ): AnswerClock | ClockError {
     const now = this.clock();
+    const coveredProof = this.getCoveredProof();
+    if (coveredProof && coveredProof.keyEpoch >= root.keyEpoch) {
+      // The slewed bound needs no signer. It applies if the wall clock exceeds it, or `minSource` excludes the fallback.
+      const slewedMs = computeSlewedUpperBound(coveredProof, now);
+      const isFresh = slewedMs - root.timestamp <= MAX_ROOT_AGE_MS;
+      if (isFresh && (slewedMs < now.wallMs || minSource === 'proof'))
+        return this.#createProvenClock(coveredProof);
+    }
     const proof = this.#updateProof(now);
     const source = proof ? 'stored_proof' : 'device_clock';
     if (TIME_SOURCES.indexOf(source) < TIME_SOURCES.indexOf(minSource)) {

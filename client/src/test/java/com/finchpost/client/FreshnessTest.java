@@ -2,8 +2,10 @@ package com.finchpost.client;
 
 import static com.finchpost.client.FakeNetwork.COMPANY;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.client.FakeNetwork.Node;
 import com.finchpost.client.selection.SearchFailedException;
@@ -17,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FreshnessTest {
@@ -114,6 +117,18 @@ class FreshnessTest {
 
     @Test
     void renewalDoesNotDelayTheLookup() throws IOException {
+        assertThat(lookupDuringSilentRenewal(Duration.ofMinutes(5))).isEqualTo(TimeSource.PROOF);
+    }
+
+    /** Expected failure (README, known issues): the slew allowance exceeds a root's lifetime, so the lookup waits. */
+    @Test
+    void hourlyRenewalDoesNotDelayTheLookup() throws IOException {
+        TimeSource source = lookupDuringSilentRenewal(Duration.ofMinutes(61));
+        assertThrows(AssertionError.class, () -> assertThat(source).isEqualTo(TimeSource.PROOF));
+    }
+
+    /** Returns {@code PROOF} only if the lookup did not wait for the time search, which no node answers. */
+    private TimeSource lookupDuringSilentRenewal(Duration proofAge) throws IOException {
         network.origin.behavior = FakeNetwork.SILENT;
         try (FinchpostClient client = network.configureClient().clock(clock).build()) {
             client.lookupCompany(COMPANY, 0).join();
@@ -122,13 +137,13 @@ class FreshnessTest {
             network.requests.clear();
             mirror.behavior = (path, response) ->
                     (path.equals("/v1/time") ? FakeNetwork.SILENT : FakeNetwork.HONEST).respond(path, response);
-            clock.advanceBoth(Duration.ofMinutes(5));
-            network.timeOffsetMillis = Duration.ofMinutes(5).toMillis();
+            clock.advanceBoth(proofAge);
+            network.timeOffsetMillis = proofAge.toMillis();
             network.publishScore(2);
             CompanyPage page = client.lookupCompany(COMPANY, 0).join();
             assertThat(page.version()).isEqualTo(2);
-            assertThat(page.timeSource()).isEqualTo(TimeSource.PROOF);
             await().until(() -> network.listAskedNodes("/v1/time").contains(mirror));
+            return page.timeSource();
         }
     }
 
@@ -205,6 +220,58 @@ class FreshnessTest {
             network.publishScore(2);
             assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
             await().until(() -> network.listAskedNodes("/v1/time").contains(mirror));
+        }
+    }
+
+    /** Stops the signers, and advances the clocks by {@code proofAge}, of which the new root gets {@code rootAge}. */
+    private void advanceWithoutASigner(Duration proofAge, Duration rootAge) {
+        mirror.behavior = WITHHOLDING_TIME;
+        network.origin.behavior = FakeNetwork.REFUSING;
+        network.timeOffsetMillis = proofAge.minus(rootAge).toMillis();
+        network.publishScore(2);
+        network.timeOffsetMillis = proofAge.toMillis();
+        clock.advanceBoth(proofAge);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 240", "25, 0", "40, 0"})
+    void fastClockAcceptsARootWithinTheSlewAllowanceWithoutASigner(int proofAgeMinutes, int rootAgeSeconds)
+            throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ofHours(1))) {
+            advanceWithoutASigner(Duration.ofMinutes(proofAgeMinutes), Duration.ofSeconds(rootAgeSeconds));
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
+        }
+    }
+
+    @Test
+    void demandedProofAcceptsARootWithinTheSlewAllowanceWithoutASigner() throws IOException {
+        try (FinchpostClient client = network.configureClient()
+                .clock(clock)
+                .minTimeSource(TimeSource.PROOF)
+                .build()) {
+            client.lookupCompany(COMPANY, 0).join();
+            advanceWithoutASigner(Duration.ofMinutes(25), Duration.ZERO);
+            assertThat(client.lookupCompany(COMPANY, 0).join().timeSource()).isEqualTo(TimeSource.PROOF);
+        }
+    }
+
+    @Test
+    void fastClockRejectsARootBeyondTheSlewAllowanceWithoutASigner() throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ofHours(1))) {
+            advanceWithoutASigner(Duration.ofMinutes(25), Duration.ofSeconds(305));
+            clock.advanceBoth(Duration.ofSeconds(-150));
+            assertThatThrownBy(client.lookupCompany(COMPANY, 0)::join).hasMessageContaining("1 stale");
+        }
+    }
+
+    /** Expected failure (README, known issues): the readings equal those of a slewed clock with an expired root. */
+    @Test
+    void fastClockAcceptsANewRootAnHourAfterItsProofWithoutASigner() throws IOException {
+        try (FinchpostClient client = openProvenClient(Duration.ofHours(1))) {
+            advanceWithoutASigner(Duration.ofHours(1), Duration.ZERO);
+            assertThrows(
+                    AssertionError.class,
+                    () -> assertThatCode(client.lookupCompany(COMPANY, 0)::join).doesNotThrowAnyException());
         }
     }
 

@@ -124,7 +124,6 @@ final class TimeBound {
             covered = false;
             return Optional.empty();
         }
-        InstantSource slewedBound = () -> Instant.ofEpochMilli(sample.computeSlewedUpperBound(ClockReading.of(clock)));
         ClockReading now = ClockReading.of(clock);
         long boundMillis = sample.computeUpperBound(now);
         long remainingMillis = header.timestampMillis() + Limits.MAX_ROOT_AGE_MILLIS - boundMillis;
@@ -133,7 +132,12 @@ final class TimeBound {
         if (remainingMillis >= 0 && remainingMillis < 2 * allowanceMillis) {
             return Optional.empty();
         }
-        return Optional.of(new AnswerClock(TimeSource.PROOF, slewedBound));
+        return Optional.of(createProvenClock(sample));
+    }
+
+    private AnswerClock createProvenClock(TimeSample sample) {
+        return new AnswerClock(
+                TimeSource.PROOF, () -> Instant.ofEpochMilli(sample.computeSlewedUpperBound(ClockReading.of(clock))));
     }
 
     /** Returns the clock for {@code header} while no signer is reachable, or throws the reason why there is none. */
@@ -143,6 +147,16 @@ final class TimeBound {
             throw AttemptException.ofClock("the device clock or the newest root changed during each search for one");
         }
         ClockReading now = ClockReading.of(clock);
+        TimeSample coveredProof = findCoveredProof(MAX_PROOF_AGE_MILLIS);
+        if (coveredProof != null && coveredProof.keyEpoch() >= header.keyEpoch()) {
+            // The slewed bound needs no signer. It applies if the wall clock exceeds it, or minSource excludes the
+            // fallback.
+            long slewedMillis = coveredProof.computeSlewedUpperBound(now);
+            if (slewedMillis - header.timestampMillis() <= Limits.MAX_ROOT_AGE_MILLIS
+                    && (slewedMillis < now.wallMillis() || minSource == TimeSource.PROOF)) {
+                return createProvenClock(coveredProof);
+            }
+        }
         TimeSample stored = updateProof(now);
         TimeSource source = stored == null ? TimeSource.DEVICE_CLOCK : TimeSource.STORED_PROOF;
         if (source.compareTo(minSource) < 0) {
