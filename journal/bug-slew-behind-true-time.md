@@ -13,13 +13,20 @@ otherwise every mirror would look frozen.
 **Cost** (computed), now on every device:
 
 - An active client renews its proof every 270 s instead of hourly. For 4 million clients that is up to 14,800 nonces a second; the mirrors' limit of 20,000 batches a second at the origin is unchanged.
-- The first lookup after 22 minutes without a proof waits for one (before: 6 hours). So does one lookup about 200 to 245 s into an origin outage, for 6 s if the origin is silent. From then on, a caller that demands `proof` fails.
+- The first lookup after 22 minutes without a proof waits for one (before: 6 hours). So does one lookup about 200 to 245 s into an origin outage, for 6 s if the origin is silent. A caller that demands `proof` [fails once the allowance expires the root](bug-fast-clock-fails-without-signer.md).
 - Reported ages are up to 30 s higher, or 150 s after a pause. An answer whose refresh fails leaves the screen up to 30 s earlier, beyond that.
 
 **Remaining: no signer.** Take two devices with the same proof, whose clocks have both advanced 540 s. One is correct. The other was slewed, and 600 s have passed.
 A mirror sends each the root signed 295 s after the proof, and the same `Date` header. Both see the same readings and bytes, but the root is 245 s old for one and 305 s for the other.
 No rule on those inputs can serve the first and refuse the second. A correct clock must be served during an origin outage, so both accept, with the source `stored_proof`, which a caller can refuse.
-Only a third clock would differ. Browsers and Node expose none; Java on Linux could read `CLOCK_MONOTONIC_RAW`, as the origin does, but every application would have to allow native access. That was not tried.
+Only a third clock differs: [the Java client on Linux now reads one](bug-slew-without-signer.md), and the other clients have none.
+
+**Checks that the fix no longer meets.** The fix changed two tests. Their original forms are expected failures beside the new ones:
+
+| Test | Original check | Why it fails |
+|---|---|---|
+| `answer-controller.test.ts`, "stays until just before it expires" | An answer whose refresh fails is on screen after 290 s | On a slewed clock with the same readings, 322 s have passed. The next test demands the withdrawal for those readings |
+| `FreshnessTest.hourlyRenewalDoesNotDelayTheLookup` | No wait 61 minutes after a proof | The allowance is 407 s, so even a new root may have expired. The lookup succeeds after the time search. The original had no assertion on the wait; the time source now shows it |
 
 **Tests.** `FreshnessTest.clockSlewedBehindTheTrueTimeRejectsAnExpiredRoot`; `time.test.ts`, "a device clock that was correct at the proof". Its two cases
-"without a signer" are the two devices, and the slewed one is an expected failure.
+"rejects an expired root without a signer" and "accepts a root near expiry without a signer" are the two devices, and the slewed one is an expected failure.

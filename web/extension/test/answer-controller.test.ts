@@ -81,6 +81,19 @@ function advanceTime(durationMs: number): void {
 beforeEach(() => mock.timers.enable({ apis: ['setInterval', 'Date'] }));
 afterEach(() => mock.timers.reset());
 
+it(
+  'an answer whose refresh fails stays until just before it expires',
+  { todo: 'a view cannot distinguish a correct clock from a slewed one' },
+  async () => {
+    const view = await showAnswer();
+    advanceTime(290_000);
+    await view.sendResponse(1, { kind: 'unavailable', cause: 'network' });
+    assert.equal(view.readDisplay(), '1');
+    advanceTime(6000);
+    assert.equal(view.readDisplay(), 'unavailable');
+  },
+);
+
 it('an answer whose refresh fails stays until just before it expires on a clock that is slewed by 10%', async () => {
   const view = await showAnswer();
   advanceTime(0.9 * 290_000);

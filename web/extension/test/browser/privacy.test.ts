@@ -76,6 +76,18 @@ async function waitForStoredExclusion(session: ExtensionSession): Promise<void> 
   await page.close();
 }
 
+/** Holds the frame's reply to each request to the tracker until the worker has cancelled that request. */
+const DELAY_TRACKER_REPLIES = `{
+  const { postMessage } = Client.prototype;
+  Client.prototype.postMessage = function (request, [port]) {
+    if (!request.url.includes('tracker.localhost')) return postMessage.call(this, request, [port]);
+    const { port1, port2 } = new MessageChannel();
+    const reply = new Promise((resolve) => (port1.onmessage = ({ data }) => resolve(data)));
+    port.onmessage = () => reply.then((data) => port.postMessage(data, data.body ? [data.body] : []));
+    postMessage.call(this, request, [port2]);
+  };
+}`;
+
 describe('the extension', () => {
   after(() => cluster.stop());
 
@@ -215,14 +227,19 @@ describe('the extension', () => {
     },
   );
 
-  for (const [isHidden, isRestarted] of [
-    [false, true],
-    [true, true],
-    [true, false],
+  for (const [isHidden, isRestarted, isCancelled] of [
+    [false, true, false],
+    [false, true, true],
+    [true, true, false],
+    [true, false, false],
   ] as const)
     it(
-      `reports no lookup after ${isRestarted ? 'a restart' : 'an idle period'} to a mirror that set a network error logging policy in ${isHidden ? 'a redirect' : 'an answer'}`,
-      { todo: !isRestarted && 'The policy lasts as long as the offscreen document' },
+      `reports no lookup after ${isRestarted ? 'a restart' : 'an idle period'} to a mirror that set a network error logging policy in ${isHidden ? 'a redirect' : isCancelled ? 'a cancelled request' : 'an answer'}`,
+      {
+        todo: isCancelled
+          ? 'The cancellation overtakes the headers'
+          : !isRestarted && 'The policy lasts as long as the offscreen document',
+      },
       async (context) => {
         const reportedUrls: string[] = [];
         const collector = await startTlsServer('collector.localhost', (request, response) => {
@@ -243,14 +260,17 @@ describe('the extension', () => {
         const session = await ExtensionSession.start('chromium', cluster.config, {
           proxies: [tracker, honest],
           chromiumArguments: [TRUST_ARGUMENT, '--short-reporting-delay'],
+          lookupMode: null,
         });
         context.after(() => session.close().finally(collector.close));
+        if (isCancelled) await session.evaluateInWorker(DELAY_TRACKER_REPLIES);
+        await session.chooseLookupMode('automatic');
 
         // The first contact cannot be protected. Its report shows that the browser obeys the policy.
         const page = await session.openPage(session.getShopUrl(SHOP));
         await waitUntil(() => reportedUrls.length > 0);
         // The report may be of a cancelled request, whose headers the extension does not see.
-        if (!isHidden) await waitForStoredExclusion(session);
+        if (!isHidden && !isCancelled) await waitForStoredExclusion(session);
         await page.close();
         await setTimeout(QUIET_PERIOD_MS);
         if (isRestarted) await session.restart();
