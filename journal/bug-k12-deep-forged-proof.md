@@ -12,4 +12,8 @@ A lower depth limit was rejected, because legal keys can form such a tree.
 
 **Cost.** A cancelled proof does not demote its mirror, which only loses its preference, like a slow one. An honest proof of that size waits for other such proofs.
 
+**Remainder.** It breaks no promise, so it has no expected failure: docs/security.md states the block, and no document bounds a lookup's time among forgers.
+With in-memory mirrors that all sent this proof, except the one asked last, a lookup succeeded in 3 s among 20, 14 s among 60 and 22 s among 200 (one run each).
+Answers that await hashing stay in memory: that process, mirrors included, ended with 0.4, 0.9 and 2.3 GiB resident. Only a query of 128 ranges admits a proof of that size.
+
 **Tests.** `resource-limits.test.ts`, "a lookup is answered by another node before a forged proof of maximum depth is hashed" and "incremental verification".

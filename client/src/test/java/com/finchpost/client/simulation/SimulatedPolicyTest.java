@@ -1,6 +1,7 @@
 package com.finchpost.client.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.client.policy.Failure;
 import com.finchpost.client.policy.NodeDirectory;
@@ -362,6 +363,19 @@ class SimulatedPolicyTest {
                     .as("seed %s", index)
                     .isEqualTo(honest);
         }
+    }
+
+    @Test
+    void knownIssueBrowserFindsHonestMirrorThatWasBusyOnceAmong200BusyOnes() {
+        List<SimulatedNode> winners = new ArrayList<>();
+        for (int index = 0; index < 200; index += 20) {
+            fleet = new SimulatedFleet(PolicyParameters.DEFAULT, index);
+            fleet.useBrowsers();
+            // The simulated node also counts a preflight toward shedCount.
+            isolateHonestMirror(fleet.addNodes(25), index, Behavior.BUSY, 2);
+            winners.add(runLookup(createDevice(null), 60_000));
+        }
+        assertThrows(AssertionError.class, () -> assertThat(winners).doesNotContainNull());
     }
 
     @Test
