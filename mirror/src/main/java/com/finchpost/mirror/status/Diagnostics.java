@@ -108,6 +108,11 @@ final class Diagnostics {
                     "clock",
                     "Versions arrive, but by this machine's clock the newest is " + newestAgeMillis / 1000 + " s old.",
                     "Enable time synchronisation (NTP). If the clock is right, the network or processor cannot keep up.");
+        } else if (!sync.overdue() && !status.storage().assigned()) {
+            addProblem(
+                    "starting",
+                    "The mirror is downloading the directory, which assigns its shards.",
+                    "Wait; the mirror answers by forwarding meanwhile.");
         }
     }
 

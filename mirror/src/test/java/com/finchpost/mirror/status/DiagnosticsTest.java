@@ -40,6 +40,12 @@ class DiagnosticsTest {
     }
 
     @Test
+    void mirrorThatReceivesVersionsIsStartingUntilItHasADirectory() {
+        assertThat(formatPage(false, null, 2_000)).contains("is downloading");
+        assertThat(formatPage(false, null, 20_000)).as("with a saved root").doesNotContain("is downloading");
+    }
+
+    @Test
     void quotaWithoutRoomForAShardIsNamed() {
         assertThat(formatPage(true, createEntry(Status.ONLINE, List.of()), 2_000))
                 .contains("no shard to a disk quota of 100000000 bytes");
