@@ -68,6 +68,12 @@ final class QuotaPolicy {
     /** Restored shards whose download is unfinished. They displace no other shard. */
     private final Set<Integer> restoringShards = new HashSet<>();
 
+    /** The last result of selectShards, or empty after a split. */
+    private Set<Integer> selectedShards = Set.of();
+
+    /** Whether the origin has unassigned a selected shard since the last updateDroppedShards. */
+    private boolean hasUnassignedShard;
+
     private long retryIntervalNanos = CHANGE_INTERVAL_NANOS;
     private long nextRetryNanos;
     private long refusalExpiryNanos;
@@ -112,6 +118,7 @@ final class QuotaPolicy {
         hashByDroppedShard.clear();
         bytesByPart.keySet().forEach(part -> hashByDroppedShard.put(part, null));
         restoringShards.clear();
+        selectedShards = Set.of();
     }
 
     /** Returns the {@code assignedShards} that are not dropped, and forgets the dropped shards that are unassigned. */
@@ -119,7 +126,9 @@ final class QuotaPolicy {
         bytesByDroppedShard.keySet().retainAll(assignedShards);
         hashByDroppedShard.keySet().retainAll(assignedShards);
         restoringShards.retainAll(assignedShards);
-        return Set.copyOf(Sets.difference(assignedShards, bytesByDroppedShard.keySet()));
+        hasUnassignedShard |= !assignedShards.containsAll(selectedShards);
+        selectedShards = Set.copyOf(Sets.difference(assignedShards, bytesByDroppedShard.keySet()));
+        return selectedShards;
     }
 
     /**
@@ -139,6 +148,12 @@ final class QuotaPolicy {
             long requiredBytes,
             long nowNanos) {
         restoringShards.removeAll(readyShards);
+        if (hasUnassignedShard) {
+            // Erasing that shard frees space, so earlier refusals and drops do not show that the others do not fit.
+            hasUnassignedShard = false;
+            nextAddNanos = nowNanos;
+            restartDropTimer(nowNanos);
+        }
         if (bytesByDroppedShard.isEmpty() && restoringShards.isEmpty() && nowNanos - nextRetryNanos >= 0) {
             retryIntervalNanos = CHANGE_INTERVAL_NANOS;
             nextRetryNanos = nowNanos;

@@ -4,6 +4,7 @@ import static java.util.Collections.nCopies;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.store.TopTree;
@@ -208,6 +209,34 @@ class QuotaPolicyTest {
     }
 
     @Test
+    void droppedShardReturnsOnceAnUnassignedOneIsErased() {
+        readyShards = Set.of(1);
+        policy.expectReassignment(0);
+        assertThat(refuseWrites(List.of(100, 200), 0, 30)).containsOnly(1);
+
+        assertThat(updateShards(List.of(100), 500, 900, SECONDS.toNanos(40))).isEmpty();
+        assertThat(updateShards(List.of(100), 500, 520, SECONDS.toNanos(70))).containsOnly(0);
+    }
+
+    @Test
+    void refusalsBeforeAReassignmentDropNoRemainingShard() {
+        readyShards = Set.of(1);
+        assertThat(refuseWrites(List.of(100, 200), 0, 29)).hasSize(2);
+
+        assertThat(refuseWrites(List.of(100), 30, 59)).containsOnly(0);
+        assertThat(refuseWrites(List.of(100), 60, 60)).isEmpty();
+    }
+
+    @Test
+    void splitDoesNotShortenTheWaitOfADroppedShard() {
+        assertThat(updateShards(List.of(400, 500), 0, 1_000, 0)).containsOnly(1);
+        policy.splitDroppedShards(2, 4);
+
+        assertThat(updateShards(List.of(200, 200, 10, 10), 0, 100, MINUTES.toNanos(9)))
+                .containsOnly(2, 3);
+    }
+
+    @Test
     void shardsAreDroppedByTheirSizeAfterThePurge() {
         isPurging = true;
         assertThat(updateShards(nCopies(4, 120), 500, 1_080, 0)).hasSize(4);
@@ -240,6 +269,21 @@ class QuotaPolicyTest {
 
         assertThat(refuseWrites(nCopies(4, 80), 121, 149)).hasSize(4);
         assertThat(refuseWrites(nCopies(4, 80), 150, 150)).hasSize(3);
+    }
+
+    /** An expected failure: the live data fits, and a third purge would end the refusals. */
+    @Test
+    void knownIssueBurstWhoseRepairNeedsThreePurgesDropsNoShard() {
+        refuseWritesDuringPurges(2);
+        shardHash = CHANGED_HASH;
+        refuseWrites(nCopies(4, 80), 121, 180);
+        purgeCount = 3;
+        isPurging = false;
+
+        Set<Integer> heldShards = updateShards(nCopies(4, 60), 500, 800, SECONDS.toNanos(181));
+
+        assertThat(heldShards).isNotEmpty();
+        assertThatThrownBy(() -> assertThat(heldShards).hasSize(4)).isInstanceOf(AssertionError.class);
     }
 
     @Test
