@@ -2,7 +2,7 @@
 
 - **Found by** a developer, a model, in the set-up of a tester's script. A regression of the origin's [later reassignment](bug-overwrites-remove-assigned-shards.md).
 - **Symptom.** A mirror enrolled with the default quota, and first started with 36 MiB for two shards of 17 MB. If its first audit passed over 30 s after its store was full,
-  it held no shard until the run ended, 105 s later. With an earlier audit it had no problem after 60 to 80 s; release 0.5.0 needed 7 s.
+  it held no shard until the run ended, over 90 s later. With an earlier audit it had no problem after 60 to 80 s; release 0.5.0 needed 7 s.
 - **Cause.** The origin reduces an assignment only once the mirror is online and the shards are measured. The empty store fitted, so `QuotaPolicy` did not wait for that.
   It dropped the unfinished shard, the origin removed the other, and a dropped shard returned only after 10 minutes.
 - **Fix.** When the origin removes a held shard, dropped shards return as soon as they fit, and the 30 s timer for a drop restarts. The mirror had its shard 36 s after the reassignment.

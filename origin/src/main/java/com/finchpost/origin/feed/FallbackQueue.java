@@ -8,6 +8,7 @@ import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,8 +37,11 @@ final class FallbackQueue {
 
     private static final long MAX_WAIT_MILLIS = 3_000;
 
-    /** The budget grows at least this fast, because mirrors must also catch up while nothing is edited or signed. */
-    private static final double MIN_BYTES_PER_SECOND = 8 * 1024;
+    /**
+     * The budget grows at least this fast, because mirrors must also catch up while nothing is edited or signed. An
+     * announcement and a checkpoint have the same size on an idle stream, whose copies alone would not cover them.
+     */
+    private static final double MIN_BYTES_PER_SECOND = 64 * 1024;
 
     /** Halves a mirror's recorded usage in about 700 versions. */
     private static final double USAGE_DECAY_PER_VERSION = 0.999;
@@ -65,6 +69,7 @@ final class FallbackQueue {
     private final FeedLog log;
     private final AnnouncementQueue announcements;
     private final ScheduledExecutorService scheduler;
+    private final Ticker ticker;
     private final Map<String, Double> usageByMirror = new HashMap<>();
     private final Map<String, Waiter> waitersByMirror = new HashMap<>();
     private final Map<String, Long> priorityNanosByMirror = new HashMap<>();
@@ -75,12 +80,14 @@ final class FallbackQueue {
     private double debtBytes;
 
     /** The time up to which the budget has grown at the minimum rate or faster. */
-    private long creditedNanos = System.nanoTime();
+    private long creditedNanos;
 
-    FallbackQueue(FeedLog log, ScheduledExecutorService scheduler) {
+    FallbackQueue(FeedLog log, ScheduledExecutorService scheduler, Ticker ticker) {
         this.log = log;
         this.announcements = new AnnouncementQueue(scheduler);
         this.scheduler = scheduler;
+        this.ticker = ticker;
+        this.creditedNanos = ticker.read();
     }
 
     /** Adds one version's budget. Unused budget accumulates up to {@code maxBudgetBytes}. */
@@ -98,7 +105,7 @@ final class FallbackQueue {
         Waiter waiter;
         Waiter replaced;
         synchronized (this) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = ticker.read();
             priorityNanosByMirror.values().removeIf(nanos -> nowNanos - nanos > PRIORITY_INTERVAL_NANOS);
             waiter = new Waiter(
                     mirror,
@@ -141,7 +148,7 @@ final class FallbackQueue {
 
     /** Adds the minimum budget while no version does. */
     private synchronized void creditIdleBudget() {
-        if (System.nanoTime() - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
+        if (ticker.read() - creditedNanos > MILLISECONDS.toNanos(MAX_WAIT_MILLIS)) {
             creditBudget(takeMinimumBudget(), Math.max(budgetBytes, MAX_BATCH_BYTES));
         }
     }
@@ -169,7 +176,7 @@ final class FallbackQueue {
     }
 
     private double takeMinimumBudget() {
-        long elapsedNanos = System.nanoTime() - creditedNanos;
+        long elapsedNanos = ticker.read() - creditedNanos;
         creditedNanos += elapsedNanos;
         return MIN_BYTES_PER_SECOND * elapsedNanos / 1e9;
     }
@@ -190,7 +197,7 @@ final class FallbackQueue {
                 }
                 waitersByMirror.remove(waiter.mirror().id());
                 if (waiter.prioritized()) {
-                    priorityNanosByMirror.put(waiter.mirror().id(), System.nanoTime());
+                    priorityNanosByMirror.put(waiter.mirror().id(), ticker.read());
                 }
                 double byteCount = (double) Payload.sumLengths(batch);
                 debtBytes += Math.max(0, byteCount - budgetBytes);

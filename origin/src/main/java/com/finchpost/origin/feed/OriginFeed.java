@@ -15,6 +15,7 @@ import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.Metrics;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Router;
+import com.google.common.base.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
@@ -41,7 +42,7 @@ public final class OriginFeed {
 
     public OriginFeed(String networkId, String ownNodeId, NodeRuntime runtime, Metrics metrics) {
         log = createLog(Runtime.getRuntime().maxMemory());
-        policy = new OriginPolicy(networkId, ownNodeId, log, runtime.getScheduler());
+        policy = new OriginPolicy(networkId, ownNodeId, log, runtime.getScheduler(), Ticker.systemTicker());
         server = new FeedServer(log, policy, runtime, metrics);
         editBytes = metrics.registerCounter(EDIT_BYTES_METRIC, "Uncompressed bytes of all shard deltas.");
     }

@@ -12,6 +12,7 @@ import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.SlotSchedule;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
+import com.google.common.base.Ticker;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -68,11 +69,12 @@ final class OriginPolicy implements FeedPolicy {
     /** The guaranteed share of the slots' budget, less what they have sent. */
     private double unusedSlotBytes;
 
-    OriginPolicy(String networkId, String ownNodeId, FeedLog log, ScheduledExecutorService scheduler) {
+    OriginPolicy(
+            String networkId, String ownNodeId, FeedLog log, ScheduledExecutorService scheduler, Ticker budgetTicker) {
         this.ownNodeId = ownNodeId;
         this.log = log;
         this.authenticator = new MirrorAuthenticator(networkId, FeedCredential.ORIGIN_AUDIENCE, MAX_CACHED_CREDENTIALS);
-        this.fallbackQueue = new FallbackQueue(log, scheduler);
+        this.fallbackQueue = new FallbackQueue(log, scheduler, budgetTicker);
     }
 
     void setDirectory(List<DirectoryEntry> mirrors, List<DirectoryEntry> origins) {

@@ -2,6 +2,8 @@ package com.finchpost.origin.feed;
 
 import static com.finchpost.replica.feed.FeedCredential.ORIGIN_AUDIENCE;
 import static com.finchpost.replica.feed.FeedFixtures.signCredential;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +18,7 @@ import com.finchpost.replica.feed.Payload;
 import com.finchpost.replica.feed.SlotSchedule;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
+import com.google.common.base.Ticker;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,8 +44,16 @@ class OriginPolicyTest {
             .toList();
 
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+    private final long startNanos = System.nanoTime();
+    private long tickerOffsetNanos;
+    private final Ticker ticker = new Ticker() {
+        @Override
+        public long read() {
+            return System.nanoTime() + tickerOffsetNanos;
+        }
+    };
     private final FeedLog log = new FeedLog(120, Long.MAX_VALUE);
-    private final OriginPolicy policy = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler);
+    private final OriginPolicy policy = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler, ticker);
     private final Map<FeedCredential, CompletableFuture<Void>> requests = new HashMap<>();
     private final LongAdder sentBytes = new LongAdder();
 
@@ -70,7 +81,7 @@ class OriginPolicyTest {
 
     @Test
     void nodeWithoutADirectoryCallsNoMirrorUnlisted() {
-        OriginPolicy starting = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler);
+        OriginPolicy starting = new OriginPolicy(TestNetwork.NETWORK_ID, "origin-0", log, scheduler, ticker);
 
         assertThatThrownBy(() -> starting.admitSubscriber(new FeedCredential("mirror", "")))
                 .hasMessageContaining("catching up");
@@ -312,15 +323,37 @@ class OriginPolicyTest {
     }
 
     @Test
-    void knownIssueMirrorsWithoutAMeshStayWithin60VersionsOfAnIdleStream() {
-        List<FeedCredential> credentials = CREDENTIALS.subList(0, 48);
-        for (int index = 0; index < 120; index++) {
-            requestFromAll(credentials, sealVersion(1_100));
-        }
+    void mirrorsWithoutAMeshStayWithin60VersionsOfAnIdleStream() {
+        requestIdleStream(48, 120);
+
+        assertThat(sentBytes.sum()).isGreaterThan(48 * 60L * 1_100);
+    }
+
+    @Test
+    void minimumBudgetDoesNotGrowWithTheFleet() {
+        requestIdleStream(400, 120);
+
+        long slotBytes = 2L * SlotSchedule.SLOTS_PER_TOPIC * log.getAppendedBytes();
+        assertThat(sentBytes.sum())
+                .isLessThan(64 * 1024 * (NANOSECONDS.toSeconds(ticker.read() - startNanos) + 1) + slotBytes);
+    }
+
+    /** An expected failure: the minimum budget covers about 50 copies of an idle stream. */
+    @Test
+    void knownIssueHundredsOfMirrorsWithoutAMeshStayWithin60VersionsOfAnIdleStream() {
+        requestIdleStream(400, 120);
 
         assertThat(sentBytes.sum()).isPositive();
-        assertThatThrownBy(() -> assertThat(sentBytes.sum()).isGreaterThan(credentials.size() * 60L * 1_100))
+        assertThatThrownBy(() -> assertThat(sentBytes.sum()).isGreaterThan(400 * 60L * 1_100))
                 .isInstanceOf(AssertionError.class);
+    }
+
+    /** Seals one version per second of {@link #ticker}, and requests each for {@code mirrorCount} mirrors. */
+    private void requestIdleStream(int mirrorCount, int versionCount) {
+        for (int index = 0; index < versionCount; index++) {
+            tickerOffsetNanos += SECONDS.toNanos(1);
+            requestFromAll(CREDENTIALS.subList(0, mirrorCount), sealVersion(1_100));
+        }
     }
 
     private long countAdmittedAnnouncements() {
