@@ -12,7 +12,7 @@ follows a peer that is less than 32 versions ahead. Its stored directory is that
 **Rejected.** Serving any stored bucket to repair by its hash would make removed records in unrepaired buckets readable.
 
 **Still open.** A partial mirror stores each delta when it arrives. If every holder of a shard has stored a version that cannot be completed, and restarts, the earlier
-state of that shard is gone. A fix needs an undo log on disk, within the quota and subject to purges; none was tried.
+state of that shard is gone. Only a full mirror has an [undo log](bug-restart-loses-complete-version.md): a partial one cannot tell which versions other mirrors can complete.
 `RestartedMirrorTest.mirrorThatStoredOnlySomeDeltasOfAVersionCanCompleteThePreviousOne` is the expected failure.
 
 **Cost.** One more record in `manifest` per version at which a late shard is stored. Not measured.

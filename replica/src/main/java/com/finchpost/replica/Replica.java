@@ -14,6 +14,7 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.store.StoreReader;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.google.common.base.Ticker;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -92,11 +94,23 @@ public final class Replica implements AutoCloseable {
     private volatile @Nullable PublishedVersion newestComplete;
     private volatile @Nullable VersionManifest newestManifest;
     private volatile @Nullable RestorePoint restorePoint;
+    private volatile @Nullable UndoVersion undoVersion;
     private volatile TrustHistory trustHistory;
     private volatile CorruptionListener corruptionListener = (_, _) -> {};
 
     /** A full mirror's last whole version, or that of a partial mirror's most outdated shard. It outlives the window, for repair only. */
     private record RestorePoint(PublishedVersion version, VersionManifest manifest) {}
+
+    /** A full mirror's last whole version before its start, which no snapshot holds. For repair only. */
+    private record UndoVersion(PublishedVersion version, VersionManifest manifest, BucketRollback rollback) {}
+
+    /** Reverts one data bucket of a snapshot in memory. Thread-safe. */
+    @FunctionalInterface
+    public interface BucketRollback {
+        /** Returns an unverified view that is valid while {@code snapshot} is open, or null after a failure. */
+        @Nullable
+        StoreReader rollBackBucket(StoreSnapshot snapshot, int bucketIndex);
+    }
 
     private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
 
@@ -199,6 +213,10 @@ public final class Replica implements AutoCloseable {
         if (point != null && !retained.contains(point.version().topTree())) {
             releaseRestorePoint();
         }
+        UndoVersion undo = undoVersion;
+        if (undo != null && !retained.contains(undo.version().topTree())) {
+            releaseUndoVersion();
+        }
         snapshots.retainEntries(entry -> retained.contains(entry.getTopTree()));
         setVersions(versions.stream()
                 .filter(version -> retained.contains(version.topTree()))
@@ -299,6 +317,47 @@ public final class Replica implements AutoCloseable {
         var _ = snapshots.pinSnapshot(null);
     }
 
+    /** Returns the manifest of a full mirror's last complete version, if that has {@code dataRoot}. */
+    public synchronized @Nullable VersionManifest findCompleteManifest(Hash dataRoot) {
+        RestorePoint point = restorePoint;
+        return holdsAllShards
+                        && point != null
+                        && point.manifest().header().dataRoot().equals(dataRoot)
+                ? point.manifest()
+                : null;
+    }
+
+    /** Offers the version of the authenticated {@code manifest} to repair and restore. It is not published. */
+    public synchronized void offerUndoVersion(VersionManifest manifest, TopTree topTree, BucketRollback rollback) {
+        undoVersion = new UndoVersion(
+                new PublishedVersion(manifest.header(), topTree, null, ticker.read(), null), manifest, rollback);
+    }
+
+    public synchronized void releaseUndoVersion() {
+        undoVersion = null;
+    }
+
+    /**
+     * Passes a data bucket of the {@link #offerUndoVersion offered version} to {@code reader}, or returns false if that does
+     * not yield {@code bucketHash}. Reads the disk. Only repair may call it, because the bucket can have removed records.
+     */
+    public boolean readUndoBucket(int bucketIndex, Hash bucketHash, Consumer<StoreReader> reader) {
+        UndoVersion undo = undoVersion;
+        if (undo == null
+                || !undo.version().getBucketHash(TreeId.DATA, bucketIndex).equals(bucketHash)) {
+            return false;
+        }
+        try (StoreSnapshot snapshot = acquireLatestSnapshot()) {
+            StoreReader bucket = snapshot == null ? null : undo.rollback().rollBackBucket(snapshot, bucketIndex);
+            if (bucket == null
+                    || !bucket.getBucketHash(TreeId.DATA, bucketIndex).equals(bucketHash)) {
+                return false;
+            }
+            reader.accept(bucket);
+            return true;
+        }
+    }
+
     public @Nullable VersionManifest getNewestManifest() {
         return newestManifest;
     }
@@ -308,7 +367,8 @@ public final class Replica implements AutoCloseable {
         return Streams.concat(
                         Stream.ofNullable(newestManifest),
                         versions.stream().map(version -> manifests.get(version.header())),
-                        Stream.ofNullable(restorePoint).map(RestorePoint::manifest))
+                        Stream.ofNullable(restorePoint).map(RestorePoint::manifest),
+                        Stream.ofNullable(undoVersion).map(UndoVersion::manifest))
                 .filter(manifest -> manifest != null && manifest.getVersion() <= maxVersion)
                 .findFirst()
                 .orElse(null);
@@ -328,6 +388,7 @@ public final class Replica implements AutoCloseable {
         if (next.policy().recovery()) {
             forkDetector.recordRecovery(next.getKeyEpoch());
             pendingRoots.clear();
+            releaseUndoVersion();
             releaseRestorePoint();
             setVersions(versions.stream()
                     .filter(version -> version.header().keyEpoch() >= next.getKeyEpoch())
@@ -353,10 +414,13 @@ public final class Replica implements AutoCloseable {
         return versions;
     }
 
-    /** Returns the window, followed by the restore point. */
+    /** Returns the window, followed by the restore point and the undo version. */
     public Iterable<PublishedVersion> getRepairVersions() {
         RestorePoint point = restorePoint;
-        return point == null ? versions : Iterables.concat(versions, List.of(point.version()));
+        UndoVersion undo = undoVersion;
+        Iterable<PublishedVersion> retained =
+                point == null ? versions : Iterables.concat(versions, List.of(point.version()));
+        return undo == null ? retained : Iterables.concat(retained, List.of(undo.version()));
     }
 
     public @Nullable PublishedVersion getLatest() {

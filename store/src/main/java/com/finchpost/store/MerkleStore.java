@@ -1,5 +1,6 @@
 package com.finchpost.store;
 
+import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.engine.BackgroundWrite;
 import com.finchpost.store.engine.Directories;
@@ -11,6 +12,7 @@ import com.finchpost.store.engine.TableFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +117,14 @@ public final class MerkleStore implements AutoCloseable {
             releaseWriter();
             throw e;
         }
+    }
+
+    /** Returns {@code snapshot} with {@code mutations} applied in memory. Not thread-safe, and valid while that is open. */
+    public StoreReader createOverlay(StoreSnapshot snapshot, TreeId tree, List<Mutation> mutations) {
+        // It is never committed or closed, so it needs neither the writer permit nor a reference to the snapshot.
+        WriteTransaction overlay = new WriteTransaction(this, snapshot);
+        mutations.forEach(mutation -> overlay.apply(tree, mutation));
+        return overlay;
     }
 
     /** Waits until {@link #openSnapshot} shows every commit that has started, or throws the failure of one. */

@@ -247,10 +247,10 @@ public final class MirrorStore implements AutoCloseable {
         return ReadyShards.of(replica.getLatestVersion(), progress.shardCount(), progress.readyShards());
     }
 
-    /** Returns {@link MerkleStore#getPurgedVersion}, or 0 before the store is open. Does not block. */
+    /** Returns {@link StoreWriter#getPurgedVersion}, or 0 before the store is open. Does not block. */
     public long getPurgedVersion() {
         StoreWriter opened = writer;
-        return opened == null ? 0 : opened.getStore().getPurgedVersion();
+        return opened == null ? 0 : opened.getPurgedVersion();
     }
 
     /** Returns why writes to the data directory fail, or null. */
@@ -422,6 +422,7 @@ public final class MirrorStore implements AutoCloseable {
         if (current != null) {
             current.updateReadiness();
         }
+        opened.enforceUndoLogLimits();
         opened.recoverFromCorruption();
         if (current == null) {
             return IDLE_INTERVAL;

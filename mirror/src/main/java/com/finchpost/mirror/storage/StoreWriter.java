@@ -36,6 +36,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,10 +63,13 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     private static final Duration MIN_PIN_AGE = Duration.ofMillis(1500);
     private static final int MAX_PIN_LAG_VERSIONS = 2;
 
+    private record DataChanges(List<Mutation> mutations, boolean mayStartUndoLog) {}
+
     private final Replica replica;
     private final Path directory;
     private final MerkleStore store;
     private final DiskMonitor diskMonitor;
+    private final UndoLog undoLog;
 
     /** The applied versions since the last resynchronisation. */
     @GuardedBy("this")
@@ -104,6 +109,25 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
             opened = MerkleStore.openDeferred(directory, options);
         }
         store = opened;
+        undoLog = new UndoLog(directory.resolveSibling(UndoLog.FILE_NAME), replica, store, options.quota());
+    }
+
+    /** Returns {@link MerkleStore#getPurgedVersion}, as far as it also holds for the undo log. Does not block. */
+    long getPurgedVersion() {
+        return Math.min(store.getPurgedVersion(), undoLog.getMaxPurgedVersion());
+    }
+
+    /** Call it periodically. Takes no lock if there is no undo log. */
+    void enforceUndoLogLimits() {
+        if (undoLog.getMaxPurgedVersion() == Long.MAX_VALUE) {
+            return;
+        }
+        synchronized (this) {
+            undoLog.enforceLimits();
+            if (isCompleteTree(getStoredTree(TreeId.DATA))) {
+                undoLog.deleteFile();
+            }
+        }
     }
 
     MerkleStore getStore() {
@@ -264,6 +288,7 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     }
 
     private synchronized void clearBuckets(int fromBucket, int toBucket) {
+        undoLog.deleteFile();
         commitTransaction(transaction -> transaction.clearBuckets(TreeId.DATA, fromBucket, toBucket));
         replica.replaceLatestSnapshot(store.openSnapshot());
     }
@@ -273,7 +298,14 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
         if (current == null) {
             return false;
         }
-        pinned.applyPatch(tree, current);
+        if (tree == TreeId.DATA) {
+            commitDataChanges(transaction -> {
+                current.forEach(mutation -> transaction.apply(tree, mutation));
+                return new DataChanges(current, /* mayStartUndoLog= */ true);
+            });
+        } else {
+            pinned.applyPatch(tree, current);
+        }
         replica.replaceLatestSnapshot(store.openSnapshot());
         return true;
     }
@@ -305,8 +337,9 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
     @GuardedBy("this")
     private void commitDeltas(Iterator<Mutation> mutations, List<Mutation> directoryMutations) {
         List<Mutation> taken = new ArrayList<>();
+        boolean hasLateShards = !lateShards.indexes().isEmpty();
         try {
-            commitTransaction(transaction -> {
+            commitDataChanges(transaction -> {
                 directoryMutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
                 while (mutations.hasNext()
                         && taken.size() < MAX_COMMIT_MUTATIONS
@@ -315,6 +348,8 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
                     taken.add(mutations.next());
                     transaction.apply(TreeId.DATA, taken.getLast());
                 }
+                // The parts of a large version that has all its deltas need no undo log.
+                return new DataChanges(taken, !mutations.hasNext() || hasLateShards);
             });
         } finally {
             history.recordMutations(taken);
@@ -344,6 +379,28 @@ final class StoreWriter implements RepairedStore, AutoCloseable {
             replica.releaseRestorePoint();
         }
         replica.publish(header, newestTree, store.openSnapshot());
+    }
+
+    /** Commits {@code changes}, and keeps the undo log for as long as the store holds no complete version. */
+    @GuardedBy("this")
+    private void commitDataChanges(Function<WriteTransaction, DataChanges> changes) {
+        commitTransaction(transaction -> {
+            DataChanges applied = changes.apply(transaction);
+            if (!isCompleteTree(transaction.computeTopTree(TreeId.DATA))) {
+                undoLog.recordMutations(applied.mutations(), applied.mayStartUndoLog());
+            }
+        });
+        if (isCompleteTree(getStoredTree(TreeId.DATA))) {
+            undoLog.deleteFile();
+        }
+    }
+
+    /** Returns whether {@code tree} is that of a retained version, or of the one that is being applied. */
+    private synchronized boolean isCompleteTree(TopTree tree) {
+        return Stream.concat(
+                        history.getVersions().reversed().stream().limit(1).map(WriteHistory.AppliedVersion::header),
+                        replica.getVersions().stream().map(PublishedVersion::header))
+                .anyMatch(header -> header.dataRoot().equals(tree.getRootHash()));
     }
 
     private void commitTransaction(Consumer<WriteTransaction> changes) {

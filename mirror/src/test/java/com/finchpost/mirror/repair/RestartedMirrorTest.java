@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.storage.DeltaBatch;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.Mutation;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.ShardDelta;
@@ -16,15 +18,37 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.PublishedVersion;
 import com.finchpost.replica.Replica;
+import com.finchpost.replica.repair.BucketJob;
+import com.finchpost.replica.repair.FixedVersionTarget;
+import com.finchpost.replica.repair.RepairRunner;
+import com.finchpost.replica.repair.RepairSource;
+import com.finchpost.replica.repair.TopTreeJob;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.finchpost.server.Metrics;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.PurgeRequest;
+import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.TopTree;
+import com.google.common.primitives.Ints;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The versions that a mirror offers to a restore, if it restarts while a delta is late. */
 class RestartedMirrorTest extends FleetTestBase {
+    private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
+
     @Test
     void partialMirrorKeepsTheVersionOfItsLateShardWhenItFollowsAPeer() throws Exception {
         origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
@@ -43,10 +67,11 @@ class RestartedMirrorTest extends FleetTestBase {
     void mirrorThatStoredOnlySomeDeltasOfAVersionCanCompleteThePreviousOne() throws Exception {
         origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
         PublishedVersion previous = origin.getReplica().getLatest();
-        stopWithLateDelta(ALL_SHARDS, List.of(createPut(0, "new")));
+        // A partial mirror has no undo log.
+        stopWithLateDelta(List.of(0), List.of(createPut(0, "new")));
 
-        Replica restarted = addMirror("mirror", "europe", ALL_SHARDS).replica();
-        await().atMost(TIMEOUT).until(() -> restarted.findManifest(previous.getVersion()) != null);
+        Replica restarted = addMirror("mirror", "europe", List.of(0)).replica();
+        await().atMost(TIMEOUT).until(() -> restarted.getServedRoot() != null);
 
         int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
         try (StoreSnapshot snapshot =
@@ -124,36 +149,151 @@ class RestartedMirrorTest extends FleetTestBase {
         assertThrows(AssertionError.class, () -> assertThat(status).isEqualTo(200));
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
     @Test
     void fullMirrorKeepsItsLastCompleteVersionThroughARestartAfterALongLag() throws Exception {
+        PublishedVersion complete = stopAfterLongLag();
+
+        TestMirror restarted = restartWithoutOrigin();
+
+        assertThat(restarted.replica().findManifest(complete.getVersion()).header())
+                .isEqualTo(complete.header());
+        assertThat(tryCopyVersion(restarted, complete)).isTrue();
+        // Lookups read only snapshots.
+        int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
+        assertThat(restarted
+                        .replica()
+                        .acquireSnapshot(TreeId.DATA, bucketIndex, complete.getBucketHash(TreeId.DATA, bucketIndex)))
+                .isNull();
+    }
+
+    @Test
+    void undoLogSurvivesATornEntryAndRepairPatchesAndIsDeletedOnceTheStoreIsComplete() throws Exception {
+        PublishedVersion complete = stopAfterLongLag();
+        Files.write(getUndoLogPath(), new byte[] {0, 0, 0, 99, 1}, StandardOpenOption.APPEND);
+        origin.getServer().setFault(TestServer.Fault.NONE);
+        origin.sealVersion(List.of(createPut(0, "repaired")));
+        TestMirror partial = startMirror("partial", "europe", List.of(0));
+        waitUntilRepaired(partial);
+        origin.getServer().setFault(TestServer.Fault.STALL);
+
+        TestMirror follower = startMirror("mirror", "europe", ALL_SHARDS);
+        await().atMost(TIMEOUT).until(() -> follower.getStoredHash(0).equals(partial.getStoredHash(0)));
+        stopMirror(follower);
+        TestMirror restarted = startMirror("mirror", "europe", ALL_SHARDS);
+        assertThat(tryCopyVersion(restarted, complete)).isTrue();
+
+        origin.getServer().setFault(TestServer.Fault.NONE);
+        waitUntilRepaired(restarted);
+        await().atMost(TIMEOUT).until(() -> !Files.exists(getUndoLogPath()));
+        assertThat(tryCopyVersion(restarted, complete)).isFalse();
+    }
+
+    /** The offsets are in the first frame's length, the manifest, and the first entry. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, -1})
+    void damagedUndoLogDoesNotStopTheMirror(int offset) throws Exception {
+        stopAfterLongLag();
+        byte[] content = Files.readAllBytes(getUndoLogPath());
+        content[offset >= 0 ? offset : Ints.fromByteArray(content) + 16] ^= 0x55;
+        Files.write(getUndoLogPath(), content);
+        origin.getServer().setFault(TestServer.Fault.NONE);
+
+        TestMirror restarted = addMirror("mirror", "europe", List.of());
+        resynchronizeMirror(restarted);
+
+        assertThat(getUndoLogPath()).doesNotExist();
+        restarted.setOwnedShards(ALL_SHARDS);
+        waitUntilRepaired(restarted);
+    }
+
+    @Test
+    void purgeRequestDeletesTheUndoLogOfAnIncompleteMirror() throws Exception {
+        origin.sealVersion(List.of(createPut(1, "old")));
+        TestMirror mirror = startHolder("mirror", "europe");
+        origin.sealVersion(List.of(createPut(0, "old")));
+        applyLatestVersion(mirror, new DeltaBatch(List.of(createPut(0, "old")), ShardSet.EMPTY));
+        offerLatestManifest(mirror.replica());
+        assertThat(getUndoLogPath()).doesNotExist();
+        origin.getServer().setFault(TestServer.Fault.STALL);
+        applyWithLateShard(mirror, createPut(0, "new"));
+        assertThat(getUndoLogPath()).exists();
+
+        List<Mutation> request =
+                List.of(PurgeRequest.createMutation(origin.getReplica().getLatestVersion()));
+        mirror.store()
+                .applyVersion(
+                        origin.publishVersion(TreeId.DIRECTORY, request).header(),
+                        new VersionSummary(Map.of(), request).encode(),
+                        new DeltaBatch(List.of(), ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
+
+        await().atMost(TIMEOUT).until(() -> !Files.exists(getUndoLogPath()));
+    }
+
+    /** Stops a full mirror that has stored only the deltas of shard 0 for two windows, and returns its last complete version. */
+    private PublishedVersion stopAfterLongLag() throws Exception {
+        List<Mutation> records = TestOrigin.createRecords(20, 40, 300, new Random(1));
+        origin.sealVersion(records);
         origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
         PublishedVersion complete = origin.getReplica().getLatest();
-        int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
-        Hash bucketHash = complete.getBucketHash(TreeId.DATA, bucketIndex);
-        TestMirror mirror = startMirror("mirror", "europe", ALL_SHARDS);
-        waitUntilRepaired(mirror);
+        TestMirror mirror = startHolder("mirror", "europe");
         offerLatestManifest(mirror.replica());
         origin.getServer().setFault(TestServer.Fault.STALL);
+
+        List<RecordKey> keys = records.stream()
+                .map(put -> ((Mutation.Put) put).key())
+                .filter(key -> key.partitionHash().getBucketIndex(1) == 0)
+                .toList();
+        applyWithLateShard(mirror, new Mutation.Delete(keys.get(50)));
+        applyWithLateShard(mirror, new Mutation.DeletePartition(keys.getLast().partitionHash()));
+        applyWithLateShard(
+                mirror, TestOrigin.createPut(new RecordKey(keys.getLast().partitionHash(), Bytes.ofUtf8("a")), "new"));
         for (int index = 0; index < 2 * Replica.WINDOW_SIZE; index++) {
-            Mutation delivered = createPut(0, "new " + index);
-            var root = origin.sealVersion(List.of(delivered, createPut(1, "new " + index)));
-            applyLatestVersion(
-                    mirror, new DeltaBatch(List.of(delivered), ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
-            offerLatestManifest(mirror.replica());
-            mirror.replica().activate(root);
+            applyWithLateShard(mirror, createPut(0, "new " + index));
         }
-        try (StoreSnapshot snapshot = mirror.replica().acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash)) {
-            assertThat(snapshot).isNotNull();
-        }
-
         stopMirror(mirror);
-        Replica restarted = addMirror("mirror", "europe", ALL_SHARDS).replica();
-        await().atMost(TIMEOUT).until(() -> restarted.findManifest(complete.getVersion()) != null);
+        return complete;
+    }
 
-        try (StoreSnapshot snapshot = restarted.acquireSnapshot(TreeId.DATA, bucketIndex, bucketHash)) {
-            assertThrows(AssertionError.class, () -> assertThat(snapshot).isNotNull());
+    /** Seals a version that also changes shard 1, and stores only {@code delivered}. */
+    private void applyWithLateShard(TestMirror mirror, Mutation delivered) throws Exception {
+        var root = origin.sealVersion(
+                List.of(delivered, createPut(1, "late " + origin.getReplica().getLatestVersion())));
+        applyLatestVersion(mirror, new DeltaBatch(List.of(delivered), ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
+        offerLatestManifest(mirror.replica());
+        mirror.replica().activate(root);
+    }
+
+    private TestMirror restartWithoutOrigin() throws Exception {
+        TestMirror restarted = addMirror("mirror", "europe", ALL_SHARDS);
+        await().atMost(TIMEOUT).until(() -> restarted.replica().getServedRoot() != null);
+        return restarted;
+    }
+
+    /** Returns whether repair from {@code source} alone turns an empty store into the data tree of {@code version}. */
+    private boolean tryCopyVersion(TestMirror source, PublishedVersion version) throws Exception {
+        var runner = new RepairRunner(source.server().getTransport(), new Metrics());
+        RepairSource.Selector selector = () -> new RepairSource(source.server().getUrl(), _ -> {});
+        Path copyDirectory = Files.createTempDirectory(directory, "copy");
+        try (MerkleStore copy = MerkleStore.open(copyDirectory, StoreOptions.forMirror(TestOrigin.BUCKET_BITS))) {
+            TopTree empty = TopTree.createEmpty(TestOrigin.BUCKET_BITS);
+            var topTreeJob = new TopTreeJob(version.header(), empty);
+            if (!runner.runJob(topTreeJob, selector, COPY_TIMEOUT)) {
+                return false;
+            }
+            var target = new FixedVersionTarget(copy, version.header(), topTreeJob.getTopTree());
+            int[] bucketIndexes = empty.findDifferingBuckets(target.topTree(), 0, empty.getBucketCount());
+            var job = new BucketJob(TreeId.DATA, bucketIndexes, () -> target, new ConcurrentHashMap<>());
+            var _ = runner.runJob(job, selector, COPY_TIMEOUT);
+            try (StoreSnapshot snapshot = copy.openSnapshot()) {
+                return snapshot.getTopTree(TreeId.DATA)
+                        .getRootHash()
+                        .equals(version.header().dataRoot());
+            }
         }
+    }
+
+    private Path getUndoLogPath() {
+        return directory.resolve("mirror").resolve("undo-log");
     }
 
     /** Runs a holder of {@code shards} until it has stored only {@code deltas} of a version that changes both shards. */

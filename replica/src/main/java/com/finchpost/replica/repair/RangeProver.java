@@ -1,7 +1,7 @@
 package com.finchpost.replica.repair;
 
 import com.finchpost.protocol.codec.ByteWriter;
-import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.StoreReader;
 import com.finchpost.store.trie.TrieBranch;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
@@ -12,7 +12,7 @@ import com.finchpost.store.trie.TrieNode;
  */
 final class RangeProver {
     private final ByteWriter writer;
-    private final StoreSnapshot snapshot;
+    private final StoreReader snapshot;
     private final RangeRequest request;
     private final Fingerprinter fingerprinter;
     private final int startRank;
@@ -21,11 +21,7 @@ final class RangeProver {
     private boolean responseFull;
 
     private RangeProver(
-            ByteWriter writer,
-            StoreSnapshot snapshot,
-            RangeRequest request,
-            Fingerprinter fingerprinter,
-            TrieNode root) {
+            ByteWriter writer, StoreReader snapshot, RangeRequest request, Fingerprinter fingerprinter, TrieNode root) {
         this.writer = writer;
         this.snapshot = snapshot;
         this.request = request;
@@ -34,8 +30,7 @@ final class RangeProver {
         endRank = request.interval().findEndRank(root);
     }
 
-    static void writeProof(
-            ByteWriter writer, StoreSnapshot snapshot, RangeRequest request, Fingerprinter fingerprinter) {
+    static void writeProof(ByteWriter writer, StoreReader snapshot, RangeRequest request, Fingerprinter fingerprinter) {
         TrieNode root = snapshot.getTrie(request.tree(), request.bucketIndex());
         if (root == null) {
             writer.writeU8(RangeProof.EMPTY_BUCKET);

@@ -3,9 +3,11 @@ package com.finchpost.replica.repair;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.Replica;
 import com.finchpost.server.HttpException;
 import com.finchpost.store.StoreException;
+import com.finchpost.store.StoreReader;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.TrieNode;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -62,17 +64,19 @@ final class RangeServer {
 
     /** Calls {@code reader} with a snapshot that has the requested bucket state, or returns false if none has. */
     @CanIgnoreReturnValue
-    private boolean readBucket(RangeRequest request, Consumer<StoreSnapshot> reader) {
+    private boolean readBucket(RangeRequest request, Consumer<StoreReader> reader) {
         Hash bucketHash = replica.findRepairBucketHash(
                 request.tree(),
                 request.bucketIndex(),
                 hash -> fingerprinter.computeFingerprint(hash) == request.bucketFingerprint());
-        StoreSnapshot snapshot =
-                bucketHash == null ? null : replica.acquireSnapshot(request.tree(), request.bucketIndex(), bucketHash);
-        if (snapshot == null) {
+        if (bucketHash == null) {
             return false;
         }
-        try (snapshot) {
+        try (StoreSnapshot snapshot = replica.acquireSnapshot(request.tree(), request.bucketIndex(), bucketHash)) {
+            if (snapshot == null) {
+                return request.tree() == TreeId.DATA
+                        && replica.readUndoBucket(request.bucketIndex(), bucketHash, reader);
+            }
             reader.accept(snapshot);
             return true;
         } catch (StoreException e) {
