@@ -51,6 +51,7 @@ public final class FinchpostClient implements Closeable {
 
     private final Semaphore searchPermits = new Semaphore(MAX_CONCURRENT_SEARCHES, true);
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    private final Object closeLock = new Object();
     private final @Nullable EventLoops ownedEventLoops;
     private final HttpTransport transport;
     private final TrustStore trust;
@@ -136,6 +137,13 @@ public final class FinchpostClient implements Closeable {
     /** Fails pending lookups, closes the connections and stores what the policy has learned. The floor is already durable. */
     @Override
     public void close() throws IOException {
+        // Otherwise the shutdownNow of one call would interrupt another call that runs in a lookup's callback.
+        synchronized (closeLock) {
+            releaseResources();
+        }
+    }
+
+    private void releaseResources() throws IOException {
         maintenance.awaitTasks(MAINTENANCE_DRAIN_TIMEOUT);
         keyEpochMonitor.awaitCheck();
         searcher.closeSearches();
@@ -156,15 +164,22 @@ public final class FinchpostClient implements Closeable {
 
     private <T> CompletableFuture<T> startSearch(TreeId tree, Query query, Function<QueryResult, T> converter) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        // Only the thread that sets this may end the search, so that cancel never interrupts a callback.
+        var hasEnded = new AtomicBoolean();
         Future<?> search = executor.submit(() -> {
             try {
-                result.complete(converter.apply(runSearch(tree, query)));
+                T value = converter.apply(runSearch(tree, query));
+                if (!hasEnded.getAndSet(true)) {
+                    result.complete(value);
+                }
             } catch (Throwable e) {
-                result.completeExceptionally(e);
+                if (!hasEnded.getAndSet(true)) {
+                    result.completeExceptionally(e);
+                }
             }
         });
         var _ = result.whenComplete((_, failure) -> {
-            if (failure != null) {
+            if (failure != null && !hasEnded.getAndSet(true)) {
                 search.cancel(true);
             }
         });

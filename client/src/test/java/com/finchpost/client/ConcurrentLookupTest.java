@@ -110,6 +110,49 @@ class ConcurrentLookupTest {
     }
 
     @Test
+    void concurrentCloseDoesNotInterruptCloseInACallback() throws IOException {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        network.origin.behavior = (_, response) -> release.thenApply(_ -> response);
+        CompletableFuture<Void> closeStarted = new CompletableFuture<>();
+        CompletableFuture<Void> closeReleased = new CompletableFuture<>();
+        network.onTransportClose = () -> {
+            closeStarted.complete(null);
+            closeReleased.join();
+        };
+        FinchpostClient client = network.configureClient().build();
+        Supplier<Boolean> closeClient = () -> {
+            assertThatCode(client::close).doesNotThrowAnyException();
+            return Thread.currentThread().isInterrupted();
+        };
+        CompletableFuture<Boolean> firstClose = client.lookupCompany(COMPANY, 0).thenApply(_ -> closeClient.get());
+        release.complete(null);
+        assertThat(closeStarted).succeedsWithin(TIMEOUT);
+        CompletableFuture<Boolean> secondClose = CompletableFuture.supplyAsync(closeClient, Thread::startVirtualThread);
+        await().atMost(TIMEOUT).during(Duration.ofMillis(300)).until(() -> !secondClose.isDone());
+        closeReleased.complete(null);
+        assertThat(firstClose).succeedsWithin(TIMEOUT).isEqualTo(false);
+        assertThat(secondClose).succeedsWithin(TIMEOUT).isEqualTo(false);
+    }
+
+    @Test
+    void failedLookupDoesNotInterruptItsCallback() throws IOException {
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        network.origin.behavior =
+                (path, response) -> release.thenCompose(_ -> FakeNetwork.REFUSING.respond(path, response));
+        try (FinchpostClient client =
+                network.configureClient().retryDuration(Duration.ZERO).build()) {
+            CompletableFuture<CompanyPage> lookup = client.lookupCompany(COMPANY, 0);
+            CompletableFuture<Boolean> isInterrupted = lookup.handle((_, failure) -> {
+                // Runs the future's remaining dependents, as a thread that returns from join does.
+                lookup.completeExceptionally(failure);
+                return Thread.currentThread().isInterrupted();
+            });
+            release.complete(null);
+            assertThat(isInterrupted).succeedsWithin(TIMEOUT).isEqualTo(false);
+        }
+    }
+
+    @Test
     void listenerThatThrowsDoesNotStopTheSearch() throws IOException {
         network.addMirrors("near", 1).getFirst().behavior = FakeNetwork.REFUSING;
         var listener = new AttemptListener() {

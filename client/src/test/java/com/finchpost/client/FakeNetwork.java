@@ -86,6 +86,7 @@ final class FakeNetwork {
     }
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    volatile Runnable onTransportClose = () -> {};
     final List<Node> mirrors = new ArrayList<>();
     private final Map<String, Node> nodesByHost = new ConcurrentHashMap<>();
     final Node origin = addNode("origin", "near");
@@ -289,6 +290,7 @@ final class FakeNetwork {
 
         @Override
         public void close() {
+            onTransportClose.run();
             closeConnections();
         }
     }
