@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -31,6 +33,19 @@ class StalledDiskTest {
             group.formatAndStart();
             Node leader = group.awaitLeader();
             try (var _ = stallLog(leader)) {
+                awaitSuccessor(group, leader);
+            }
+            assertThat(group.awaitIdenticalEntries()).contains("during the stall");
+        }
+    }
+
+    @Test
+    void leaderWhoseFlushesTakeFiveSecondsIsReplaced() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.formatAndStart();
+            Node leader = group.awaitLeader();
+            try (var _ = delayFlushes(
+                    leader, () -> new CompletableFuture<Void>().completeOnTimeout(null, 5, TimeUnit.SECONDS))) {
                 awaitSuccessor(group, leader);
             }
             assertThat(group.awaitIdenticalEntries()).contains("during the stall");
@@ -118,8 +133,12 @@ class StalledDiskTest {
                 .get();
     }
 
-    /** Ratis's log writer calls its state machine before each flush. */
     private static AutoCloseable stallLog(Node node) throws Exception {
+        return delayFlushes(node, CompletableFuture::new);
+    }
+
+    /** Ratis's log writer calls its state machine before each flush. */
+    private static AutoCloseable delayFlushes(Node node, Supplier<CompletableFuture<Void>> delay) throws Exception {
         RatisServer server = (RatisServer) readField(node.log, "lifecycle", "running", "server");
         Object writer = readField(server.getDivision().getRaftLog(), "fileLogWorker");
         Field field = writer.getClass().getDeclaredField("stateMachine");
@@ -128,7 +147,7 @@ class StalledDiskTest {
         field.set(writer, new BaseStateMachine() {
             @Override
             public CompletableFuture<Void> flush(long index) {
-                return resumed;
+                return resumed.applyToEither(delay.get(), _ -> null);
             }
         });
         return () -> resumed.complete(null);

@@ -1,5 +1,6 @@
 package com.finchpost.consensus.node;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -7,8 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 
 /**
- * Recognises a leader whose log or store has stopped while a majority without it is further ahead. Work that delays
- * every node is no stall. No I/O. Call {@link #checkProgress} and {@link #reset} from one thread.
+ * Recognises a leader whose log or store has stopped, or whose log is slow, while a majority without it is further
+ * ahead. Work that delays every node is no stall. No I/O. Call the checks and {@link #reset} from one thread.
  */
 final class LeaderStallDetector {
     /** About 10 s. Counted in checks, because a pause of the process is no stall. */
@@ -19,7 +20,9 @@ final class LeaderStallDetector {
     private final Map<String, Indexes> indexesByPeerId = new ConcurrentHashMap<>();
     private final IndexWatch flushWatch = new IndexWatch(Indexes::flushed);
     private final IndexWatch applyWatch = new IndexWatch(Indexes::applied);
+    private SlowFlushDetector slowFlushDetector = new SlowFlushDetector();
     private volatile boolean stalled;
+    private volatile boolean slow;
 
     private final class IndexWatch {
         private final ToLongFunction<Indexes> selector;
@@ -57,14 +60,31 @@ final class LeaderStallDetector {
                 > MAX_LAGGING_CHECK_COUNT;
     }
 
+    /** Call every 50 ms while this node leads. The result lasts until {@link #reset}, since no entries are sent then. */
+    void checkFlushDuration(long sentIndex, long flushedIndex, List<String> memberIds) {
+        long majorityIndex = memberIds.stream()
+                .map(indexesByPeerId::get)
+                .filter(Objects::nonNull)
+                .map(Indexes::flushed)
+                .sorted(Comparator.reverseOrder())
+                .skip(memberIds.size() / 2)
+                .findFirst()
+                .orElse(-1L);
+        if (slowFlushDetector.countSlowChecks(sentIndex, flushedIndex, majorityIndex) > MAX_LAGGING_CHECK_COUNT) {
+            slow = true;
+        }
+    }
+
     /** Call while this node does not lead. */
     void reset() {
+        slowFlushDetector = new SlowFlushDetector();
+        slow = false;
         flushWatch.laggingCheckCount = 0;
         applyWatch.laggingCheckCount = 0;
         stalled = false;
     }
 
     boolean isStalled() {
-        return stalled;
+        return stalled || slow;
     }
 }

@@ -59,8 +59,14 @@ final class PeerMonitor {
                             sendPing(id, leader.isPresent() && peers.needsPathProbe(id) ? createPaddedPing() : ping));
         }
         boolean wasStalled = stallDetector.isStalled();
+        long sentIndex = peers.takeHighestSentIndex();
         leader.map(PeerMonitor::getIndexes)
-                .ifPresentOrElse(own -> stallDetector.checkProgress(own, memberIds), stallDetector::reset);
+                .ifPresentOrElse(
+                        own -> {
+                            stallDetector.checkProgress(own, memberIds);
+                            stallDetector.checkFlushDuration(sentIndex, own.flushed(), memberIds);
+                        },
+                        stallDetector::reset);
         peers.setAppendsSuspended(stallDetector.isStalled());
         if (stallDetector.isStalled() && !wasStalled) {
             LOG.warn("Node {} gives up leadership: its log or store has stalled behind a majority", config.nodeId());

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
@@ -94,6 +95,7 @@ public final class PeerClient implements AutoCloseable {
 
     private final Set<String> unverifiedPathIds = ConcurrentHashMap.newKeySet();
     private final TransferTimeouts transferTimeouts = new TransferTimeouts();
+    private final AtomicLong highestSentIndex = new AtomicLong(-1);
     private boolean closed;
     private volatile boolean appendsSuspended;
 
@@ -177,6 +179,15 @@ public final class PeerClient implements AutoCloseable {
     /** While {@code suspended}, every append and heartbeat fails without being sent. */
     public void setAppendsSuspended(boolean suspended) {
         appendsSuspended = suspended;
+    }
+
+    void recordSentIndex(long index) {
+        highestSentIndex.accumulateAndGet(index, Math::max);
+    }
+
+    /** Returns the highest log index sent since the previous call, or -1. Unlike the log itself, it takes no lock. */
+    public long takeHighestSentIndex() {
+        return highestSentIndex.getAndSet(-1);
     }
 
     /** Starts connecting if the answer is false. */

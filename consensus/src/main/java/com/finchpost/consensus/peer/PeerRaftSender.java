@@ -34,6 +34,9 @@ public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSen
     @Override
     public CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request) {
         String followerId = request.getServerRequest().getReplyId().toStringUtf8();
+        if (request.getEntriesCount() > 0) {
+            peers.recordSentIndex(request.getEntriesList().getLast().getIndex());
+        }
         byte[] message = request.toByteArray();
         Duration timeout =
                 CALL_TIMEOUT.plus(BATCH_TIMEOUT.multipliedBy(message.length).dividedBy(PeerMethod.MAX_MESSAGE_BYTES));
