@@ -39,8 +39,11 @@ async function attachFrame(root: ShadowRoot): Promise<HTMLElement> {
   adoptStyles(frameDocument);
   setElementDocument(frameDocument);
 
-  const updateClip = () =>
-    (frame.style.clipPath = createClipPath([...frameDocument.querySelectorAll('.overlay > *')]));
+  const updateClip = () => {
+    // Cancels the page's CSS zoom, which scales the frame's contents but not the clip path.
+    frame.style.zoom = String(1 / layer.currentCSSZoom);
+    frame.style.clipPath = createClipPath([...frameDocument.querySelectorAll('.overlay > *')]);
+  };
   const changes = { attributes: true, childList: true, subtree: true };
   new MutationObserver(updateClip).observe(frameDocument.body, changes);
   frameDocument.defaultView?.addEventListener('resize', updateClip);

@@ -68,6 +68,20 @@ describe('the badge', () => {
         await session.openVerifiedShop(SHOP, createPagePath(html));
       });
 
+      it('is visible and clickable on a page with CSS zoom, also after it changes', async () => {
+        const html = `${PRODUCT}<style>html { zoom: 0.8 }</style>`;
+        const badge = await session.openVerifiedShop(SHOP, createPagePath(html));
+        for (const zoom of ['', '1.1', '2', '1']) {
+          await badge.page.$eval('html', (root, value) => void (root.style.zoom = value), zoom);
+          await badge.page.evaluate('new Promise(requestAnimationFrame)');
+          await waitForBadgeBounds(badge, ({ right }) => right > 1000 && right < 1040);
+          await badge.clickElement('.badge');
+          await badge.waitForText('.badge[aria-expanded="true"]', /verified/);
+          await badge.clickElement('.badge');
+          await badge.waitForText('.badge[aria-expanded="false"]', /verified/);
+        }
+      });
+
       it('shows no shield for an unknown shop', async () => {
         const badge = await session.openVerifiedShop('fern-and-clay');
         await badge.clickElement('.badge');
