@@ -25,7 +25,10 @@ export class HedgeSchedule {
     const earlierAttemptCount = search.attemptCount;
     const region = latency.getSearchRegion();
     let delayMillis = latency.getLaterDelayMillis();
-    if (roundIndex > FIRST_ROUND) this.#followWinner(search);
+    if (roundIndex > FIRST_ROUND) {
+      this.#followWinner(search);
+      this.#retryRecoveredMirror(search);
+    }
     if (region === undefined && roundIndex < FAILOVER_ROUND) {
       this.#raceRegions(search);
       if (roundIndex === FIRST_ROUND) {
@@ -100,6 +103,42 @@ export class HedgeSchedule {
     if (context.isConnected(mirror) && !context.getPenaltyMillis(mirror)) {
       context.startAttempt(search, mirror);
     }
+  }
+
+  /** Repeats, without tokens, the attempt at one recovered mirror whose backoff and penalty have ended. */
+  #retryRecoveredMirror(search: Search): void {
+    const { context } = this;
+    const mirror = this.#listRecoveredMirrors(search).find(
+      (node) => search.isCandidate(node, context.nowMillis) && !context.getPenaltyMillis(node),
+    );
+    if (mirror) context.startAttempt(search, mirror);
+  }
+
+  /**
+   * Asks the recovered mirrors before an exhausted lookup fails, and returns whether one is pending. The round runs once, because
+   * a mirror may drop the connection for one query and answer all others.
+   */
+  advanceRecoveryRound(search: Search): boolean {
+    const mirrors = this.#listRecoveredMirrors(search);
+    if (!search.hasStartedRecoveryRound && mirrors.length > 0) {
+      search.hasStartedRecoveryRound = true;
+      for (const mirror of mirrors) {
+        if (!search.isPending(mirror)) this.context.startAttempt(search, mirror);
+      }
+    }
+    return mirrors.some((mirror) => search.isPending(mirror));
+  }
+
+  /** Returns the preferred mirrors that have won since they were unreachable for this lookup, or since they failed a concurrent one. */
+  #listRecoveredMirrors(search: Search): NodeEntry[] {
+    return this.context.listPreferred().filter(({ url }) => {
+      const winMillis = this.context.winMillisByUrl.get(url);
+      if (winMillis === undefined) return false;
+      const failed = search.failuresByUrl.get(url);
+      return failed
+        ? failed.failure.kind === 'unreachable' && failed.failedMillis < winMillis
+        : search.sharedFailureUrls.has(url);
+    });
   }
 
   /** A client's first race is free. If it is repeated after a failure, the node that failed first shows the nearest region. */

@@ -15,6 +15,8 @@ export class PolicyContext {
   readonly budget: RetryBudget;
   /** The last mirrors that won, newest first. */
   preferredUrls: readonly string[] = [];
+  /** When each mirror last won. An attempt that starts later and finds the mirror unreachable removes the entry. */
+  readonly winMillisByUrl = new Map<string, number>();
   readonly connections: ExpiryTable;
   readonly penalties: ExpiryTable;
   /** Oldest first. */
@@ -90,6 +92,7 @@ export class PolicyContext {
   /** One valid answer ends a penalty, but not a demotion. */
   preferMirror(mirror: NodeEntry): void {
     if (!this.isDemoted(mirror)) this.penalties.removeExpiry(mirror.url);
+    this.winMillisByUrl.set(mirror.url, this.nowMillis);
     const urls = new Set([mirror.url, ...this.preferredUrls]);
     this.preferredUrls = [...urls].slice(0, this.parameters.preferredCount);
   }

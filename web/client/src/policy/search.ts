@@ -55,6 +55,7 @@ export class Search {
   /** A timer was over `maxDelayMillis` late, as beside thousands of refused searches, so retries were skipped. */
   hasDelayedTimer = false;
   hasStartedFinalRound = false;
+  hasStartedRecoveryRound = false;
   /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
   responderRegion: string | undefined;
   /** Of a time search: when an answer began to wait for it. */

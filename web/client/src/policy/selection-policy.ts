@@ -234,7 +234,9 @@ export class SelectionPolicy {
       return nowMillis + parameters.laterHedgeMillis;
     }
     if (this.#isExhausted(search)) {
-      if (this.#advanceFinalRound(search)) return nowMillis + parameters.maxDelayMillis;
+      if (this.#hedges.advanceRecoveryRound(search) || this.#advanceFinalRound(search)) {
+        return nowMillis + parameters.maxDelayMillis;
+      }
       this.#failSearch(search);
       return NEVER;
     }
@@ -338,6 +340,10 @@ export class SelectionPolicy {
     const suspectsCongestion = hasTimedOut && this.#congestion.suspectsCongestion(search, node);
     this.#removeAttempt(search, node);
     this.#recordFailure(search, node, failure);
+    const { winMillisByUrl } = this.#context;
+    if (isUnreachable && attempt.startMillis >= (winMillisByUrl.get(node.url) ?? NEVER)) {
+      winMillisByUrl.delete(node.url);
+    }
     // A node can refuse one query, such as for a shard without a holder, and answer another.
     const mayDependOnQuery =
       isTemporary(failure) || (isUnreachable && !hasTimedOut && search.connectedUrls.has(node.url));

@@ -34,6 +34,7 @@ final class HedgeSchedule {
         long delayMillis = latency.getLaterDelayMillis();
         if (roundIndex > FIRST_ROUND) {
             followWinner(search);
+            retryRecoveredMirror(search);
         }
         if (region == null && roundIndex < FAILOVER_ROUND) {
             raceRegions(search);
@@ -114,6 +115,46 @@ final class HedgeSchedule {
                         && context.isConnected(mirror)
                         && context.getPenaltyMillis(mirror) == 0)
                 .ifPresent(mirror -> context.startAttempt(search, mirror));
+    }
+
+    /** Repeats, without tokens, the attempt at one recovered mirror whose backoff and penalty have ended. */
+    private void retryRecoveredMirror(Search search) {
+        listRecoveredMirrors(search).stream()
+                .filter(mirror ->
+                        search.isCandidate(mirror, context.nowMillis) && context.getPenaltyMillis(mirror) == 0)
+                .findFirst()
+                .ifPresent(mirror -> context.startAttempt(search, mirror));
+    }
+
+    /**
+     * Asks the recovered mirrors before an exhausted lookup fails, and returns whether one is pending. The round runs once, because
+     * a mirror may drop the connection for one query and answer all others.
+     */
+    boolean advanceRecoveryRound(Search search) {
+        List<NodeAddress> mirrors = listRecoveredMirrors(search);
+        if (!search.hasStartedRecoveryRound && !mirrors.isEmpty()) {
+            search.hasStartedRecoveryRound = true;
+            mirrors.stream()
+                    .filter(mirror -> !search.isPending(mirror))
+                    .forEachOrdered(mirror -> context.startAttempt(search, mirror));
+        }
+        return mirrors.stream().anyMatch(search::isPending);
+    }
+
+    /** Returns the preferred mirrors that have won since they were unreachable for this lookup, or since they failed a concurrent one. */
+    private List<NodeAddress> listRecoveredMirrors(Search search) {
+        return context.listPreferred().stream()
+                .filter(mirror -> {
+                    Long winMillis = context.winMillisByUrl.get(mirror.url());
+                    if (winMillis == null) {
+                        return false;
+                    }
+                    FailedNode failed = search.failuresByUrl.get(mirror.url());
+                    return failed == null
+                            ? search.sharedFailureUrls.contains(mirror.url())
+                            : failed.failure().kind() == Failure.Kind.UNREACHABLE && failed.failedMillis() < winMillis;
+                })
+                .toList();
     }
 
     /** A client's first race is free. If it is repeated after a failure, the node that failed first shows the nearest region. */

@@ -6,6 +6,7 @@ import com.finchpost.client.policy.Search.Attempt;
 import com.finchpost.protocol.directory.NodeAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,9 @@ final class PolicyContext {
 
     /** The last mirrors that won, newest first. */
     final List<String> preferredUrls = new ArrayList<>();
+
+    /** When each mirror last won. An attempt that starts later and finds the mirror unreachable removes the entry. */
+    final Map<String, Long> winMillisByUrl = new HashMap<>();
 
     final ExpiryTable connections;
     final ExpiryTable penalties;
@@ -120,6 +124,7 @@ final class PolicyContext {
         }
         preferredUrls.remove(mirror.url());
         preferredUrls.addFirst(mirror.url());
+        winMillisByUrl.put(mirror.url(), nowMillis);
         if (preferredUrls.size() > parameters.preferredCount()) {
             preferredUrls.removeLast();
         }

@@ -71,6 +71,7 @@ final class Search {
     boolean hasDelayedTimer;
 
     boolean hasStartedFinalRound;
+    boolean hasStartedRecoveryRound;
 
     /** The region of the first node that failed a lookup. Of a time search: that answered a lookup or refused a proof. */
     @Nullable

@@ -231,7 +231,7 @@ public final class SelectionPolicy {
             return nowMillis + parameters.laterHedgeMillis();
         }
         if (isExhausted(search)) {
-            if (advanceFinalRound(search)) {
+            if (hedges.advanceRecoveryRound(search) || advanceFinalRound(search)) {
                 return nowMillis + parameters.maxDelayMillis();
             }
             failSearch(search);
@@ -349,6 +349,9 @@ public final class SelectionPolicy {
         boolean suspectsCongestion = hasTimedOut && congestion.suspectsCongestion(search, node);
         removeAttempt(search, node);
         recordFailure(search, node, failure);
+        if (isUnreachable && attempt.startMillis() >= context.winMillisByUrl.getOrDefault(node.url(), Search.NEVER)) {
+            context.winMillisByUrl.remove(node.url());
+        }
         // A node can refuse one query, such as for a shard without a holder, and answer another.
         boolean mayDependOnQuery =
                 failure.isTemporary() || (isUnreachable && !hasTimedOut && search.connectedUrls.contains(node.url()));

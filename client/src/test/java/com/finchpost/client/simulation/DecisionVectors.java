@@ -145,6 +145,22 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.fleet.setOrigins(Behavior.SILENT);
             run.runLookups(1, 2, 25_000);
         }));
+        Map<String, Integer> shortSearch =
+                Map.of("budget_tokens", 4, "scan_delay_millis", 2000, "unreachable_search_millis", 8000);
+        for (int downtimeMillis : List.of(4000, 7700)) {
+            vectors.add(recordVector("a mirror restarts in " + downtimeMillis + " ms", "r0", shortSearch, run -> {
+                run.fleet.setMirrors(_ -> true, Behavior.HONEST);
+                run.runLookups(1, 1, 1000);
+                run.fleet.setMirrors(_ -> true, Behavior.REFUSING);
+                run.fleet.setOrigins(Behavior.REFUSING);
+                for (int count = 0; count < 4; count++) {
+                    run.device.startLookup(20_000, _ -> {});
+                }
+                run.fleet.time.advanceTime(downtimeMillis);
+                run.fleet.setMirrors(index -> index == 0, Behavior.HONEST);
+                run.runLookups(1, 1, 20_000);
+            }));
+        }
         for (int index = 0; index < 4; index++) {
             vectors.add(recordVector("random faults " + index, index % 2 == 0 ? null : "r1", Map.of(), run -> {
                 run.fleet.link = new LinkModel(0.02, 10);

@@ -378,6 +378,48 @@ class SimulatedPolicyTest {
         assertThrows(AssertionError.class, () -> assertThat(winners).doesNotContainNull());
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, BEHIND, 12000", "4, BUSY, 12000", "8, BUSY, 12000", "3, BEHIND, 45000", "3, REFUSING, 7000"})
+    void concurrentLookupsReturnToARestartedMirror(int mirrorCount, Behavior others, int downtimeMillis) {
+        fleet.regionCount = 1;
+        fleet.originCount = 1;
+        SimulatedNode honest = isolateHonestMirror(fleet.addNodes(mirrorCount), 0, others, 0);
+        fleet.setOrigins(Behavior.REFUSING);
+        SimulatedDevice device = createDevice("r0");
+        assertThat(runLookup(device, 5000)).isEqualTo(honest);
+        honest.behavior = others;
+        List<SimulatedNode> winners = new ArrayList<>();
+        for (int count = 0; count < 300; count++) {
+            device.startLookup(100_000, winners::add);
+        }
+        fleet.time.advanceTime(6000);
+        honest.behavior = Behavior.REFUSING;
+        fleet.time.advanceTime(downtimeMillis);
+        honest.behavior = Behavior.HONEST;
+        fleet.time.advanceTime(15_000);
+        assertThat(Collections.frequency(winners, honest)).isEqualTo(300);
+    }
+
+    @Test
+    void exhaustedLookupAsksARecoveredMirrorOnce() {
+        fleet.regionCount = 1;
+        NodeAddress mirror = fleet.addNodes(1).mirrors.getFirst().address;
+        var directory = new NodeDirectory(List.of(), List.of(mirror));
+        var policy = new SelectionPolicy(PolicyParameters.DEFAULT, directory, "r0", null, 1, 0);
+        var failure = new PolicyEvent.Failed(1, mirror, Failure.of(Failure.Kind.UNREACHABLE));
+        policy.handleEvent(new PolicyEvent.LookupStarted(1), 0);
+        policy.handleEvent(failure, 1);
+        policy.handleEvent(new PolicyEvent.TimerFired(1), 4000);
+        policy.handleEvent(failure, 14_000);
+        policy.handleEvent(new PolicyEvent.LookupStarted(2), 14_100);
+        policy.handleEvent(new PolicyEvent.Accepted(2, mirror, 0), 14_200);
+
+        assertThat(policy.handleEvent(new PolicyEvent.TimerFired(1), 15_000))
+                .hasAtLeastOneElementOfType(PolicyAction.StartAttempt.class)
+                .doesNotContain(new PolicyAction.FailSearch(1));
+        assertThat(policy.handleEvent(failure, 15_100)).containsExactly(new PolicyAction.FailSearch(1));
+    }
+
     @Test
     void scanRepeatsBusyMirrorsOncePerScanDelay() {
         fleet.addNodes(25).setMirrors(_ -> true, Behavior.BUSY);
