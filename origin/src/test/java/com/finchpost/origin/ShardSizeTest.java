@@ -188,6 +188,21 @@ class ShardSizeTest {
     }
 
     @Test
+    void repeatedStatementLeavesAnOutgrownMirrorsShardsToTheRebalancer() throws Exception {
+        cluster.close();
+        startClusterWithAuditInterval(3_600_000);
+        writeAndFlush("review/1");
+        measureAllRanges();
+        enrolOnlineMirror(1000);
+        state.commitCommand(new ControlCommand.AssignShards(
+                Map.of("mirror", List.of(0)), state.requireControl().sharding().shardCount()));
+
+        enrolOnlineMirror(1000);
+
+        assertThat(getAssignedShards()).containsExactly(0);
+    }
+
+    @Test
     void lowerQuotaIsAppliedAtOnceIfAuditsAreDisabled() throws Exception {
         writeAndFlush("review/1");
         long totalBytes = estimateTotalBytes();

@@ -108,11 +108,13 @@ public final class EnrolmentEndpoint {
         ShardBudget budget = ShardBudget.of(state, control);
         List<Integer> shards = budget.planMirror(control, statement, operator, nowMillis);
         MirrorRecord existing = control.mirrors().get(statement.id());
-        if (!isMeasured
-                && existing != null
-                && (isRebalancerEnabled || !isQuotaLowered(existing, statement))
+        if (existing != null
+                && (isQuotaLowered(existing, statement)
+                        ? isRebalancerEnabled && !isMeasured
+                        : isRebalancerEnabled || !isMeasured)
                 && !shards.containsAll(existing.entry().shards())) {
-            // File sizes include overwritten data. The rebalancer measures the shards, and then removes any excess.
+            // File sizes include overwritten data. The rebalancer measures the shards, and then removes any excess
+            // within its limits on last shards.
             shards = existing.entry().shards();
         }
         RegisterMirror command = new RegisterMirror(statement, invitationHash, budget.shardCount(), shards, nowMillis);

@@ -246,7 +246,8 @@ public record NetworkRestorer(
         }
         return ". If the old origin signed nothing after " + log.getReplayedTime()
                 + ", keep the writes in the survivor's log instead of restoring: start that node, start its peers with an empty"
-                + " data/, and run 'finchpost origin override-gate' for each, the survivor first";
+                + " data/, and run 'finchpost origin override-gate' for each, the survivor first"
+                + describeReplay(log);
     }
 
     /** A seal by size has no entry, and another leader's can have the same timestamp, so only a replay identifies it. */

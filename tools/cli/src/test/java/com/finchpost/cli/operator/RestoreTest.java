@@ -374,7 +374,10 @@ class RestoreTest {
             assertThat(lagging.errors()).doesNotContain("override-gate");
         }
         OriginFixture.assertFails(
-                executeCommand(restore + takedownVersion), "has writes after version", "override-gate");
+                executeCommand(restore + takedownVersion),
+                "has writes after version",
+                "override-gate",
+                "pass --recovery");
 
         origin.startNodes(spec);
         awaitMirror("first", takedownVersion);
