@@ -15,6 +15,7 @@ import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.store.bulk.ReviewOrder;
 import com.finchpost.store.bulk.SortedInput;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import java.io.IOException;
@@ -28,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -74,6 +76,7 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
     private long changedCount;
     private long deletedCount;
     private long skippedCount;
+    private long unconvertedCount;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -98,7 +101,11 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
             printNotice("left out " + skippedCount
                     + " records that were taken down; remove them from the database, or pass --allow-reused-id");
         }
-        return skippedCount == 0 ? 0 : 1;
+        if (unconvertedCount > 0) {
+            printNotice("left " + unconvertedCount
+                    + " published reviews unconverted; see 'Converting stored ids' in docs/database.md");
+        }
+        return skippedCount == 0 && unconvertedCount == 0 ? 0 : 1;
     }
 
     private SortedInput sortDump(Path directory) throws IOException {
@@ -170,16 +177,15 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
                 .toList();
         if (!allowReusedId && !addedKeys.isEmpty()) {
             Set<RecordApi.CompanyKey> removedKeys = new LinkedHashSet<>(client.selectRemovedKeys(addedKeys));
-            if (!recordTakedowns) {
-                removedKeys.forEach(key -> printNotice("'" + key.key() + "' of " + key.company() + " was taken down"));
-                skippedCount += removedKeys.size();
-            }
-            batch.removeIf(difference -> removedKeys.contains(difference.toCompanyKey()));
             // Without its put, the delete of a conversion would remove a review that the dump has.
-            batch.removeIf(difference -> difference.dumpValue() == null
+            Predicate<RecordComparison.Difference> isBlockedDelete = difference -> difference.dumpValue() == null
                     && AscendingIds.isConvertible(difference.key())
-                    && removedKeys.contains(new RecordApi.CompanyKey(
-                            difference.company().toString(), AscendingIds.complementKey(difference.key()))));
+                    && removedKeys.contains(toConvertedKey(difference));
+            if (!recordTakedowns) {
+                reportRemovedKeys(
+                        removedKeys, batch.stream().filter(isBlockedDelete).toList());
+            }
+            batch.removeIf(isBlockedDelete.or(difference -> removedKeys.contains(difference.toCompanyKey())));
         }
         batch.forEach(this::countDifference);
         StringBuilder lines = new StringBuilder();
@@ -209,6 +215,30 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
         hasPendingTransactions = true;
         batch.clear();
         batchBytes = 0;
+    }
+
+    /** {@code blockedDeletes} are those of the stored reviews whose converted key is in {@code removedKeys}. */
+    private void reportRemovedKeys(
+            Set<RecordApi.CompanyKey> removedKeys, List<RecordComparison.Difference> blockedDeletes) {
+        ListMultimap<RecordApi.CompanyKey, RecordComparison.Difference> deletesByConvertedKey =
+                Multimaps.index(blockedDeletes, DiffCommand::toConvertedKey);
+        for (RecordApi.CompanyKey key : removedKeys) {
+            List<RecordComparison.Difference> deletes = deletesByConvertedKey.get(key);
+            if (deletes.isEmpty()) {
+                printNotice("'" + key.key() + "' of " + key.company() + " was taken down");
+                skippedCount++;
+            } else {
+                // The origin records both causes as the same delete.
+                printNotice("'" + deletes.getFirst().key() + "' of " + key.company()
+                        + " is published, but stays unconverted: '" + key.key()
+                        + "' was taken down, or was deleted when its id was converted back");
+                unconvertedCount++;
+            }
+        }
+    }
+
+    private static RecordApi.CompanyKey toConvertedKey(RecordComparison.Difference difference) {
+        return new RecordApi.CompanyKey(difference.company().toString(), AscendingIds.complementKey(difference.key()));
     }
 
     private void countDifference(RecordComparison.Difference difference) {

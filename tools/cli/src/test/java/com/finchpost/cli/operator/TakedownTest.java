@@ -6,6 +6,7 @@ import static com.finchpost.cli.operator.OriginFixture.formatRecord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.protocol.codec.Json;
@@ -342,6 +343,53 @@ class TakedownTest {
         writeDifference(formatRecord(COMPANY, "review/87000", "corrected") + formatReviews(87_001, 91_500));
     }
 
+    /** The longest id sorts after its converted form. */
+    @ParameterizedTest
+    @ValueSource(strings = {"7", "007", "99999999999"})
+    void secondIdConversionAdvisesRemovingOnlyUnpublishedReviews(String id) throws Exception {
+        String published = formatRecord(COMPANY, "review/" + id, "text");
+        String dump = published + formatRecord(COMPANY, "review/8", "defamatory");
+        origin.startNetwork(dump, "--allow-unordered-ids");
+        convertIdsAndRevert(dump);
+        origin.runSuccessfully("review", "takedown", COMPANY, 8);
+
+        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+
+        assertFails(
+                difference,
+                "'review/" + id + "' of " + COMPANY + " is published, but stays unconverted",
+                "left 1 published reviews unconverted",
+                "left out 1 records that were taken down");
+        assertThat(difference.errors().lines().filter(line -> line.endsWith(" was taken down")))
+                .singleElement()
+                .asString()
+                .contains("review/99999999999999999991");
+        assertThat(difference.output()).isEmpty();
+
+        // The procedure of docs/database.md.
+        Path correctedDump = origin.writeFile(published);
+        CommandResult repeat = origin.runCommand("diff", "--ascending-ids", correctedDump);
+        assertFails(repeat, "left 1 published reviews unconverted");
+        assertThat(repeat.errors()).doesNotContain("remove", "left out");
+        String edits = origin.runSuccessfully("diff", "--ascending-ids", "--allow-reused-id", correctedDump);
+        origin.runSuccessfully("write", "--allow-reused-id", origin.writeFile(edits));
+        assertThat(origin.runSuccessfully("diff", "--ascending-ids", correctedDump))
+                .isEmpty();
+    }
+
+    @Test
+    void secondIdConversionNeedsNoReuseFlag() throws Exception {
+        String dump = formatReviews(7, 8);
+        origin.startNetwork(dump);
+        convertIdsAndRevert(dump);
+
+        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+
+        // Expected failure, for a known issue: the origin records the reverse conversion's delete as a takedown.
+        assertThrows(
+                AssertionError.class, () -> assertThat(difference.exitCode()).isZero());
+    }
+
     /** The other reviews fill a transaction between the old keys of id 7 and its new one. */
     @Test
     void idThatIsStoredWithAndWithoutLeadingZerosIsConvertedInOneTransaction() throws Exception {
@@ -494,6 +542,13 @@ class TakedownTest {
         String edits = origin.runSuccessfully(
                 ObjectArrays.concat(new Object[] {"diff", origin.writeFile(dump)}, flags, Object.class));
         origin.runSuccessfully("write", origin.writeFile(edits));
+    }
+
+    private void convertIdsAndRevert(String dump) throws IOException {
+        writeDifference(dump, "--ascending-ids");
+        String edits =
+                origin.runSuccessfully("diff", "--allow-reused-id", "--allow-unordered-ids", origin.writeFile(dump));
+        origin.runSuccessfully("write", "--allow-reused-id", "--allow-unordered-ids", origin.writeFile(edits));
     }
 
     /** Starts a command on a pseudo-terminal, which the returned process's streams write and read. */
