@@ -1,11 +1,12 @@
 /** The badge's element in the page, and the boundary that keeps the page out of its contents. */
-import { waitForTimeout } from '../timers.js';
+import { startInterval, waitForTimeout } from '../timers.js';
 import { adoptStyles, createElement, setElementDocument } from '../ui/dom.js';
 
 const HOST_ATTRIBUTE = 'data-finchpost';
 /** Includes the focus outline. */
 const CLIP_MARGIN_PX = 4;
 const INITIAL_LOAD_TIMEOUT_MS = 1000;
+const ATTACHMENT_CHECK_INTERVAL_MS = 500;
 
 /** At an update, Firefox ends the previous content script but leaves its elements in the page. */
 export function removeOrphanedHosts(): void {
@@ -14,19 +15,27 @@ export function removeOrphanedHosts(): void {
 
 /**
  * Adds the host to the page until `signal` aborts, and returns the parent for the badge's overlay.
+ * Calls `onDetach` after the page has removed or moved the host.
  *
  * In Chromium a closed shadow root keeps the page out. Firefox hands nodes of a closed shadow root
  * to the page through the selection and mouse events, so there the root holds only a frame.
  */
-export async function attachHost(signal: AbortSignal): Promise<ParentNode> {
+export async function attachHost(signal: AbortSignal, onDetach: () => void): Promise<ParentNode> {
   signal.throwIfAborted();
   setElementDocument(document);
-  const host = createElement('div', { [HOST_ATTRIBUTE]: '' });
+  // The `:host` rule overrides `hidden`, which thus applies only to a clone that the page makes.
+  const host = createElement('div', { [HOST_ATTRIBUTE]: '', hidden: '' });
   const root = host.attachShadow({ mode: 'closed' });
   adoptStyles(root);
-  document.documentElement.append(host);
+  // Hydration ignores an extra element only at the end of `body`. A frameset has no `body`.
+  (document.querySelector(':root > body') ?? document.documentElement).append(host);
   signal.addEventListener('abort', () => host.remove());
-  return TARGET_BROWSER === 'firefox' ? attachFrame(root) : root;
+  const checkAttachment = () => {
+    // Removing the host closes its popover, also if the page inserts the host again.
+    if (!signal.aborted && !root.querySelector(':popover-open')) onDetach();
+  };
+  startInterval(checkAttachment, ATTACHMENT_CHECK_INTERVAL_MS, signal);
+  return TARGET_BROWSER === 'firefox' ? attachFrame(root).finally(checkAttachment) : root;
 }
 
 /** The frame has the extension's origin. It spans the viewport, and is clipped to its contents. */

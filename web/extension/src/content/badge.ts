@@ -25,14 +25,15 @@ import { formatCompactCount, parseScore } from '../ui/record-format.js';
 import { ReviewPanel } from '../ui/review-panel.js';
 import { attachHost } from './badge-host.js';
 import { enableDragging, getNextCorner, placeOverlay } from './badge-placement.js';
-import { waitForBody } from './shop-detection.js';
+import { waitForParsedBody } from './shop-detection.js';
 
 /** A banner may appear or disappear at any time. */
 const PLACEMENT_INTERVAL_MS = 500;
 
 /** The lookups for one page, and the overlay that shows their state once the page can hold it. */
 export class Badge {
-  readonly #removalController = new AbortController();
+  /** Removes the current overlay and its host. */
+  #removalController = new AbortController();
   readonly #controller: AnswerController;
   #overlay: BadgeOverlay | undefined;
 
@@ -48,7 +49,7 @@ export class Badge {
       isPaused: () => mode === 'on-click' && !this.#overlay?.isOpen,
     });
     this.#controller.start();
-    this.#attachOverlay().catch(() => this.remove());
+    this.#replaceOverlay();
   }
 
   moveToCorner(corner: BadgeCorner): void {
@@ -61,11 +62,22 @@ export class Badge {
     this.#removalController.abort();
   }
 
-  async #attachOverlay(): Promise<void> {
-    const { signal } = this.#removalController;
-    // The lookup runs meanwhile. Pages expect their body directly after their head.
-    await waitForBody();
-    const parent = await attachHost(signal);
+  /** Keeps the controller, so a page causes no lookup by removing the host. */
+  #replaceOverlay(): void {
+    this.#removalController.abort();
+    this.#overlay = undefined;
+    const { signal } = (this.#removalController = new AbortController());
+    this.#attachOverlay(signal).catch(() => {
+      if (!signal.aborted) this.remove();
+    });
+  }
+
+  async #attachOverlay(signal: AbortSignal): Promise<void> {
+    // The lookup runs meanwhile. The parser would add the page's remaining elements after the host.
+    await waitForParsedBody();
+    const parent = await attachHost(signal, () => this.#replaceOverlay());
+    signal.throwIfAborted();
+    this.#controller.addVisibilityListener();
     this.#overlay = new BadgeOverlay(this.host, this.#controller, this.corner);
     this.#overlay.showInParent(parent, signal);
     this.#controller.updateView();

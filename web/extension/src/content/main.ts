@@ -27,13 +27,16 @@ async function showBadgeOnShop(host: string): Promise<void> {
   };
 
   // A page in the back/forward cache misses replies, newer answers and changes of the settings.
-  // These listeners precede all of the page's, which therefore cannot stop the events.
+  // These listeners precede all of the page's, which therefore cannot stop the events, unless it
+  // calls `document.open()`. That call removes all listeners, and replaces the root element.
   for (const type of ['pagehide', 'pageshow'] as const) {
     const handleTransition = ({ persisted }: PageTransitionEvent) => {
       isPageShown = type === 'pageshow';
       if (persisted || !isPageShown) void replaceBadge();
     };
-    window.addEventListener(type, handleTransition, { capture: true });
+    const addListener = () => window.addEventListener(type, handleTransition, { capture: true });
+    addListener();
+    new MutationObserver(addListener).observe(document, { childList: true });
   }
 
   await waitForShoppingPage();

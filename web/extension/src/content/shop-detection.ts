@@ -90,15 +90,21 @@ function hasBody(): boolean {
   return (document.body as HTMLElement | null) !== null;
 }
 
-export async function waitForBody(): Promise<void> {
-  while (!hasBody()) await waitForMutation();
+function waitForReadyStateChange(): Promise<unknown> {
+  return new Promise((resolve) => {
+    document.addEventListener('readystatechange', resolve, { once: true });
+  });
+}
+
+export async function waitForParsedBody(): Promise<void> {
+  // Polls as well, because `document.open()` removes the listener.
+  while (document.readyState === 'loading' || !hasBody())
+    await Promise.race([waitForReadyStateChange(), waitForTimeout(RECHECK_DELAY_MS)]);
 }
 
 /** Resolves once the page looks like a shop, while it is parsed or later; on other pages, never. */
 export async function waitForShoppingPage(): Promise<void> {
-  const parsingEnd = new Promise((resolve) => {
-    document.addEventListener('readystatechange', resolve, { once: true });
-  });
+  const parsingEnd = waitForReadyStateChange();
   while (!isShoppingPage()) {
     const isParsing = document.readyState === 'loading';
     await Promise.race([waitForNextCheck(), ...(isParsing ? [parsingEnd] : [])]);

@@ -110,9 +110,15 @@ export class AnswerController {
     const { signal } = this.#stopController;
     this.environment.startInterval(this.updateView, TICK_MS, signal);
     this.environment.addAnswerListener((notification) => this.#handleAnswer(notification), signal);
+    this.addVisibilityListener();
+    this.updateView();
+  }
+
+  /** Idempotent. `document.open()` removes the listener. */
+  addVisibilityListener(): void {
+    const { signal } = this.#stopController;
     // Timers are throttled in a hidden tab.
     this.environment.document.addEventListener('visibilitychange', this.updateView, { signal });
-    this.updateView();
   }
 
   stop(): void {

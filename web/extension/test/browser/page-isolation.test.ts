@@ -104,9 +104,16 @@ describe('the badge', () => {
       it('appears on a page that stops loading when the badge is added', async () => {
         const script = `<script>
           new MutationObserver(() => document.querySelector('[data-finchpost]') && stop())
-            .observe(document.documentElement, { childList: true });
+            .observe(document.documentElement, { childList: true, subtree: true });
         </script>`;
         await session.openVerifiedShop(SHOP, createPagePath(script + SHOP_HTML));
+      });
+
+      it('appears on a page that stops loading while it is parsed', async () => {
+        const page = await session.browser.newPage();
+        const url = session.getShopUrl(SHOP, createPagePath(`${SHOP_HTML}<script>stop()</script>`));
+        page.goto(url).catch(() => undefined); // The page has no load event.
+        await (await BadgeDriver.attach(page)).waitUntilVerified();
       });
 
       it(

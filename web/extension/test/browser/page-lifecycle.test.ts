@@ -3,6 +3,7 @@ import assert from 'node:assert/strict';
 import { after, afterEach, before, describe, it } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import type { Page } from 'puppeteer-core';
+import { startServer } from '../../../client/test/support/fixtures.js';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
 import { TARGET_BROWSERS } from '../../scripts/manifest.js';
@@ -11,7 +12,15 @@ import { ExtensionSession, stopWorker } from '../support/extension-session.js';
 import { MirrorProxy } from '../support/mirror-proxy.js';
 import { createPagePath, SAMPLE_RECORDS } from '../support/sample-shops.js';
 
-const SHOP_PATH = createPagePath('<button name="add-to-cart">Buy</button>');
+const SHOP_HTML = '<button name="add-to-cart">Buy</button>';
+const SHOP_PATH = createPagePath(SHOP_HTML);
+const REWRITE_DOCUMENT_SCRIPT = `document.open(); document.write('${SHOP_HTML}'); document.close()`;
+const RENDER_SCRIPTS = [
+  `document.body.innerHTML = '${SHOP_HTML}'`,
+  `document.documentElement.innerHTML = '${SHOP_HTML}'`,
+  'document.body.append(...document.body.childNodes)',
+  REWRITE_DOCUMENT_SCRIPT,
+];
 /** Longer than the interval between the attempts of a search. */
 const QUIET_PERIOD_MS = 3000;
 
@@ -42,6 +51,14 @@ async function restoreCachedPage(page: Page): Promise<void> {
 
 function waitForBadgeRemoval(page: Page): Promise<void> {
   return waitForExpression(page, `!document.querySelector('${SHADOW_HOST_SELECTOR}')`);
+}
+
+/** Runs `script`, which removes or moves the badge's host, and returns the badge in the next host. */
+async function renderPage(page: Page, script: string): Promise<BadgeDriver> {
+  const hostExpression = `document.querySelector('${SHADOW_HOST_SELECTOR}')`;
+  await page.evaluate(`window.oldHost = ${hostExpression}; setTimeout(() => { ${script} })`);
+  await waitForExpression(page, `![null, oldHost].includes(${hostExpression})`);
+  return BadgeDriver.attach(page);
 }
 
 describe('the badge', () => {
@@ -207,6 +224,87 @@ describe('the badge', () => {
         await waitForBadgeRemoval(page);
         await page.evaluate('document.body.append(button)');
         await (await BadgeDriver.attach(page)).waitUntilVerified();
+      });
+
+      it("follows all of the server's markup in the body, where hydration ignores it", async (context) => {
+        const server = await startServer((_request, response) => {
+          response.setHeader('Content-Type', 'text/html; charset=utf-8');
+          response.write(`<!doctype html>${SHOP_HTML}${' '.repeat(2000)}`);
+          void setTimeout(QUIET_PERIOD_MS).then(() => response.end('<footer></footer>'));
+        });
+        context.after(server.close);
+        const page = await session.openPage(`http://hydrated.localhost:${server.port}/`);
+        await (await BadgeDriver.attach(page)).waitUntilVerified();
+        const paths = await page.$$eval('html > *, body > *', (elements) =>
+          elements.map((element) => `${element.parentElement?.localName} > ${element.localName}`),
+        );
+        assert.deepEqual(paths, [
+          'html > head',
+          'html > body',
+          'body > button',
+          'body > footer',
+          'body > div',
+        ]);
+      });
+
+      it('returns without a lookup after the page has rendered again', async () => {
+        await setRating('rendered', 4.5);
+        const { page } = await session.openVerifiedShop('rendered', SHOP_PATH);
+        const expectedCount = proxy.countLookups('rendered.localhost');
+        for (const script of RENDER_SCRIPTS) {
+          if (target === 'chromium') await stopWorker(page); // It would reuse its answer.
+          const badge = await renderPage(page, script);
+          await badge.waitForText('.rating', /4\.5/);
+          await badge.clickElement('.badge');
+          await badge.waitForText('.verification', /^Verified/);
+        }
+        assert.equal(proxy.countLookups('rendered.localhost'), expectedCount);
+      });
+
+      const assertLatestRatingAfterBack = async (page: Page, name: string) => {
+        await setRating(name, 1.2);
+        await followLink(page, session.getShopUrl(`outlet.${name}`, SHOP_PATH));
+        await (await BadgeDriver.attach(page)).waitForText('.rating', /1\.2/);
+        await restoreCachedPage(page);
+        const badge = await BadgeDriver.attach(page);
+        await badge.waitUntilVerified();
+        assert.deepEqual(await badge.readTexts('.rating'), ['1.2']);
+      };
+
+      it('shows no older version after Back to a page that has called document.open', async () => {
+        await setRating('rewritten', 4.5);
+        const { page } = await session.openVerifiedShop('rewritten', SHOP_PATH);
+        await (await renderPage(page, REWRITE_DOCUMENT_SCRIPT)).waitUntilVerified();
+        await assertLatestRatingAfterBack(page, 'rewritten');
+      });
+
+      if (target === 'chromium')
+        it(
+          'shows no older version after Back to a rewritten page that stops the transition events',
+          { todo: "After document.open, the page's listeners precede the extension's" },
+          async () => {
+            await setRating('intercepted', 4.5);
+            const page = await session.openPage(
+              session.getShopUrl('intercepted', createPagePath('<body>')),
+            );
+            await page.evaluate(`${REWRITE_DOCUMENT_SCRIPT};
+              for (const type of ['pagehide', 'pageshow', 'visibilitychange'])
+                addEventListener(type, (event) => event.stopImmediatePropagation(), true)`);
+            await (await BadgeDriver.attach(page)).waitUntilVerified();
+            await assertLatestRatingAfterBack(page, 'intercepted');
+          },
+        );
+
+      it('returns without a lookup in click mode', async (context) => {
+        const clickSession = await ExtensionSession.start(target, cluster.config, {
+          proxies: [proxy],
+          lookupMode: 'on-click',
+        });
+        context.after(() => clickSession.close());
+        const { page } = await clickSession.openShop('unclicked', SHOP_PATH);
+        for (const script of RENDER_SCRIPTS)
+          await (await renderPage(page, script)).waitForText('.badge', /Show reviews$/);
+        assert.equal(proxy.countLookups('unclicked.localhost'), 0);
       });
     });
   }
