@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 
@@ -18,6 +19,7 @@ final class LeaderStallDetector {
     record Indexes(long flushed, long applied) {}
 
     private final Map<String, Indexes> indexesByPeerId = new ConcurrentHashMap<>();
+    private final Map<String, Set<String>> reachableIdsByPeerId = new ConcurrentHashMap<>();
     private final IndexWatch flushWatch = new IndexWatch(Indexes::flushed);
     private final IndexWatch applyWatch = new IndexWatch(Indexes::applied);
     private SlowFlushDetector slowFlushDetector = new SlowFlushDetector();
@@ -50,8 +52,18 @@ final class LeaderStallDetector {
         indexesByPeerId.put(peerId, indexes);
     }
 
+    void recordPeerLinks(String peerId, Set<String> reachableIds) {
+        reachableIdsByPeerId.put(peerId, reachableIds);
+    }
+
     void removePeer(String peerId) {
         indexesByPeerId.remove(peerId);
+        reachableIdsByPeerId.remove(peerId);
+    }
+
+    /** Returns the peers that answered this node's last ping. */
+    Set<String> getReachableIds() {
+        return Set.copyOf(indexesByPeerId.keySet());
     }
 
     /** Call every 50 ms while this node leads. */
@@ -62,7 +74,21 @@ final class LeaderStallDetector {
 
     /** Call every 50 ms while this node leads. The result lasts until {@link #reset}, since no entries are sent then. */
     void checkFlushDuration(long sentIndex, long flushedIndex, List<String> memberIds) {
+        // A slow leader still commits, so it stays unless one candidate reaches the whole fast majority.
         long majorityIndex = memberIds.stream()
+                .mapToLong(candidateId -> computeMajorityIndex(candidateId, memberIds))
+                .max()
+                .orElse(-1);
+        if (slowFlushDetector.countSlowChecks(sentIndex, flushedIndex, majorityIndex) > MAX_LAGGING_CHECK_COUNT) {
+            slow = true;
+        }
+    }
+
+    /** Returns the highest index that a majority of {@code candidateId} and the peers that it reaches has flushed, or -1. */
+    private long computeMajorityIndex(String candidateId, List<String> memberIds) {
+        Set<String> reachableIds = reachableIdsByPeerId.getOrDefault(candidateId, Set.of());
+        return memberIds.stream()
+                .filter(id -> id.equals(candidateId) || reachableIds.contains(id))
                 .map(indexesByPeerId::get)
                 .filter(Objects::nonNull)
                 .map(Indexes::flushed)
@@ -70,9 +96,6 @@ final class LeaderStallDetector {
                 .skip(memberIds.size() / 2)
                 .findFirst()
                 .orElse(-1L);
-        if (slowFlushDetector.countSlowChecks(sentIndex, flushedIndex, majorityIndex) > MAX_LAGGING_CHECK_COUNT) {
-            slow = true;
-        }
     }
 
     /** Call while this node does not lead. */

@@ -12,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,6 +27,8 @@ final class PeerMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
     private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
     private static final int POLLS_PER_PING = 10;
+
+    record PingReply(Indexes indexes, Set<String> reachableIds) {}
 
     private final LogConfig config;
     private final PeerClient peers;
@@ -80,7 +83,7 @@ final class PeerMonitor {
         }
         return runningServer
                 .get()
-                .map(PeerMonitor::getIndexes)
+                .map(server -> new PingReply(getIndexes(server), stallDetector.getReachableIds()))
                 .map(Json::encode)
                 .orElse(new byte[0]);
     }
@@ -93,7 +96,9 @@ final class PeerMonitor {
     private void sendPing(String peerId, byte[] request) {
         var _ = peers.call(peerId, PeerMethod.PING, request, PING_TIMEOUT).whenComplete((reply, failure) -> {
             if (failure == null && reply.length > 0) {
-                stallDetector.recordPeer(peerId, Json.decode(reply, Indexes.class));
+                PingReply decoded = Json.decode(reply, PingReply.class);
+                stallDetector.recordPeer(peerId, decoded.indexes());
+                stallDetector.recordPeerLinks(peerId, decoded.reachableIds());
             } else {
                 stallDetector.removePeer(peerId);
             }

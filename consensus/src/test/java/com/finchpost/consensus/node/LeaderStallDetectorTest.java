@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.consensus.node.LeaderStallDetector.Indexes;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -39,7 +40,7 @@ class LeaderStallDetectorTest {
     })
     void slowLeaderGivesWayOnlyToAFastMajority(int ownPeriod, int peerPeriod, int peerCount, boolean expected) {
         for (int phase = 0; phase < peerPeriod; phase++) {
-            LeaderStallDetector detector = new LeaderStallDetector();
+            LeaderStallDetector detector = createDetectorWithAllLinks();
             for (int check = 0; check < 1_000; check++) {
                 int peerIndex = check - (check + phase) % peerPeriod - peerPeriod;
                 MEMBER_IDS.subList(1, 1 + peerCount).forEach(id -> detector.recordPeer(id, new Indexes(peerIndex, 0)));
@@ -51,14 +52,33 @@ class LeaderStallDetectorTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"leader, false", "leader 2, false", "leader 2 3, true"})
+    void slowLeaderStaysUnlessAPeerReachesAMajorityWithoutIt(String reachableIds, boolean expected) {
+        LeaderStallDetector detector = new LeaderStallDetector();
+        detector.recordPeerLinks("1", Set.of(reachableIds.split(" ")));
+        for (int check = 0; check < 1_000; check++) {
+            Indexes indexes = new Indexes(check, check);
+            MEMBER_IDS.subList(1, 5).forEach(id -> detector.recordPeer(id, indexes));
+            detector.checkFlushDuration(check, check - 100, MEMBER_IDS);
+        }
+        assertThat(detector.isStalled()).isEqualTo(expected);
+    }
+
     @Test
     void occasionalSlowFlushesKeepTheLeader() {
-        LeaderStallDetector detector = new LeaderStallDetector();
+        LeaderStallDetector detector = createDetectorWithAllLinks();
         for (int check = 0; check < 10_000; check++) {
             Indexes indexes = new Indexes(check, check);
             MEMBER_IDS.subList(1, 5).forEach(id -> detector.recordPeer(id, indexes));
             detector.checkFlushDuration(check, check % 200 < 160 ? check - check % 200 : check, MEMBER_IDS);
             assertThat(detector.isStalled()).isFalse();
         }
+    }
+
+    private static LeaderStallDetector createDetectorWithAllLinks() {
+        LeaderStallDetector detector = new LeaderStallDetector();
+        MEMBER_IDS.subList(1, 5).forEach(id -> detector.recordPeerLinks(id, Set.copyOf(MEMBER_IDS)));
+        return detector;
     }
 }
