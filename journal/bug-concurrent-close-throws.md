@@ -10,6 +10,4 @@
 
 **Cost.** The second call waits for the first. As before, `close` interrupts callbacks that run on the client's other threads, so one that waits in `close` returns with its interrupt status set.
 
-**Not changed.** The tester also saw that `close` fails queued lookups with a bare `InterruptedException`, and that a lookup after `close` throws `RejectedExecutionException`.
-
 **Test.** `ConcurrentLookupTest.concurrentCloseDoesNotInterruptCloseInACallback`.

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A lookup's future completes with an answer that is authentic, complete, fresh and not older than any accepted
  * before; its version is durable in the state file by then. It fails with {@link SearchFailedException} after every
  * known node has been tried, which can take minutes in a large network, or with another {@link IOException} if the
- * state file is not usable. Completing the future, by {@code cancel} or {@code orTimeout}, ends the search. Invalid
- * arguments throw {@link IllegalArgumentException} at once.
+ * state file is not usable or the client is closed. Completing the future, by {@code cancel} or {@code orTimeout}, ends
+ * the search. Invalid arguments throw {@link IllegalArgumentException} at once.
  *
  * <p>Given a shared {@link NetworkProfile} and a transport, an idle client has no thread and no copy of the node list.
  */
@@ -166,7 +167,7 @@ public final class FinchpostClient implements Closeable {
         CompletableFuture<T> result = new CompletableFuture<>();
         // Only the thread that sets this may end the search, so that cancel never interrupts a callback.
         var hasEnded = new AtomicBoolean();
-        Future<?> search = executor.submit(() -> {
+        Runnable task = () -> {
             try {
                 T value = converter.apply(runSearch(tree, query));
                 if (!hasEnded.getAndSet(true)) {
@@ -174,16 +175,30 @@ public final class FinchpostClient implements Closeable {
                 }
             } catch (Throwable e) {
                 if (!hasEnded.getAndSet(true)) {
-                    result.completeExceptionally(e);
+                    result.completeExceptionally(translateShutdownFailure(e));
                 }
             }
-        });
+        };
+        Future<?> search;
+        try {
+            search = executor.submit(task);
+        } catch (RejectedExecutionException e) {
+            return CompletableFuture.failedFuture(translateShutdownFailure(e));
+        }
         var _ = result.whenComplete((_, failure) -> {
             if (failure != null && !hasEnded.getAndSet(true)) {
                 search.cancel(true);
             }
         });
         return result;
+    }
+
+    /** Wraps {@code failure} in an {@link IOException} if the executor's shutdown has caused it. */
+    private Throwable translateShutdownFailure(Throwable failure) {
+        return executor.isShutdown()
+                        && (failure instanceof InterruptedException || failure instanceof RejectedExecutionException)
+                ? new IOException("the client is closed", failure)
+                : failure;
     }
 
     private QueryResult runSearch(TreeId tree, Query query) throws IOException, InterruptedException {

@@ -95,6 +95,27 @@ class ConcurrentLookupTest {
     }
 
     @Test
+    void closeFailsQueuedLookupsWithIoException() throws IOException {
+        network.origin.behavior = FakeNetwork.SILENT;
+        List<CompletableFuture<CompanyPage>> lookups;
+        try (FinchpostClient client = network.configureClient().build()) {
+            lookups = startLookups(client, 500);
+        }
+        assertThat(lookups).allSatisfy(ConcurrentLookupTest::assertFailsWithIoException);
+    }
+
+    @Test
+    void lookupAfterCloseFailsWithIoException() throws IOException {
+        FinchpostClient client = network.configureClient().build();
+        client.close();
+        assertFailsWithIoException(client.lookupCompany(COMPANY, 0));
+    }
+
+    private static void assertFailsWithIoException(CompletableFuture<CompanyPage> lookup) {
+        assertThat(lookup).failsWithin(TIMEOUT).withThrowableThat().withCauseInstanceOf(IOException.class);
+    }
+
+    @Test
     void closeInALookupCallbackDoesNotInterruptItsThread(@TempDir Path directory) throws IOException {
         CompletableFuture<Void> release = new CompletableFuture<>();
         network.origin.behavior = (_, response) -> release.thenApply(_ -> response);
