@@ -241,6 +241,45 @@ class ReplicationTest {
         }
     }
 
+    /** An expected failure: the path probe waits for a timeout that an earlier packet loss has multiplied. */
+    @Test
+    void knownIssueRepeatedLossOfLargePacketsStartsThePathProbeWithoutExtraDelay() throws Exception {
+        try (TestGroup group = new TestGroup(root, 2)) {
+            group.formatAndStart();
+            Node source = group.awaitLeader();
+            String targetId = group.getPeers(source).getFirst().id;
+            byte[] largePing = createPing(source, 600_000);
+            byte[] pathProbe = createPing(source, PeerClient.PATH_PROBE_BYTES);
+            Duration timeout = Duration.ofMillis(300);
+            try (PeerClient peers = new PeerClient(source.createConfig(), Runnable::run)) {
+                group.limitPacketsFrom(source, 9_000);
+                for (int index = 0; index < 3; index++) {
+                    assertThatThrownBy(peers.call(targetId, PeerMethod.PING, largePing, timeout)::get)
+                            .hasMessageContaining("DEADLINE_EXCEEDED");
+                }
+                assertThat(peers.needsPathProbe(targetId)).isTrue();
+
+                group.limitPacketsFrom(source, Integer.MAX_VALUE);
+                awaitCondition().ignoreExceptions().until(() -> {
+                    peers.call(targetId, PeerMethod.PING, pathProbe, Duration.ofSeconds(2))
+                            .get();
+                    return !peers.needsPathProbe(targetId);
+                });
+
+                group.limitPacketsFrom(source, 9_000);
+                var _ = peers.call(targetId, PeerMethod.PING, largePing, timeout);
+                Thread.sleep(timeout.multipliedBy(3));
+                assertThatThrownBy(
+                                () -> assertThat(peers.needsPathProbe(targetId)).isTrue())
+                        .isInstanceOf(AssertionError.class);
+            }
+        }
+    }
+
+    private static byte[] createPing(Node source, int paddingBytes) {
+        return (new String(Json.encode(source.toMember()), UTF_8) + " ".repeat(paddingBytes)).getBytes(UTF_8);
+    }
+
     @Test
     void followerWhoseLargePacketsAreLostForwardsSmallEntries() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
