@@ -82,6 +82,22 @@ describe('the badge', () => {
         }
       });
 
+      it(
+        "keeps the panel's close button inside the viewport at a CSS zoom of 2",
+        { todo: target === 'chromium' && "The page's zoom also scales the panel's maximum height" },
+        async () => {
+          const html = `${PRODUCT}<style>html { zoom: 2 }</style>`;
+          const badge = await session.openVerifiedShop(SHOP, createPagePath(html));
+          await badge.clickElement('.badge');
+          await badge.waitForText('.badge[aria-expanded="true"]', /verified/);
+          const [bounds] = await readBounds(badge, '.close');
+          assert.ok(
+            bounds && bounds.height > 0 && bounds.top >= 0 && bounds.bottom <= 700,
+            `the close button spans y = ${bounds?.top} to ${bounds?.bottom}, expected 0 to 700`,
+          );
+        },
+      );
+
       it('shows no shield for an unknown shop', async () => {
         const badge = await session.openVerifiedShop('fern-and-clay');
         await badge.clickElement('.badge');
