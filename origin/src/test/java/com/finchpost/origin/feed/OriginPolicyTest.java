@@ -277,7 +277,6 @@ class OriginPolicyTest {
                 .isGreaterThan(3.3);
     }
 
-    /** An expected failure: announcements to slot holders are not charged. */
     @Test
     void slotHoldersAnnouncementsStayWithinTheBudgetOfAnIdleStream() {
         policy.setDirectory(
