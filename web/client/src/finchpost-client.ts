@@ -280,6 +280,7 @@ export class FinchpostClient {
     const { keyEpoch, version, signedAt: timestamp } = answer;
     await this.trustStore.loadState();
     const { trustRoot, floor, requiredRoot } = this.trustStore.verifier;
+    if (this.trustStore.isEpochVoided(keyEpoch)) return undefined;
     if (requiredRoot && keyEpoch < requiredRoot.keyEpoch) return undefined;
     if (keyEpoch !== trustRoot.keyEpoch || version < (floor?.version ?? 0n)) return undefined;
     const clock = this.#time.findClock({ keyEpoch, timestamp }, this.#minTimeSource);

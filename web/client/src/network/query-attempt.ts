@@ -155,12 +155,13 @@ async function tryAcceptAnswer(
   };
   // A floor that no lookup has returned could exclude the only reachable honest node.
   const raisesFloor = tree === 'data';
-  if (!raisesFloor) {
+  // A recovery does not wait for the lock, behind answers of the key that it retires.
+  if (!raisesFloor || signer.chain.some((root) => root.isRecovery)) {
     trustStore.checkAnswer(answer, signer.verifier, clock);
     await trustStore.adoptRecovery(signer.chain);
-  } else if (!(await lock.runLocked(searchSignal, tryCommit))) {
-    return undefined;
+    trustStore.checkEpochNotVoided(answer.root.keyEpoch);
   }
+  if (raisesFloor && !(await lock.runLocked(searchSignal, tryCommit))) return undefined;
   // The process may have been paused while it stored the floor.
   checkFreshness(answer.root, clock());
   return { ageMs: Math.max(0, clock() - answer.root.timestamp), timeSource: source };

@@ -1,5 +1,6 @@
 import { LookupError, StorageError } from '../errors.js';
 import { type TrustRoot, verifyThreshold } from '../protocol/trust-root.js';
+import { VerificationError } from '../protocol/verification-error.js';
 import { type AuthenticAnswer, type UpperBoundClock, Verifier } from '../protocol/verifier.js';
 import type { StateStore } from './state-store.js';
 import {
@@ -17,6 +18,8 @@ export class TrustStore {
   #verifier: Verifier;
   /** The stored text that `#verifier` last took over or wrote. */
   #mergedText: string | undefined;
+  /** The newest recovery whose chain has verified. `#verifier` has it only once it is durable. */
+  #verifiedRecoveryEpoch = 0n;
 
   private constructor(
     private readonly store: StateStore,
@@ -54,6 +57,17 @@ export class TrustStore {
     return this.#createError('use', new Error(`${message} (${error.message})`, { cause: error }));
   }
 
+  /** Whether a recovery has voided `keyEpoch`, also if that recovery is not stored yet. */
+  isEpochVoided(keyEpoch: bigint): boolean {
+    return keyEpoch < this.#verifiedRecoveryEpoch || keyEpoch < this.#verifier.recoveryEpoch;
+  }
+
+  checkEpochNotVoided(keyEpoch: bigint): void {
+    if (this.isEpochVoided(keyEpoch)) {
+      throw new VerificationError('old_epoch', `a recovery has retired key epoch ${keyEpoch}`);
+    }
+  }
+
   /** Applies the acceptance rules of `signer`, which verified `answer`, without raising the floor. */
   checkAnswer(answer: AuthenticAnswer, signer: Verifier, clock: UpperBoundClock): void {
     this.#verifier.checkNotRetired(answer.root.keyEpoch);
@@ -69,14 +83,22 @@ export class TrustStore {
     chain: readonly TrustRoot[],
     clock: UpperBoundClock,
   ): Promise<void> {
+    this.checkEpochNotVoided(answer.root.keyEpoch);
     await this.#updateState(async (verifier) =>
       (await followChain(verifier, chain)).acceptAnswer(answer, clock),
     );
+    // A recovery may have verified during the write. Throwing here releases the `AcceptanceLock`.
+    this.checkEpochNotVoided(answer.root.keyEpoch);
   }
 
   /** Moves to the last key epoch of `chain`, which has signed something, and resolves once that is durable. */
   async adoptChain(chain: readonly TrustRoot[]): Promise<void> {
-    if (chain.length > 0) await this.#updateState((verifier) => followChain(verifier, chain));
+    if (chain.length === 0) return;
+    const { recoveryEpoch } = await followChain(this.#verifier, chain);
+    if (recoveryEpoch > this.#verifiedRecoveryEpoch) this.#verifiedRecoveryEpoch = recoveryEpoch;
+    // Verifies the stored floor, whose signature the new trust root cannot check.
+    await this.loadState();
+    await this.#updateState((verifier) => followChain(verifier, chain), { inheritsFloor: true });
   }
 
   /** Adopts `chain` up to its last recovery. A rotation can wait until an answer needs it. */
@@ -89,18 +111,26 @@ export class TrustStore {
     );
   }
 
-  async #updateState(advance: (verifier: Verifier) => Promise<Verifier>): Promise<void> {
+  async #updateState(
+    advance: (verifier: Verifier) => Promise<Verifier>,
+    { inheritsFloor = false } = {},
+  ): Promise<void> {
     let base;
     do base = this.#verifier;
-    while (!(await this.#compareAndSet(base, await advance(base))));
+    while (!(await this.#compareAndSet(base, await advance(base), inheritsFloor)));
   }
 
-  /** Returns false, having loaded the newest state, if a change since `base` may forbid `next`. */
-  async #compareAndSet(base: Verifier, next: Verifier): Promise<boolean> {
+  /**
+   * Returns false, having loaded the newest state, if a change since `base` may forbid `next`.
+   *
+   * @param inheritsFloor whether `next` takes over a floor that has risen since `base`. Only another
+   * trust root is then a conflict, so the number of key epochs bounds the retries
+   */
+  async #compareAndSet(base: Verifier, next: Verifier, inheritsFloor: boolean): Promise<boolean> {
     const baseState = this.#toStoredTrust(base);
     const nextState = this.#toStoredTrust(next);
     const text = encodeStoredTrust(nextState);
-    const outcome = { hasConflict: false };
+    const outcome = { hasConflict: false, verifier: next, text };
     try {
       await this.store.updateValue(STATE_KEY, (current) => {
         const own = this.#toStoredTrust(this.#verifier);
@@ -109,12 +139,15 @@ export class TrustStore {
         // If the store was cleared or restored, the floor in memory holds and is written back.
         const newest = isAhead(stored, own) ? stored : own;
         // Decided here, because other clients could overtake the answer before a second update.
-        const isSameEpoch = [newest, nextState].every(
-          ({ trustRoot }) => trustRoot.note.text === baseState.trustRoot.note.text,
-        );
-        outcome.hasConflict =
-          isAhead(newest, baseState) && !(isSameEpoch && isAhead(nextState, newest));
-        return outcome.hasConflict || current === text ? undefined : text;
+        const hasBaseRoot = ({ trustRoot }: StoredTrust) =>
+          trustRoot.note.text === baseState.trustRoot.note.text;
+        const hasChanged = isAhead(newest, baseState);
+        const allowsNext = inheritsFloor || (hasBaseRoot(nextState) && isAhead(nextState, newest));
+        outcome.hasConflict = hasChanged && !(hasBaseRoot(newest) && allowsNext);
+        if (outcome.hasConflict) return undefined;
+        outcome.verifier = hasChanged && inheritsFloor ? inheritFloor(next, newest) : next;
+        outcome.text = encodeStoredTrust(this.#toStoredTrust(outcome.verifier));
+        return current === outcome.text ? undefined : outcome.text;
       });
     } catch (error) {
       throw this.#createError('store', error);
@@ -123,8 +156,8 @@ export class TrustStore {
       await this.loadState();
       return false;
     }
-    this.#verifier = this.#selectNewer(next, this.#verifier);
-    this.#mergedText = text;
+    this.#verifier = this.#selectNewer(outcome.verifier, this.#verifier);
+    this.#mergedText = outcome.text;
     return true;
   }
 
@@ -199,6 +232,12 @@ function followChain(verifier: Verifier, chain: readonly TrustRoot[]): Promise<V
   const { keyEpoch } = verifier.trustRoot;
   const successors = chain.filter((root) => root.keyEpoch > keyEpoch);
   return verifier.followTrustChain(successors, successors.at(-1)?.keyEpoch ?? keyEpoch);
+}
+
+/** Returns `verifier` with the floor of `source`, unless a recovery that either knows voids it. */
+function inheritFloor(verifier: Verifier, source: StoredTrust): Verifier {
+  const { recoveryEpoch } = source.recoveryEpoch > verifier.recoveryEpoch ? source : verifier;
+  return new Verifier(verifier.trustRoot, source.floor, recoveryEpoch, verifier.requiredRoot);
 }
 
 /** Trust states are ordered by key epoch and then by floor, since a recovery may lower the floor. */
