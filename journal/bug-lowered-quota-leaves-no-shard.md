@@ -7,6 +7,6 @@
   It dropped the unfinished shard, the origin removed the other, and a dropped shard returned only after 10 minutes.
 - **Fix.** When the origin removes a held shard, dropped shards return as soon as they fit, and the 30 s timer for a drop restarts. The mirror had its shard 36 s after the reassignment.
 - **Rejected.** Waiting for a reassignment during every first download, because a store that other files fill would then refuse writes for 10 minutes.
-- **Cost.** A shard that returns early and does not fit can cause refused writes until 10 minutes after the last drop.
+- **Cost.** A shard that returns early and does not fit causes refused writes until it is [dropped again](bug-early-shard-return-refuses-writes.md).
 - **Limit.** Until the origin reassigns, the mirror still downloads a shard that it must then erase, which takes about 30 s.
 - **Tests.** `QuotaPolicyTest.droppedShardReturnsOnceAnUnassignedOneIsErased`, `refusalsBeforeAReassignmentDropNoRemainingShard` and `splitDoesNotShortenTheWaitOfADroppedShard`.

@@ -202,6 +202,8 @@ final class QuotaPolicy {
                 && reservedBytes < maxBytes
                 && (restoreFittingShards(maxBytes - reservedBytes) || retryChangedShard(nowNanos))) {
             nextAddNanos = nowNanos + CHANGE_INTERVAL_NANOS;
+            // A restored shard may not fit, so an earlier drop must not defer the next one.
+            nextDropNanos = nowNanos + MIN_FULL_NANOS;
         }
     }
 

@@ -219,6 +219,36 @@ class QuotaPolicyTest {
     }
 
     @Test
+    void shardThatReturnsEarlyAndDoesNotFitIsDroppedAfterThirtySeconds() {
+        readyShards = Set.of(1, 2);
+        assertThat(refuseWrites(List.of(50, 100, 100), 0, 30)).containsOnly(1, 2);
+        assertThat(updateShards(List.of(50, 100), 500, 900, SECONDS.toNanos(40)))
+                .containsOnly(1);
+        assertThat(updateShards(List.of(50, 100), 500, 620, SECONDS.toNanos(70)))
+                .containsOnly(0, 1);
+
+        assertThat(refuseWrites(List.of(200, 100), 71, 109)).containsOnly(0, 1);
+        assertThat(refuseWrites(List.of(200, 100), 110, 110)).containsOnly(1);
+        assertThat(updateShards(List.of(200, 100), 0, 100, SECONDS.toNanos(699)))
+                .containsOnly(1);
+    }
+
+    /** An expected failure: no purge can make the restored shard fit, and writes are refused until its drop. */
+    @Test
+    void knownIssuePurgeDoesNotPostponeTheDropOfAShardThatReturnedEarly() {
+        readyShards = Set.of(1, 2);
+        assertThat(refuseWrites(List.of(50, 100, 100), 0, 30)).containsOnly(1, 2);
+        assertThat(updateShards(List.of(50, 100), 500, 620, SECONDS.toNanos(70)))
+                .containsOnly(0, 1);
+        isPurging = true;
+
+        Set<Integer> heldShards = refuseWrites(List.of(300, 100), 71, 110);
+
+        assertThat(heldShards).contains(1);
+        assertThatThrownBy(() -> assertThat(heldShards).containsOnly(1)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
     void refusalsBeforeAReassignmentDropNoRemainingShard() {
         readyShards = Set.of(1);
         assertThat(refuseWrites(List.of(100, 200), 0, 29)).hasSize(2);
