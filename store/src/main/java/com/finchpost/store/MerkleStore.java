@@ -119,11 +119,21 @@ public final class MerkleStore implements AutoCloseable {
         }
     }
 
-    /** Returns {@code snapshot} with {@code mutations} applied in memory. Not thread-safe, and valid while that is open. */
-    public StoreReader createOverlay(StoreSnapshot snapshot, TreeId tree, List<Mutation> mutations) {
+    /**
+     * Returns {@code snapshot} with {@code mutations} applied in memory, or null if their {@link
+     * WriteTransaction#estimateHeapBytes estimate} exceeds {@code maxHeapBytes}. Not thread-safe, and valid while {@code
+     * snapshot} is open.
+     */
+    public @Nullable StoreReader createOverlay(
+            StoreSnapshot snapshot, TreeId tree, List<Mutation> mutations, long maxHeapBytes) {
         // It is never committed or closed, so it needs neither the writer permit nor a reference to the snapshot.
         WriteTransaction overlay = new WriteTransaction(this, snapshot);
-        mutations.forEach(mutation -> overlay.apply(tree, mutation));
+        for (Mutation mutation : mutations) {
+            overlay.apply(tree, mutation);
+            if (overlay.estimateHeapBytes() > maxHeapBytes) {
+                return null;
+            }
+        }
         return overlay;
     }
 

@@ -49,6 +49,18 @@ class MerkleStoreTest {
     Path directory;
 
     @Test
+    void overlayIsRefusedIfItExceedsMaxHeapBytes() {
+        List<Mutation> mutations = List.of(new Mutation.Put(KEY, VALUE));
+        try (MerkleStore store = openStore("store");
+                StoreSnapshot snapshot = store.openSnapshot()) {
+            assertThat(store.createOverlay(snapshot, TreeId.DATA, mutations, 2L * VALUE.length()))
+                    .isNotNull();
+            assertThat(store.createOverlay(snapshot, TreeId.DATA, mutations, VALUE.length()))
+                    .isNull();
+        }
+    }
+
+    @Test
     void checkpointHoldsBothTreesAndMetadataAsOfItsCreation() {
         Bytes directoryValue = Bytes.ofUtf8("entry ".repeat(100));
         try (MerkleStore store = openStore("store")) {

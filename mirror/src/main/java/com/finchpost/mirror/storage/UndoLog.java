@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,13 +62,20 @@ final class UndoLog {
     /** The file uses at most the quota divided by this, which the page file's budget leaves free. */
     private static final int QUOTA_DIVISOR = 32;
 
-    /** Bounds the heap and the time that reading one bucket takes. */
-    private static final int MAX_BUCKET_BYTES = 2 << 20;
+    /** Bounds the heap and the time that reading one bucket takes. Up to four repair requests read one each. */
+    private static final int MAX_BUCKET_BYTES = 16 << 20;
+
+    /** The heap that an entry's decoded objects and trie nodes need, besides its frame's length. */
+    private static final int HEAP_BYTES_PER_ENTRY = 384;
 
     private static final int MAX_FRAME_BYTES = 2 * Limits.MAX_VALUE_BYTES;
 
     /** {@code lastOffsets} has the file offset of each bucket's newest entry, or 0. */
-    private record Index(VersionHeader header, AtomicIntegerArray lastOffsets) {}
+    private record Index(VersionHeader header, AtomicIntegerArray lastOffsets, AtomicBoolean hasWarned) {
+        Index(VersionHeader header, AtomicIntegerArray lastOffsets) {
+            this(header, lastOffsets, new AtomicBoolean());
+        }
+    }
 
     /** {@code inverse} undoes a change to a bucket that had {@code bucketHash} before the commit. */
     private record Entry(int previousOffset, Hash bucketHash, Mutation inverse) {
@@ -258,9 +266,10 @@ final class UndoLog {
             for (int offset = source.lastOffsets().get(bucketIndex); offset != 0; ) {
                 input.seek(offset);
                 byte[] frame = readFrame(input);
-                byteCount += frame.length;
+                byteCount += frame.length + HEAP_BYTES_PER_ENTRY;
                 if (byteCount > MAX_BUCKET_BYTES) {
-                    throw new IOException("the entries exceed " + MAX_BUCKET_BYTES + " bytes");
+                    logOversizedBucket(source, bucketIndex);
+                    return null;
                 }
                 Entry entry = Entry.decodeEntry(frame);
                 inverses.add(entry.inverse());
@@ -270,7 +279,24 @@ final class UndoLog {
             LOG.debug("Cannot read bucket {} from {}: {}", bucketIndex, file, e.toString());
             return null;
         }
-        return store.createOverlay(snapshot, TreeId.DATA, inverses);
+        StoreReader overlay = store.createOverlay(snapshot, TreeId.DATA, inverses, MAX_BUCKET_BYTES);
+        if (overlay == null) {
+            logOversizedBucket(source, bucketIndex);
+        }
+        return overlay;
+    }
+
+    /** Logs once per {@code source}, because any peer can repeat the request. */
+    private void logOversizedBucket(Index source, int bucketIndex) {
+        if (!source.hasWarned().getAndSet(true)) {
+            LOG.warn(
+                    "Cannot serve version {} from {}: reverting bucket {} needs over {} bytes of heap."
+                            + " A restore needs another source for that bucket",
+                    source.header().version(),
+                    file,
+                    bucketIndex,
+                    MAX_BUCKET_BYTES);
+        }
     }
 
     private void appendInverse(RandomAccessFile output, Index target, StoreSnapshot snapshot, Mutation mutation)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import com.finchpost.mirror.peer.CapturedLog;
 import com.finchpost.mirror.storage.DeltaBatch;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -65,19 +66,29 @@ class RestartedMirrorTest extends FleetTestBase {
     /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
     @Test
     void mirrorThatStoredOnlySomeDeltasOfAVersionCanCompleteThePreviousOne() throws Exception {
-        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
+        // Shard 1 is empty, so a holder of shard 0 can supply the whole version.
+        origin.sealVersion(List.of(createPut(0, "old")));
         PublishedVersion previous = origin.getReplica().getLatest();
         // A partial mirror has no undo log.
         stopWithLateDelta(List.of(0), List.of(createPut(0, "new")));
 
-        Replica restarted = addMirror("mirror", "europe", List.of(0)).replica();
-        await().atMost(TIMEOUT).until(() -> restarted.getServedRoot() != null);
+        TestMirror restarted = addMirror("mirror", "europe", List.of(0));
+        await().atMost(TIMEOUT).until(() -> restarted.replica().getServedRoot() != null);
 
-        int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
-        try (StoreSnapshot snapshot =
-                restarted.acquireSnapshot(TreeId.DATA, bucketIndex, previous.getBucketHash(TreeId.DATA, bucketIndex))) {
-            assertThrows(AssertionError.class, () -> assertThat(snapshot).isNotNull());
-        }
+        assertThat(restarted.replica().findManifest(previous.getVersion())).isNotNull();
+        boolean isCopied = tryCopyVersion(restarted, previous);
+        assertThrows(AssertionError.class, () -> assertThat(isCopied).isTrue());
+    }
+
+    @Test
+    void fullMirrorWithOneLateDeltaCanCompleteThePreviousVersion() throws Exception {
+        origin.sealVersion(List.of(createPut(0, "old"), createPut(1, "old")));
+        PublishedVersion previous = origin.getReplica().getLatest();
+        stopWithLateDelta(ALL_SHARDS, List.of(createPut(0, "new")));
+        origin.getServer().setFault(TestServer.Fault.STALL);
+        TestMirror restarted = restartWithoutOrigin();
+        assertThat(restarted.replica().findManifest(previous.getVersion())).isNotNull();
+        assertThat(tryCopyVersion(restarted, previous)).isTrue();
     }
 
     @Test
@@ -167,6 +178,28 @@ class RestartedMirrorTest extends FleetTestBase {
     }
 
     @Test
+    void undoLogRevertsATakedownOfTenMegabytes() throws Exception {
+        PublishedVersion complete = stopAfterTakedown(1_000, 10_000);
+
+        assertThat(tryCopyVersion(restartWithoutOrigin(), complete)).isTrue();
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void undoLogRevertsATakedownOfTwentyMegabytes() throws Exception {
+        PublishedVersion complete = stopAfterTakedown(200, 100_000);
+        TestMirror restarted = restartWithoutOrigin();
+
+        try (var log = new CapturedLog()) {
+            boolean isCopied = tryCopyVersion(restarted, complete);
+
+            assertThat(log.readLines("Cannot serve version " + complete.getVersion()))
+                    .hasSize(1);
+            assertThrows(AssertionError.class, () -> assertThat(isCopied).isTrue());
+        }
+    }
+
+    @Test
     void undoLogSurvivesATornEntryAndRepairPatchesAndIsDeletedOnceTheStoreIsComplete() throws Exception {
         PublishedVersion complete = stopAfterLongLag();
         Files.write(getUndoLogPath(), new byte[] {0, 0, 0, 99, 1}, StandardOpenOption.APPEND);
@@ -250,6 +283,22 @@ class RestartedMirrorTest extends FleetTestBase {
         for (int index = 0; index < 2 * Replica.WINDOW_SIZE; index++) {
             applyWithLateShard(mirror, createPut(0, "new " + index));
         }
+        stopMirror(mirror);
+        return complete;
+    }
+
+    /** Stops a full mirror that has stored a company's takedown but not shard 1's delta, and returns its last complete version. */
+    private PublishedVersion stopAfterTakedown(int reviewCount, int valueBytes) throws Exception {
+        Hash partitionHash = createPut(0, "old").partitionHash();
+        origin.sealVersion(IntStream.range(0, reviewCount)
+                .<Mutation>mapToObj(index -> TestOrigin.createPut(
+                        new RecordKey(partitionHash, Bytes.ofUtf8("review/" + index)), "x".repeat(valueBytes)))
+                .toList());
+        PublishedVersion complete = origin.getReplica().getLatest();
+        TestMirror mirror = startHolder("mirror", "europe");
+        offerLatestManifest(mirror.replica());
+        origin.getServer().setFault(TestServer.Fault.STALL);
+        applyWithLateShard(mirror, new Mutation.DeletePartition(partitionHash));
         stopMirror(mirror);
         return complete;
     }
