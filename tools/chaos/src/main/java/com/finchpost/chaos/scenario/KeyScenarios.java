@@ -176,7 +176,13 @@ final class KeyScenarios {
             ControlState control = store.readControlState();
             // Without credentials, the attacker acknowledges no write.
             store.writeInitialState(
-                    new ControlState(control.keyEpochs(), Map.of(), Map.of(), control.mirrors(), control.origins()),
+                    new ControlState(
+                            control.keyEpochs(),
+                            Map.of(),
+                            Map.of(),
+                            control.mirrors(),
+                            control.origins(),
+                            control.sharding()),
                     StolenKey.FIRST_FORGED_VERSION,
                     store.readHead().timestampMillis());
             run.history.appendEvent(new Event.StolenKey(
