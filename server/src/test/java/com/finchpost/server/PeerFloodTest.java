@@ -12,6 +12,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -66,8 +67,9 @@ class PeerFloodTest extends ServerFixture {
             aboveTls.writeAndFlush(encodeFrames(frame, 4000)).awaitUninterruptibly();
         }
 
+        // The peer can see the reset before the node's close listener has run.
+        await().atMost(Duration.ofSeconds(2)).until(() -> !transport.isConnected(peer.getLocalUrl()));
         assertThat(node.getTrafficMeter().getReceivedBytes()).isLessThan(2 << 20);
-        assertThat(transport.isConnected(peer.getLocalUrl())).isFalse();
     }
 
     @Test
