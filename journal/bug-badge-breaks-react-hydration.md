@@ -13,7 +13,7 @@ the host, and then builds a new one. It keeps its controller, so that causes no 
 
 A badge now also returns after `document.open()`, which removes all listeners of the window and the document. Those for `pagehide`,
 `pageshow` and `visibilitychange` are therefore added again. Without that, Chromium showed an older version after Back.
-[One such case is open](bug-rewritten-page-shows-older-version.md).
+[One such case needed another signal](bug-rewritten-page-shows-older-version.md).
 
 **Cost.** The lookup still overlaps the parsing, but the badge is not visible before its end, nor while the page hides its `<body>`.
 A page that replaces its `<body>` closes the panel. The badge's benchmark was not repeated.

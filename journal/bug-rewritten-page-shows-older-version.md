@@ -1,14 +1,22 @@
-# A page that rewrites itself can keep an older version after Back
+# A page that rewrote itself could keep an older version after Back
 
-**Open. Found by** a developer, a model, while fixing [the hydration bug](bug-badge-breaks-react-hydration.md). It also shows without that fix.
+**Found by** a developer, a model, while fixing [the hydration bug](bug-badge-breaks-react-hydration.md). It also showed without that fix.
 
-**Symptom.** A page calls `document.open()`, and then stops the propagation of `pagehide`, `pageshow` and `visibilitychange`. The user
-leaves it, sees a newer version on another page, and goes Back within 10 s. The badge shows its earlier verified answer. Seen in Chromium;
-not tried in Firefox. The limit of 5 minutes on the age does not depend on these events.
+**Symptom.** A page called `document.open()`, and then stopped the propagation of `pagehide`, `pageshow` and `visibilitychange`. The user
+left it, saw a newer version on another page, and went Back within 10 s. The badge showed its earlier verified answer, in Chromium and
+in Firefox. The limit of 5 minutes on the age does not depend on these events.
 
 **Cause.** `document.open()` removes the extension's listeners. It adds them again, but after the page's. The only other sign of the
-back/forward cache is a gap of over 10 s between two updates.
+back/forward cache was a gap of over 10 s between two updates.
 
-**Attempt.** Adding the listeners again fixes it for a page that does not stop the events. A full fix needs a signal that is no DOM event.
+**Fix.** The badge also uses a signal that the page cannot stop: a `PerformanceObserver` for `visibility-state` entries in Chromium, and
+`visibilitychange` of the badge's own frame in Firefox. The answer then returns only if the worker confirms that it is not below the floor,
+as after a tab switch. That check uses no network, and a closed badge in click mode sends no lookup.
 
-**Test.** `page-lifecycle.test.ts`, "shows no older version after Back to a rewritten page that stops the transition events" (`todo`).
+**Not measured.** Chromium delivers the entries in a task, so on such a page the earlier answer may be painted briefly after Back.
+In Firefox the signal needs the frame, which such a page could also remove just before the user leaves.
+
+**Failed attempt.** Adding the listeners again fixed it only for a page that does not stop the events.
+
+**Test.** `page-lifecycle.test.ts`, "shows no older version after Back to a rewritten page that stops the transition events", in both browsers;
+`answer-controller.test.ts`, "a recorded interruption …".

@@ -198,7 +198,25 @@ for (const [floorVersion, expected] of [
     await setImmediate();
     assert.deepEqual([view.readDisplay(), view.requests.length], expected);
   });
+
+  it(`a recorded interruption compares version 1 with floor ${floorVersion}`, async () => {
+    const view = await showAnswer();
+    view.floorVersion = floorVersion;
+    view.controller.recordInterruption();
+    assert.equal(view.readDisplay(), 'loading');
+    await setImmediate();
+    assert.deepEqual([view.readDisplay(), view.requests.length], expected);
+  });
 }
+
+it('a recorded interruption causes no lookup in a paused view', async () => {
+  const view = await showAnswer();
+  view.isPaused = true;
+  view.floorVersion = 2;
+  view.controller.recordInterruption();
+  await setImmediate();
+  assert.deepEqual([view.readDisplay(), view.requests.length], ['idle', 1]);
+});
 
 it("another view's answer withdraws an older one of its company, or of an older key epoch", async () => {
   const cases: [Partial<AnswerNotification>, string][] = [

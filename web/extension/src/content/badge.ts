@@ -35,6 +35,13 @@ export class Badge {
   /** Removes the current overlay and its host. */
   #removalController = new AbortController();
   readonly #controller: AnswerController;
+  /**
+   * After `document.open()` a page can stop `visibilitychange` and `pagehide`, but not these
+   * performance entries. Only Chromium has them.
+   */
+  readonly #visibilityObserver = new PerformanceObserver((entries) => {
+    if (entries.getEntriesByName('hidden').length > 0) this.#controller.recordInterruption();
+  });
   #overlay: BadgeOverlay | undefined;
 
   /** @param mode if `on-click`, lookups run only while the user has the dialog open */
@@ -49,6 +56,8 @@ export class Badge {
       isPaused: () => mode === 'on-click' && !this.#overlay?.isOpen,
     });
     this.#controller.start();
+    if (TARGET_BROWSER === 'chromium')
+      this.#visibilityObserver.observe({ type: 'visibility-state' });
     this.#replaceOverlay();
   }
 
@@ -59,6 +68,7 @@ export class Badge {
 
   remove(): void {
     this.#controller.stop();
+    this.#visibilityObserver.disconnect();
     this.#removalController.abort();
   }
 
@@ -78,6 +88,11 @@ export class Badge {
     const parent = await attachHost(signal, () => this.#replaceOverlay());
     signal.throwIfAborted();
     this.#controller.addVisibilityListener();
+    // The page cannot stop the events of the frame's document.
+    if (TARGET_BROWSER === 'firefox')
+      parent.ownerDocument?.addEventListener('visibilitychange', this.#controller.updateView, {
+        signal,
+      });
     this.#overlay = new BadgeOverlay(this.host, this.#controller, this.corner);
     this.#overlay.showInParent(parent, signal);
     this.#controller.updateView();

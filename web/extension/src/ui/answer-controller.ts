@@ -121,6 +121,12 @@ export class AnswerController {
     this.environment.document.addEventListener('visibilitychange', this.updateView, { signal });
   }
 
+  /** Reports a hidden period that no update may have observed. The answer is then revalidated. */
+  recordInterruption(): void {
+    this.#interruptionCount++;
+    this.updateView();
+  }
+
   stop(): void {
     this.#stopController.abort();
   }

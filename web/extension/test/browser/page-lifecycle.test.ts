@@ -278,22 +278,26 @@ describe('the badge', () => {
         await assertLatestRatingAfterBack(page, 'rewritten');
       });
 
-      if (target === 'chromium')
-        it(
-          'shows no older version after Back to a rewritten page that stops the transition events',
-          { todo: "After document.open, the page's listeners precede the extension's" },
-          async () => {
-            await setRating('intercepted', 4.5);
-            const page = await session.openPage(
-              session.getShopUrl('intercepted', createPagePath('<body>')),
-            );
-            await page.evaluate(`${REWRITE_DOCUMENT_SCRIPT};
-              for (const type of ['pagehide', 'pageshow', 'visibilitychange'])
-                addEventListener(type, (event) => event.stopImmediatePropagation(), true)`);
-            await (await BadgeDriver.attach(page)).waitUntilVerified();
-            await assertLatestRatingAfterBack(page, 'intercepted');
-          },
+      it('shows no older version after Back to a rewritten page that stops the transition events', async () => {
+        await setRating('intercepted', 4.5);
+        const { page } = await session.openVerifiedShop('intercepted', SHOP_PATH);
+        const script = `${REWRITE_DOCUMENT_SCRIPT};
+          for (const type of ['pagehide', 'pageshow', 'visibilitychange'])
+            addEventListener(type, (event) => event.stopImmediatePropagation(), true)`;
+        await (await renderPage(page, script)).waitUntilVerified();
+        if (target === 'chromium') return assertLatestRatingAfterBack(page, 'intercepted');
+
+        // In Firefox, Puppeteer loses the badge's frame after this Back, so compare screenshots.
+        await setRating('intercepted', 1.2);
+        await followLink(page, session.getShopUrl('outlet.intercepted', SHOP_PATH));
+        await (await BadgeDriver.attach(page)).waitForText('.rating', /1\.2/);
+        await (await renderPage(page, REWRITE_DOCUMENT_SCRIPT)).waitForText('.rating', /1\.2/);
+        const expectedImage = await page.screenshot({ encoding: 'base64' });
+        await restoreCachedPage(page);
+        await waitUntil(
+          async () => (await page.screenshot({ encoding: 'base64' })) === expectedImage,
         );
+      });
 
       it('returns without a lookup in click mode', async (context) => {
         const clickSession = await ExtensionSession.start(target, cluster.config, {
