@@ -1,6 +1,6 @@
 # A page that rewrote itself could keep an older version after Back
 
-**Found by** a developer, a model, while fixing [the hydration bug](bug-badge-breaks-react-hydration.md). It also showed without that fix.
+**Fixed, except for one case in Firefox. Found by** a developer, a model, while fixing [the hydration bug](bug-badge-breaks-react-hydration.md). It also showed without that fix.
 
 **Symptom.** A page called `document.open()`, and then stopped the propagation of `pagehide`, `pageshow` and `visibilitychange`. The user
 left it, saw a newer version on another page, and went Back within 10 s. The badge showed its earlier verified answer, in Chromium and
@@ -14,7 +14,10 @@ back/forward cache was a gap of over 10 s between two updates.
 as after a tab switch. That check uses no network, and a closed badge in click mode sends no lookup.
 
 **Not measured.** Chromium delivers the entries in a task, so on such a page the earlier answer may be painted briefly after Back.
-In Firefox the signal needs the frame, which such a page could also remove just before the user leaves.
+
+**Open.** In Firefox the signal needs the frame. If such a page also removes the badge's host as the user leaves, the next overlay shows the
+earlier answer (`todo` test "… also removes the host on pagehide"). Not tried: a call of `recordInterruption` for each replaced overlay,
+which would let a page cause a lookup whenever the floor has risen.
 
 **Failed attempt.** Adding the listeners again fixed it only for a page that does not stop the events.
 

@@ -278,26 +278,46 @@ describe('the badge', () => {
         await assertLatestRatingAfterBack(page, 'rewritten');
       });
 
-      it('shows no older version after Back to a rewritten page that stops the transition events', async () => {
-        await setRating('intercepted', 4.5);
-        const { page } = await session.openVerifiedShop('intercepted', SHOP_PATH);
+      const assertLatestRatingWithStoppedEvents = async (
+        name: string,
+        listenerScript = '',
+        timeoutMs?: number,
+      ) => {
+        await setRating(name, 4.5);
+        const { page } = await session.openVerifiedShop(name, SHOP_PATH);
         const script = `${REWRITE_DOCUMENT_SCRIPT};
           for (const type of ['pagehide', 'pageshow', 'visibilitychange'])
-            addEventListener(type, (event) => event.stopImmediatePropagation(), true)`;
+            addEventListener(type, (event) => { event.stopImmediatePropagation(); ${listenerScript} }, true)`;
         await (await renderPage(page, script)).waitUntilVerified();
-        if (target === 'chromium') return assertLatestRatingAfterBack(page, 'intercepted');
+        if (target === 'chromium') return assertLatestRatingAfterBack(page, name);
 
         // In Firefox, Puppeteer loses the badge's frame after this Back, so compare screenshots.
-        await setRating('intercepted', 1.2);
-        await followLink(page, session.getShopUrl('outlet.intercepted', SHOP_PATH));
+        await setRating(name, 1.2);
+        await followLink(page, session.getShopUrl(`outlet.${name}`, SHOP_PATH));
         await (await BadgeDriver.attach(page)).waitForText('.rating', /1\.2/);
         await (await renderPage(page, REWRITE_DOCUMENT_SCRIPT)).waitForText('.rating', /1\.2/);
         const expectedImage = await page.screenshot({ encoding: 'base64' });
         await restoreCachedPage(page);
         await waitUntil(
           async () => (await page.screenshot({ encoding: 'base64' })) === expectedImage,
+          timeoutMs,
         );
-      });
+      };
+
+      it('shows no older version after Back to a rewritten page that stops the transition events', () =>
+        assertLatestRatingWithStoppedEvents('intercepted'));
+
+      if (target === 'firefox')
+        it(
+          'shows no older version after Back to a rewritten page that also removes the host on pagehide',
+          { todo: "The frame's events end when the page removes the host" },
+          () =>
+            assertLatestRatingWithStoppedEvents(
+              'detached',
+              `if (type === 'pagehide') document.querySelector('${SHADOW_HOST_SELECTOR}').remove()`,
+              2 * QUIET_PERIOD_MS,
+            ),
+        );
 
       it('returns without a lookup in click mode', async (context) => {
         const clickSession = await ExtensionSession.start(target, cluster.config, {
