@@ -28,7 +28,8 @@ class TestView {
     {
       requestLookup: (_host, page) =>
         new Promise((resolve) => this.requests.push({ page, resolve })),
-      requestRevalidation: ({ version }) => Promise.resolve(Number(version) >= this.floorVersion),
+      requestRevalidation: ({ keyEpoch, version }) =>
+        Promise.resolve(keyEpoch === this.workerKeyEpoch && Number(version) >= this.floorVersion),
       addAnswerListener: (listener) => (this.#answerListener = listener),
       startInterval: (callback, intervalMs) => setInterval(callback, intervalMs),
       clock: () => ({ wallMs: Date.now(), monotonicMs: Date.now() }),
@@ -37,6 +38,7 @@ class TestView {
   );
   isPaused = false;
   floorVersion = 1;
+  workerKeyEpoch = '1';
   #answerListener: ((notification: AnswerNotification) => void) | undefined;
   #state: ViewState | undefined;
 
@@ -233,3 +235,24 @@ it("another view's answer withdraws an older one of its company, or of an older 
     assert.equal(view.readDisplay(), expected);
   }
 });
+
+it('a tab that returns withdraws its answer if the worker has adopted a key recovery', async () => {
+  const view = await showAnswer();
+  view.setHidden(true);
+  view.workerKeyEpoch = '2';
+  view.setHidden(false);
+  await setImmediate();
+  assert.equal(view.readDisplay(), 'loading');
+});
+
+it(
+  'a visible tab withdraws its answer within 15 s after the worker has adopted a key recovery',
+  { todo: 'the worker broadcasts only answers, and a visible view does not revalidate' },
+  async () => {
+    const view = await showAnswer();
+    view.workerKeyEpoch = '2';
+    advanceTime(15_000);
+    await setImmediate();
+    assert.notEqual(view.readDisplay(), '1');
+  },
+);

@@ -4,6 +4,7 @@ import static com.finchpost.client.FakeNetwork.COMPANY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
@@ -153,6 +154,29 @@ class ConcurrentLookupTest {
         closeReleased.complete(null);
         assertThat(firstClose).succeedsWithin(TIMEOUT).isEqualTo(false);
         assertThat(secondClose).succeedsWithin(TIMEOUT).isEqualTo(false);
+    }
+
+    @Test
+    void knownIssueCloseDoesNotInterruptARunningCallback() throws IOException {
+        CompletableFuture<Void> responseReleased = new CompletableFuture<>();
+        network.origin.behavior = (_, response) -> responseReleased.thenApply(_ -> response);
+        CompletableFuture<Void> callbackStarted = new CompletableFuture<>();
+        CompletableFuture<Void> callbackReleased = new CompletableFuture<>();
+        CompletableFuture<Boolean> isInterrupted;
+        try (FinchpostClient client = network.configureClient().build()) {
+            isInterrupted = client.lookupCompany(COMPANY, 0).thenApply(_ -> {
+                callbackStarted.complete(null);
+                // join does not return on an interrupt, and preserves the interrupt status.
+                callbackReleased.join();
+                return Thread.currentThread().isInterrupted();
+            });
+            responseReleased.complete(null);
+            assertThat(callbackStarted).succeedsWithin(TIMEOUT);
+        } finally {
+            callbackReleased.complete(null);
+        }
+        assertThat(isInterrupted).succeedsWithin(TIMEOUT);
+        assertThrows(AssertionError.class, () -> assertThat(isInterrupted).isCompletedWithValue(false));
     }
 
     @Test
