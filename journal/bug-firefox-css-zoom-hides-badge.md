@@ -10,6 +10,6 @@
 
 **Cost.** In Firefox the badge does not follow the page's CSS zoom.
 
-**Not changed.** Chromium scales the badge. At `zoom: 2` in a window 700 pixels high, the top of its panel is outside the viewport; a click on the badge still closes it.
+Chromium had [a related bug](bug-chromium-css-zoom-hides-close-button.md).
 
 **Test.** `layout.test.ts`, "is visible and clickable on a page with CSS zoom, also after it changes".

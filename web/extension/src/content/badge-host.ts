@@ -2,6 +2,11 @@
 import { startInterval, waitForTimeout } from '../timers.js';
 import { adoptStyles, createElement, setElementDocument } from '../ui/dom.js';
 
+/**
+ * Supports `attachShadow` and is rare in `body`, so rules such as `div:last-of-type` keep their match.
+ * A page could define a custom tag, and then read the closed root through `attachInternals()`.
+ */
+const HOST_TAG = 'blockquote';
 const HOST_ATTRIBUTE = 'data-finchpost';
 /** Includes the focus outline. */
 const CLIP_MARGIN_PX = 4;
@@ -24,7 +29,7 @@ export async function attachHost(signal: AbortSignal, onDetach: () => void): Pro
   signal.throwIfAborted();
   setElementDocument(document);
   // The `:host` rule overrides `hidden`, which thus applies only to a clone that the page makes.
-  const host = createElement('div', { [HOST_ATTRIBUTE]: '', hidden: '' });
+  const host = createElement(HOST_TAG, { [HOST_ATTRIBUTE]: '', hidden: '', role: 'none' });
   const root = host.attachShadow({ mode: 'closed' });
   adoptStyles(root);
   // Hydration ignores an extra element only at the end of `body`. A frameset has no `body`.

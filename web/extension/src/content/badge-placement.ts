@@ -13,6 +13,12 @@ export function getNextCorner(corner: BadgeCorner): BadgeCorner {
   return BADGE_CORNERS[(BADGE_CORNERS.indexOf(corner) + 1) % BADGE_CORNERS.length] ?? corner;
 }
 
+/** `placeOverlay` sets lengths in viewport pixels, which the page's CSS zoom would scale. */
+export function cancelInheritedZoom(overlay: HTMLElement): void {
+  // The host has no box, so its `currentCSSZoom` is always 1.
+  overlay.style.zoom = String(Number(overlay.style.zoom || 1) / overlay.currentCSSZoom);
+}
+
 /**
  * Puts `overlay` in `corner`, and from there moves it inwards until it covers nothing that the page
  * has pinned to the viewport, such as a cookie banner.

@@ -24,7 +24,12 @@ import {
 import { formatCompactCount, parseScore } from '../ui/record-format.js';
 import { ReviewPanel } from '../ui/review-panel.js';
 import { attachHost } from './badge-host.js';
-import { enableDragging, getNextCorner, placeOverlay } from './badge-placement.js';
+import {
+  cancelInheritedZoom,
+  enableDragging,
+  getNextCorner,
+  placeOverlay,
+} from './badge-placement.js';
 import { waitForParsedBody } from './shop-detection.js';
 
 /** A banner may appear or disappear at any time. */
@@ -172,8 +177,10 @@ class BadgeOverlay {
 
   /** The badge does not move away from under the user's pointer. */
   #updatePlacement(): void {
-    if (!document.hidden && !this.#overlay.matches(':hover'))
-      placeOverlay(this.#overlay, this.corner);
+    if (document.hidden) return;
+    // In Firefox, the frame cancels the zoom.
+    if (TARGET_BROWSER === 'chromium') cancelInheritedZoom(this.#overlay);
+    if (!this.#overlay.matches(':hover')) placeOverlay(this.#overlay, this.corner);
   }
 
   #createDialog() {

@@ -74,7 +74,10 @@ describe('the badge', () => {
         for (const zoom of ['', '1.1', '2', '1']) {
           await badge.page.$eval('html', (root, value) => void (root.style.zoom = value), zoom);
           await badge.page.evaluate('new Promise(requestAnimationFrame)');
-          await waitForBadgeBounds(badge, ({ right }) => right > 1000 && right < 1040);
+          await waitForBadgeBounds(
+            badge,
+            ({ right, width }) => right > 1000 && right < 1040 && Math.round(width) === 236,
+          );
           await badge.clickElement('.badge');
           await badge.waitForText('.badge[aria-expanded="true"]', /verified/);
           await badge.clickElement('.badge');
@@ -82,18 +85,53 @@ describe('the badge', () => {
         }
       });
 
+      it("keeps the panel's close button inside the viewport at a CSS zoom of 2", async () => {
+        const html = `${PRODUCT}<style>html { zoom: 2 }</style>`;
+        const badge = await session.openVerifiedShop(SHOP, createPagePath(html));
+        await badge.clickElement('.badge');
+        await badge.waitForText('.badge[aria-expanded="true"]', /verified/);
+        const [bounds] = await readBounds(badge, '.close');
+        assert.ok(
+          bounds && bounds.height > 0 && bounds.top >= 0 && bounds.bottom <= 700,
+          `the close button spans y = ${bounds?.top} to ${bounds?.bottom}, expected 0 to 700`,
+        );
+      });
+
+      it('moves off a cookie banner in a body with CSS zoom', async () => {
+        const html = `${PRODUCT}<style>body { zoom: 0.8 }</style>
+          <div style="position: fixed; inset: auto 0 0; height: 300px"></div>`;
+        const badge = await session.openVerifiedShop(SHOP, createPagePath(html));
+        await waitForBadgeBounds(badge, ({ bottom }) => bottom < 700 - 0.8 * 300);
+      });
+
+      const assertSelectorMatchesFooter = async (selector: string) => {
+        const html = `${PRODUCT}<style>${selector} { height: 200px }</style><div id="footer"></div>`;
+        const { page } = await session.openVerifiedShop(SHOP, createPagePath(html));
+        assert.equal(await page.$eval('#footer', (footer) => footer.clientHeight), 200);
+      };
+
+      it("preserves the page's rule for the last div of its body", () =>
+        assertSelectorMatchesFooter('body > div:last-of-type'));
+
       it(
-        "keeps the panel's close button inside the viewport at a CSS zoom of 2",
-        { todo: target === 'chromium' && "The page's zoom also scales the panel's maximum height" },
+        "preserves the page's rule for the last child of its body",
+        { todo: "The badge's host is the last child of the body" },
+        () => assertSelectorMatchesFooter('body > :last-child'),
+      );
+
+      it(
+        "is clickable while a dialog makes the body's other children inert",
+        { todo: "The badge's host is a child of the body" },
         async () => {
-          const html = `${PRODUCT}<style>html { zoom: 2 }</style>`;
+          const html = `${PRODUCT}<div role="dialog">Cookies</div>`;
           const badge = await session.openVerifiedShop(SHOP, createPagePath(html));
+          await badge.page.$$eval('body > :not([role="dialog"])', (elements) => {
+            for (const element of elements) element.setAttribute('inert', '');
+          });
           await badge.clickElement('.badge');
-          await badge.waitForText('.badge[aria-expanded="true"]', /verified/);
-          const [bounds] = await readBounds(badge, '.close');
-          assert.ok(
-            bounds && bounds.height > 0 && bounds.top >= 0 && bounds.bottom <= 700,
-            `the close button spans y = ${bounds?.top} to ${bounds?.bottom}, expected 0 to 700`,
+          await waitUntil(
+            async () => (await badge.readTexts('.badge[aria-expanded="true"]')).length > 0,
+            TIMEOUT_MS,
           );
         },
       );

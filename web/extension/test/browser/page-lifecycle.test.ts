@@ -243,7 +243,7 @@ describe('the badge', () => {
           'html > body',
           'body > button',
           'body > footer',
-          'body > div',
+          'body > blockquote',
         ]);
       });
 
