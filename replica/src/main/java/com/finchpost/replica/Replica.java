@@ -107,9 +107,11 @@ public final class Replica implements AutoCloseable {
     /** Reverts one data bucket of a snapshot in memory. Thread-safe. */
     @FunctionalInterface
     public interface BucketRollback {
-        /** Returns an unverified view that is valid while {@code snapshot} is open, or null after a failure. */
-        @Nullable
-        StoreReader rollBackBucket(StoreSnapshot snapshot, int bucketIndex);
+        /**
+         * Passes {@code reader} an unverified view that it must not retain, and returns its result, or false after a
+         * failure. May wait for another call's {@code reader}.
+         */
+        boolean rollBackBucket(StoreSnapshot snapshot, int bucketIndex, Predicate<StoreReader> reader);
     }
 
     private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
@@ -348,13 +350,16 @@ public final class Replica implements AutoCloseable {
             return false;
         }
         try (StoreSnapshot snapshot = acquireLatestSnapshot()) {
-            StoreReader bucket = snapshot == null ? null : undo.rollback().rollBackBucket(snapshot, bucketIndex);
-            if (bucket == null
-                    || !bucket.getBucketHash(TreeId.DATA, bucketIndex).equals(bucketHash)) {
+            if (snapshot == null) {
                 return false;
             }
-            reader.accept(bucket);
-            return true;
+            return undo.rollback().rollBackBucket(snapshot, bucketIndex, bucket -> {
+                if (!bucket.getBucketHash(TreeId.DATA, bucketIndex).equals(bucketHash)) {
+                    return false;
+                }
+                reader.accept(bucket);
+                return true;
+            });
         }
     }
 

@@ -37,6 +37,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +67,9 @@ final class UndoLog {
 
     /** Bounds the heap and the time that reading one bucket takes. Up to four repair requests read one each. */
     private static final int MAX_BUCKET_BYTES = 16 << 20;
+
+    /** The overlay limit for the holder of {@link #largeOverlayLock}. Scattered keys load most of a bucket's pages. */
+    private static final int MAX_LARGE_OVERLAY_BYTES = 48 << 20;
 
     /** The heap that an entry's decoded objects and trie nodes need, besides its frame's length. */
     private static final int HEAP_BYTES_PER_ENTRY = 384;
@@ -98,6 +104,9 @@ final class UndoLog {
     private final Replica replica;
     private final MerkleStore store;
     private final @Nullable DiskQuota quota;
+
+    /** Held while an overlay above {@link #MAX_BUCKET_BYTES} is built and read. Fair, so that no request starves. */
+    private final Lock largeOverlayLock = new ReentrantLock(true);
 
     /** Null unless the file covers every commit since its version. */
     private @Nullable Index index;
@@ -227,7 +236,9 @@ final class UndoLog {
             index = loaded;
             maxPurgedVersion = manifest.getVersion();
             replica.offerUndoVersion(
-                    manifest, topTree, (latest, bucketIndex) -> rollBackBucket(loaded, latest, bucketIndex));
+                    manifest,
+                    topTree,
+                    (latest, bucketIndex, bucketReader) -> rollBackBucket(loaded, latest, bucketIndex, bucketReader));
         }
     }
 
@@ -259,7 +270,8 @@ final class UndoLog {
     }
 
     /** Runs on any thread. An entry whose commit {@code snapshot} lacks changes nothing. */
-    private @Nullable StoreReader rollBackBucket(Index source, StoreSnapshot snapshot, int bucketIndex) {
+    private boolean rollBackBucket(
+            Index source, StoreSnapshot snapshot, int bucketIndex, Predicate<StoreReader> reader) {
         List<Mutation> inverses = new ArrayList<>();
         int byteCount = 0;
         try (var input = new RandomAccessFile(file.toFile(), "r")) {
@@ -268,8 +280,8 @@ final class UndoLog {
                 byte[] frame = readFrame(input);
                 byteCount += frame.length + HEAP_BYTES_PER_ENTRY;
                 if (byteCount > MAX_BUCKET_BYTES) {
-                    logOversizedBucket(source, bucketIndex);
-                    return null;
+                    logOversizedBucket(source, bucketIndex, MAX_BUCKET_BYTES);
+                    return false;
                 }
                 Entry entry = Entry.decodeEntry(frame);
                 inverses.add(entry.inverse());
@@ -277,17 +289,27 @@ final class UndoLog {
             }
         } catch (IOException | VerificationException e) {
             LOG.debug("Cannot read bucket {} from {}: {}", bucketIndex, file, e.toString());
-            return null;
+            return false;
         }
         StoreReader overlay = store.createOverlay(snapshot, TreeId.DATA, inverses, MAX_BUCKET_BYTES);
-        if (overlay == null) {
-            logOversizedBucket(source, bucketIndex);
+        if (overlay != null) {
+            return reader.test(overlay);
         }
-        return overlay;
+        largeOverlayLock.lock();
+        try {
+            overlay = store.createOverlay(snapshot, TreeId.DATA, inverses, MAX_LARGE_OVERLAY_BYTES);
+            if (overlay == null) {
+                logOversizedBucket(source, bucketIndex, MAX_LARGE_OVERLAY_BYTES);
+                return false;
+            }
+            return reader.test(overlay);
+        } finally {
+            largeOverlayLock.unlock();
+        }
     }
 
     /** Logs once per {@code source}, because any peer can repeat the request. */
-    private void logOversizedBucket(Index source, int bucketIndex) {
+    private void logOversizedBucket(Index source, int bucketIndex, int maxHeapBytes) {
         if (!source.hasWarned().getAndSet(true)) {
             LOG.warn(
                     "Cannot serve version {} from {}: reverting bucket {} needs over {} bytes of heap."
@@ -295,7 +317,7 @@ final class UndoLog {
                     source.header().version(),
                     file,
                     bucketIndex,
-                    MAX_BUCKET_BYTES);
+                    maxHeapBytes);
         }
     }
 

@@ -32,7 +32,9 @@ import com.finchpost.store.PurgeRequest;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -40,7 +42,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,6 +206,50 @@ class RestartedMirrorTest extends FleetTestBase {
     }
 
     @Test
+    void undoLogRevertsScatteredDeletesInALargeCompanyForOneReaderAtATime() throws Exception {
+        PublishedVersion complete = stopAfterScatteredDeletes(80_000);
+        TestMirror restarted = restartWithoutOrigin();
+        int bucketIndex = createPut(0, "old").partitionHash().getBucketIndex(TestOrigin.BUCKET_BITS);
+        Hash bucketHash = complete.getBucketHash(TreeId.DATA, bucketIndex);
+
+        // The readers below would block if this exception left the lock held.
+        assertThrows(
+                IllegalStateException.class,
+                () -> restarted.replica().readUndoBucket(bucketIndex, bucketHash, _ -> {
+                    throw new IllegalStateException("injected reader failure");
+                }));
+        var readerCount = new AtomicInteger();
+        Supplier<Boolean> readBucket = () -> restarted.replica().readUndoBucket(bucketIndex, bucketHash, _ -> {
+            assertThat(readerCount.incrementAndGet()).isEqualTo(1);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(500));
+            readerCount.decrementAndGet();
+        });
+        List<CompletableFuture<Boolean>> results = IntStream.range(0, 4)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(
+                        readBucket, Thread.ofPlatform().daemon()::start))
+                .toList();
+
+        for (CompletableFuture<Boolean> result : results) {
+            assertThat(result.get(1, TimeUnit.MINUTES)).isTrue();
+        }
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void undoLogRevertsScatteredDeletesInACompanyOfThirtyMegabytes() throws Exception {
+        PublishedVersion complete = stopAfterScatteredDeletes(200_000);
+        TestMirror restarted = restartWithoutOrigin();
+
+        try (var log = new CapturedLog()) {
+            boolean isCopied = tryCopyVersion(restarted, complete);
+
+            assertThat(log.readLines("Cannot serve version " + complete.getVersion()))
+                    .hasSize(1);
+            assertThrows(AssertionError.class, () -> assertThat(isCopied).isTrue());
+        }
+    }
+
+    @Test
     void undoLogSurvivesATornEntryAndRepairPatchesAndIsDeletedOnceTheStoreIsComplete() throws Exception {
         PublishedVersion complete = stopAfterLongLag();
         Files.write(getUndoLogPath(), new byte[] {0, 0, 0, 99, 1}, StandardOpenOption.APPEND);
@@ -289,24 +339,46 @@ class RestartedMirrorTest extends FleetTestBase {
 
     /** Stops a full mirror that has stored a company's takedown but not shard 1's delta, and returns its last complete version. */
     private PublishedVersion stopAfterTakedown(int reviewCount, int valueBytes) throws Exception {
+        return stopAfterEdits(
+                reviewCount,
+                valueBytes,
+                new Mutation.DeletePartition(createPut(0, "old").partitionHash()));
+    }
+
+    /** Like {@link #stopAfterTakedown}, but deletes every 20th of {@code reviewCount} reviews of 150 bytes. */
+    private PublishedVersion stopAfterScatteredDeletes(int reviewCount) throws Exception {
+        Hash partitionHash = createPut(0, "old").partitionHash();
+        return stopAfterEdits(
+                reviewCount,
+                150,
+                IntStream.range(0, reviewCount / 20)
+                        .mapToObj(index -> new Mutation.Delete(createReviewKey(partitionHash, 20 * index)))
+                        .toArray(Mutation[]::new));
+    }
+
+    private PublishedVersion stopAfterEdits(int reviewCount, int valueBytes, Mutation... edits) throws Exception {
         Hash partitionHash = createPut(0, "old").partitionHash();
         origin.sealVersion(IntStream.range(0, reviewCount)
-                .<Mutation>mapToObj(index -> TestOrigin.createPut(
-                        new RecordKey(partitionHash, Bytes.ofUtf8("review/" + index)), "x".repeat(valueBytes)))
+                .<Mutation>mapToObj(
+                        index -> TestOrigin.createPut(createReviewKey(partitionHash, index), "x".repeat(valueBytes)))
                 .toList());
         PublishedVersion complete = origin.getReplica().getLatest();
         TestMirror mirror = startHolder("mirror", "europe");
         offerLatestManifest(mirror.replica());
         origin.getServer().setFault(TestServer.Fault.STALL);
-        applyWithLateShard(mirror, new Mutation.DeletePartition(partitionHash));
+        applyWithLateShard(mirror, edits);
         stopMirror(mirror);
         return complete;
     }
 
+    private static RecordKey createReviewKey(Hash partitionHash, int index) {
+        return new RecordKey(partitionHash, Bytes.ofUtf8("review/" + index));
+    }
+
     /** Seals a version that also changes shard 1, and stores only {@code delivered}. */
-    private void applyWithLateShard(TestMirror mirror, Mutation delivered) throws Exception {
+    private void applyWithLateShard(TestMirror mirror, Mutation... delivered) throws Exception {
         var root = origin.sealVersion(
-                List.of(delivered, createPut(1, "late " + origin.getReplica().getLatestVersion())));
+                Lists.asList(createPut(1, "late " + origin.getReplica().getLatestVersion()), delivered));
         applyLatestVersion(mirror, new DeltaBatch(List.of(delivered), ShardSet.of(TestMirror.SHARD_COUNT, List.of(1))));
         offerLatestManifest(mirror.replica());
         mirror.replica().activate(root);
