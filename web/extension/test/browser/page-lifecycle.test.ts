@@ -279,12 +279,13 @@ describe('the badge', () => {
       });
 
       const assertLatestRatingWithStoppedEvents = async (
+        testSession: ExtensionSession,
         name: string,
         listenerScript = '',
         timeoutMs?: number,
       ) => {
         await setRating(name, 4.5);
-        const { page } = await session.openVerifiedShop(name, SHOP_PATH);
+        const { page } = await testSession.openVerifiedShop(name, SHOP_PATH);
         const script = `${REWRITE_DOCUMENT_SCRIPT};
           for (const type of ['pagehide', 'pageshow', 'visibilitychange'])
             addEventListener(type, (event) => { event.stopImmediatePropagation(); ${listenerScript} }, true)`;
@@ -293,7 +294,7 @@ describe('the badge', () => {
 
         // In Firefox, Puppeteer loses the badge's frame after this Back, so compare screenshots.
         await setRating(name, 1.2);
-        await followLink(page, session.getShopUrl(`outlet.${name}`, SHOP_PATH));
+        await followLink(page, testSession.getShopUrl(`outlet.${name}`, SHOP_PATH));
         await (await BadgeDriver.attach(page)).waitForText('.rating', /1\.2/);
         await (await renderPage(page, REWRITE_DOCUMENT_SCRIPT)).waitForText('.rating', /1\.2/);
         const expectedImage = await page.screenshot({ encoding: 'base64' });
@@ -305,18 +306,23 @@ describe('the badge', () => {
       };
 
       it('shows no older version after Back to a rewritten page that stops the transition events', () =>
-        assertLatestRatingWithStoppedEvents('intercepted'));
+        assertLatestRatingWithStoppedEvents(session, 'intercepted'));
 
       if (target === 'firefox')
         it(
           'shows no older version after Back to a rewritten page that also removes the host on pagehide',
           { todo: "The frame's events end when the page removes the host" },
-          () =>
-            assertLatestRatingWithStoppedEvents(
+          async (context) => {
+            // After the previous test, Puppeteer can open no further tab in that browser.
+            const ownSession = await ExtensionSession.start(target, cluster.config);
+            context.after(() => ownSession.close());
+            await assertLatestRatingWithStoppedEvents(
+              ownSession,
               'detached',
               `if (type === 'pagehide') document.querySelector('${SHADOW_HOST_SELECTOR}').remove()`,
               2 * QUIET_PERIOD_MS,
-            ),
+            );
+          },
         );
 
       it('returns without a lookup in click mode', async (context) => {
