@@ -16,7 +16,8 @@ as after a tab switch. That check uses no network, and a closed badge in click m
 **Not measured.** Chromium delivers the entries in a task, so on such a page the earlier answer may be painted briefly after Back.
 
 **Open.** In Firefox the signal needs the frame. If such a page also removes the badge's host as the user leaves, the next overlay shows the
-earlier answer (`todo` test "… also removes the host on pagehide"). Not tried: a call of `recordInterruption` for each replaced overlay,
+earlier answer (`todo` test "… also removes the host on pagehide"). The rewrite itself removes the host: an independent tester of the fixes,
+a model, saw the older answer in 4 of 4 trials that left the page 60 ms after it. Not tried: a call of `recordInterruption` for each replaced overlay,
 which would let a page cause a lookup whenever the floor has risen.
 
 **Failed attempt.** Adding the listeners again fixed it only for a page that does not stop the events.

@@ -10,3 +10,6 @@
 - **Still open.** A bucket above 48 MiB is not served, such as 200,000 reviews of 150 bytes with scattered edits. Before the earlier fix, up to 2 MiB of entries were served with no bound on the heap.
 - **Rejected.** No overlay limit for few entries, because a peer's requests could then fill the heap. Refusing a request while the lock is held, because the bucket would count as unavailable.
 - **Tests.** `RestartedMirrorTest.undoLogRevertsScatteredDeletesInALargeCompanyForOneReaderAtATime`. The expected failure `undoLogRevertsScatteredDeletesInACompanyOfThirtyMegabytes` shows the limit and the warning.
+
+**Lead.** An independent tester of this fix, a model, found no crash or deadlock in 430 requests at a heap of 256 MiB. In one run, four hand-built requests of 256 ranges each
+still occupied all repair workers after 36 s, and other repair requests got 503. That was not repeated, and has no test.

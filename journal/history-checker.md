@@ -440,3 +440,39 @@ All ran on one busy machine, with both clients. None showed a lost write.
 | 3109 | 5c82fbd4 | `random-nodes`, 5 nodes, 100 partial mirrors | 510 s | 30,881 | Passed |
 | 3104 | 4a1e2fc1 | Fixed, in the new order; 5 nodes, partial mirrors | 919 s | 66,685 | Aborted during a restore, so no final audit confirmed its writes. The harness had synced a running mirror's files, and no longer does |
 | 3104 | 56d86158 | Six of those scenarios, with both restores | 434 s | 39,845 | Failed on one lookup: [busy mirrors hid the honest one](bug-busy-mirrors-hide-honest-one.md) |
+
+## The check for 0.6.0
+
+Seeds were fixed beforehand. All runs had both clients, and shared one busy machine. None showed a lost write or a wrong answer.
+
+| Seed | Commit | Schedule | History | Answers compared | Result |
+|---|---|---|--:|--:|---|
+| 3104 | 9628575b | Every scenario but the long one; 5 nodes, partial mirrors | 5,527 s | 283,217 | Failed two expectations: [`busy-region`](bug-empty-retry-budget-repeats-busy-mirrors.md) and [`block-page`](bug-probe-backoff-keeps-client-on-origin.md) |
+| 5100 | 02fbdab4 | Fixed, 3 nodes, full mirrors | 2,212 s | 126,734 | Passed |
+| 5101 | 02fbdab4 | Fixed, 3 nodes, partial mirrors | 2,147 s | 116,958 | Failed `busy-region` |
+| 5102 | 02fbdab4 | Expiry, 3 nodes | 397 s | 9,308 | Passed |
+| 5103 | 02fbdab4 | Random, 3 nodes | 2,245 s | 101,762 | [Failed 7 lookups](bug-starved-client-fails-lookups.md) |
+| 5104 | 02fbdab4 | Fixed, 5 nodes, full mirrors | 2,185 s | 126,946 | Passed |
+| 5105 | 02fbdab4 | Fixed, 5 nodes, partial mirrors | 2,240 s | 116,453 | Failed 1 lookup |
+| 5106 | 02fbdab4 | Expiry, 5 nodes | 410 s | 11,853 | Passed |
+| 5107 | 02fbdab4 | Random, 5 nodes | 2,196 s | 93,458 | Failed 4 lookups |
+| 5103 | 23a86651 | The start of that schedule with more CPU, as a diagnosis | 441 s | 20,912 | Failed 1 other lookup |
+| 5107 | 23a86651 | Likewise | 753 s | 37,236 | Passed, which does not clear the failed run |
+
+An independent tester of the core, a model, wrote another recorder and checker, with 18 kinds of fault. Its self-test caught all 23 altered histories in the last two runs.
+It only counts a node's documented exit on a disk too stalled to store its term; it reported one as a violation in the first run, before that change.
+
+| Seed | Commit | Nodes | Answers | Acknowledged writes | Result |
+|---|---|--:|--:|--:|---|
+| 1 | 9628575b | 3 | 19,620 | 21,292 | That exit |
+| 2 | 9628575b | 5 | 21,385 | 31,595 | Passed |
+| 3 | 9628575b | 3 | 512 | 3,395 | Aborted: one fault could not be injected, and was removed |
+| 3 | 9628575b | 3 | 14,903 | 31,925 | Passed |
+| 4 | 9628575b | 5 | 23,687 | 32,715 | Passed |
+| 51 | 02fbdab4 | 3 | 49,189 | 58,978 | Passed |
+| 52 | 02fbdab4 | 5 | 48,583 | 61,901 | Passed |
+
+Of the mutants, only three ran for this check. The checker caught `key-epoch-check`. On two cores it missed `ts-key-epoch-check` in one of two runs and
+`ts-mirror-epoch-check` in both; with more cores it caught both, once each.
+
+The check for 0.5.0 had eleven runs at f9bf40ec: 58 minutes, 260,255 lookups and 32,842 acknowledged writes, with no violation. It predated the page file, shard splits and store format 2.

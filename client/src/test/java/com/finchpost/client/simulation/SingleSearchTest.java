@@ -79,6 +79,20 @@ class SingleSearchTest {
         assertThat(fleet.origins).allMatch(node -> Collections.frequency(device.askedNodes, node) >= 2);
     }
 
+    /** Expected to fail: journal/bug-starved-client-fails-lookups.md. */
+    @Test
+    void mirrorThatRecoversWhileTheTimersAreDelayedIsAskedAgain() {
+        startFleet(1, Behavior.REFUSING, Behavior.REFUSING);
+        SimulatedNode recovering = fleet.mirrors.getFirst();
+        device.policy.setDirectory(new NodeDirectory(
+                fleet.directory.getOrigins().subList(0, 3), List.of(recovering.address), Set.of(), Map.of()));
+        fleet.time.scheduleAction(6_000, () -> device.timerDelayMillis = 9_000);
+        fleet.time.scheduleAction(8_000, () -> recovering.behavior = Behavior.HONEST);
+
+        SimulatedNode winner = runLookup(60_000);
+        assertThatThrownBy(() -> assertThat(winner).isEqualTo(recovering)).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void mirrorThatRecoversIsFoundWhileTheOthersStall() {
         startFleet(1, Behavior.STALLING, Behavior.STALLING);
