@@ -17,8 +17,9 @@ as after a tab switch. That check uses no network, and a closed badge in click m
 
 **Open.** In Firefox the signal needs the frame. If such a page also removes the badge's host as the user leaves, the next overlay shows the
 earlier answer (`todo` test "… also removes the host on pagehide"). The rewrite itself removes the host: an independent tester of the fixes,
-a model, saw the older answer in 4 of 4 trials that left the page 60 ms after it. Not tried: a call of `recordInterruption` for each replaced overlay,
-which would let a page cause a lookup whenever the floor has risen.
+a model, saw the older answer in 4 of 4 trials that left the page 60 ms after it.
+A call of `recordInterruption` for each replaced overlay was tried and undone. The tester's script then passed, but the test "returns without a lookup after
+the page has rendered again" failed, for a reason that was not examined. It would also let a page cause a lookup whenever the floor has risen.
 
 **Failed attempt.** Adding the listeners again fixed it only for a page that does not stop the events.
 
