@@ -17,11 +17,13 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class FreshnessTest {
     private static final FakeNetwork.Behavior WITHHOLDING_TIME = (path, response) -> CompletableFuture.completedFuture(
             path.equals("/v1/time") ? new HttpResponse(503, Map.of(), new byte[0]) : response);

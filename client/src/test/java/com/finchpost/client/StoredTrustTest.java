@@ -21,12 +21,14 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The state file against the configured trust root, rejected answers and damage. */
+@Tag("integration")
 class StoredTrustTest {
     private final FakeNetwork network = new FakeNetwork();
     private final Node mirror = network.addMirrors("near", 1).getFirst();

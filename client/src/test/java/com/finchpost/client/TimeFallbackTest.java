@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One device, whose client restarts for each lookup, while no signer is reachable. */
+@Tag("integration")
 class TimeFallbackTest {
     private static final Duration EXPIRY = Duration.ofSeconds(310);
     private static final Behavior WITHHOLDING_TIME = (path, response) -> CompletableFuture.completedFuture(

@@ -7,12 +7,14 @@ import com.finchpost.consensus.TestGroup.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** n2 is stopped while n3 replaces n0. */
+@Tag("integration")
 class MissedReplacementTest {
     @TempDir
     Path root;

@@ -20,11 +20,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Injects faults, one at a time and mostly on the leader, while every node appends. */
+@Tag("integration")
 class RandomFaultTest {
     private static final int ROUND_COUNT = Integer.getInteger("finchpost.faultRounds", 1);
 

@@ -10,10 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.ratis.util.function.CheckedRunnable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Ratis restarts within a running node, as it does after a refused checkpoint. */
+@Tag("integration")
 class ServerRestartTest {
     @TempDir
     Path root;

@@ -14,12 +14,14 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.write.Operation;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
+@Tag("integration")
 class DivergenceTest {
     @TempDir
     private Path directory;

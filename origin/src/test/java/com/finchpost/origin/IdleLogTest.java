@@ -5,9 +5,11 @@ import static org.awaitility.Awaitility.await;
 import com.finchpost.origin.config.OriginSettings;
 import java.nio.file.Path;
 import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class IdleLogTest {
     @Test
     void logGrowsBetweenTheSealsOfALongVersionInterval(@TempDir Path directory) throws Exception {

@@ -28,9 +28,11 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class KeyRotationTest {
     private static final Query QUERY = CompanyKeys.createPageQuery(CompanyHost.hashCompany(COMPANY), 20);
 

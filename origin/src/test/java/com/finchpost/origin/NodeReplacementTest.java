@@ -10,9 +10,11 @@ import com.finchpost.consensus.Member;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.setup.NodeReplacement;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class NodeReplacementTest {
     private static final long MAX_SHARD_BYTES = 16L << 30;
 

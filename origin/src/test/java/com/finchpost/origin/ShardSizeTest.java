@@ -31,12 +31,14 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the splitter's and the rebalancer's rounds one at a time, on a node whose own are inactive. */
+@Tag("integration")
 class ShardSizeTest {
     private static final String NODE = "origin-0";
 

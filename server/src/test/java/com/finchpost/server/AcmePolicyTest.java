@@ -18,9 +18,11 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs against a mock with profiles and renewal information, which Debian's Pebble lacks. It refuses every order. */
+@Tag("integration")
 class AcmePolicyTest extends ServerFixture {
     private final Instant start = Instant.now();
     private final List<String> orders = new CopyOnWriteArrayList<>();

@@ -22,9 +22,11 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Runs against Pebble, whose DNS server resolves every name to 127.0.0.1. */
+@Tag("integration")
 class AcmeTest extends ServerFixture {
     private final List<Integer> ports =
             Stream.generate(LoopbackPorts::findFreePort).limit(6).toList();

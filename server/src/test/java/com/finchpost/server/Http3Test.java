@@ -27,8 +27,10 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("integration")
 class Http3Test extends ServerFixture {
     private static final String CONNECTIONS = "finchpost_http_connections";
     private static final String ACTIVE_REQUESTS = "finchpost_http_active_requests";

@@ -27,10 +27,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class RequestLimitsTest extends ServerFixture {
     private static final ServerConfig SHORT_TIMEOUT =
             ServerConfig.ofLoopback(0).withLimits(new ServerConfig.Limits(null, null, 1000));

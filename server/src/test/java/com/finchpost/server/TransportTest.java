@@ -23,9 +23,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Tests {@link NettyTransport}, here because it needs a server. */
+@Tag("integration")
 class TransportTest extends ServerFixture {
     @Test
     void requestsBeyondTheStreamLimitWaitOnTheSameConnection() throws Exception {

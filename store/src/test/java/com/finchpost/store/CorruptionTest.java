@@ -22,11 +22,13 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("integration")
 class CorruptionTest {
     private static final int BUCKET_BITS = 6;
     private static final StoreOptions OPTIONS = StoreOptions.forMirror(BUCKET_BITS);

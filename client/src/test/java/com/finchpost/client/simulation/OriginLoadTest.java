@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.client.policy.PolicyParameters;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The origin's share of the lookups while mirrors are lost or overloaded. */
+@Tag("simulation")
 class OriginLoadTest {
     @ParameterizedTest
     @CsvSource(

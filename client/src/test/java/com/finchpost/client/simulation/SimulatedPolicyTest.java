@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Waits and costs of the selection policy. Time is virtual, so the results do not depend on the machine. */
+@Tag("simulation")
 class SimulatedPolicyTest {
 
     private SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);

@@ -12,11 +12,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The nodes that one device asks, and their order, in virtual time. */
+@Tag("simulation")
 class SingleSearchTest {
     private final SimulatedFleet fleet = new SimulatedFleet(PolicyParameters.DEFAULT, 1);
     private SimulatedDevice device;

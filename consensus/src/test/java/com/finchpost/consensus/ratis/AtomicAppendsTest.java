@@ -27,9 +27,11 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class AtomicAppendsTest {
     private static final LogPosition FIRST = new LogPosition(1, 1);
     private static final LogPosition COMMITTED = new LogPosition(3, 2);

@@ -8,10 +8,12 @@ import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Expected failures for the README's known issues. Each test passes only while its last assertion fails. */
+@Tag("integration")
 class KnownIssuesTest {
     @Test
     void majorityWhoseVotesOutlastTheirLifetimeElectsALeader(@TempDir Path root) throws Exception {

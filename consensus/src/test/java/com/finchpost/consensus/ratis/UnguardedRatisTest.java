@@ -32,6 +32,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.ResourceLock;
@@ -39,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Reproduces each way in which Ratis alone breaks Raft's guarantees, and repeats it with the guard. */
+@Tag("integration")
 class UnguardedRatisTest {
     private static final String LOG_WRITER_HOOK = "SegmentedRaftLogWorker.runWorker";
     private static final LogPosition FIRST = new LogPosition(1, 1);

@@ -20,8 +20,10 @@ import com.finchpost.replica.testing.TestServer;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("integration")
 class RefreshTest extends FleetTestBase {
     private TestMirror holder;
     private TestMirror mirror;

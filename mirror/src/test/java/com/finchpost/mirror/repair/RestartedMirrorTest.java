@@ -48,11 +48,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The versions that a mirror offers to a restore, if it restarts while a delta is late. */
+@Tag("integration")
 class RestartedMirrorTest extends FleetTestBase {
     private static final Duration COPY_TIMEOUT = Duration.ofSeconds(10);
 

@@ -8,8 +8,10 @@ import com.finchpost.replica.testing.TestOrigin;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("integration")
 class RetentionTest extends FleetTestBase {
     @Test
     void treeIsUnreachableOnceItsVersionLeavesTheWindow() throws Exception {

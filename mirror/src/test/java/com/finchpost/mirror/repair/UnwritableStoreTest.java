@@ -25,11 +25,13 @@ import java.nio.file.StandardCopyOption;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file at the store's path makes every attempt to open it fail, as a full disk does. */
+@Tag("integration")
 class UnwritableStoreTest extends FleetTestBase {
 
     private Path storePath;

@@ -17,11 +17,13 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A power loss keeps any subset of the sectors that were written since the last fsync, and either file length. */
+@Tag("integration")
 class VersionFilePowerLossTest extends OriginTestBase {
     private static final int SECTOR_BYTES = 512;
     private static final int IMAGES_PER_STEP = 40;

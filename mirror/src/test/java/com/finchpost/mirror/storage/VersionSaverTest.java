@@ -16,9 +16,11 @@ import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A recovery has voided the saved root, and the new key epoch has a manifest but no root yet. */
+@Tag("integration")
 class VersionSaverTest extends OriginTestBase {
     private static final TestNetwork RECOVERY = TestNetwork.createEpoch(2, true);
 

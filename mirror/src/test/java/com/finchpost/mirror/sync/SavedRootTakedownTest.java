@@ -14,9 +14,11 @@ import com.finchpost.replica.feed.FeedLog;
 import com.finchpost.replica.testing.TestOrigin;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A full mirror without a feed learns of a newer root, whose version has a takedown. */
+@Tag("integration")
 class SavedRootTakedownTest extends FleetTestBase {
     @Test
     void takedownIsServedAlthoughNoPeerHasEveryChangedBucket() throws Exception {

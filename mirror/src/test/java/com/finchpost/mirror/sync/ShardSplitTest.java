@@ -11,10 +11,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A split must deliver every edit exactly once, in order, and without a resynchronisation. */
+@Tag("integration")
 class ShardSplitTest {
     private static final List<List<Integer>> ASSIGNMENTS =
             List.of(List.of(0, 1), List.of(2, 3), FeedNetwork.ALL_SHARDS);

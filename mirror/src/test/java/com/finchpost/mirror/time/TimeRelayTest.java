@@ -16,10 +16,12 @@ import com.finchpost.replica.testing.TestServer;
 import com.finchpost.server.Metrics;
 import com.finchpost.transport.HttpResponse;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("integration")
 class TimeRelayTest extends FleetTestBase {
     @ParameterizedTest
     @EnumSource(names = {"STALL", "TAMPER", "BUSY"})

@@ -18,11 +18,13 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** The documented commands, on one cluster of separate processes with TLS, partial mirrors and a liar. */
+@Tag("integration")
 class CommandLineContractTest {
     @TempDir
     static Path directory;

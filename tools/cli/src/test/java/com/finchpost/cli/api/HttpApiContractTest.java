@@ -47,12 +47,14 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Checks docs/openapi.yaml and the alert rules against running nodes. */
+@Tag("integration")
 class HttpApiContractTest {
     private static final Path HOME = Path.of(System.getProperty("finchpost.home"));
     private static final OpenApiDocument DOCUMENT = new OpenApiDocument(HOME.resolve("docs/openapi.yaml"));

@@ -10,9 +10,11 @@ import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class BackupTakedownTest {
     private static final String TEXT = "text-under-court-order";
     private static final String RECORDS = OriginFixture.formatRecord("shop.example", "review/17", TEXT);

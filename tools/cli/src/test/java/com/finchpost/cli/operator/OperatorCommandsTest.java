@@ -46,10 +46,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operator.md and docs/moderator.md on three origin nodes and a mirror. */
+@Tag("integration")
 class OperatorCommandsTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final String ADMIN = " --config @network/admin.json";

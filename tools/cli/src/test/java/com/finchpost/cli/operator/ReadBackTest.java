@@ -34,10 +34,12 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Export, the difference from a dump, the audit trail and the read-only role, through their commands. */
+@Tag("integration")
 class ReadBackTest {
     @TempDir
     Path directory;

@@ -96,6 +96,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -107,6 +108,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The loss of an origin, and its aftermath, with one origin node and real mirrors. */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("integration")
 class RestoreTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final String ADMIN = " --config @network/admin.json";
