@@ -21,4 +21,4 @@ The stronger statements below were not shown to be impossible. They are open bug
 | An id may contain spaces | No release accepted one, and the API's schema excluded them | `TransactionTest.knownIssueIdMayContainSpaces` |
 | Every page file entry expires within 23 hours | One that is current and still read stays. Its next read would fetch the same bytes again | `EntryCacheTest.knownIssueCurrentEntryThatIsReadLeavesTheDiskWithin23Hours` |
 | Removed bytes leave the log within 4 days | Not while a peer copies a checkpoint: without the entries since, it would have to start again | `LogErasureTest.knownIssueSegmentIsDeletedAfterFourDaysWhileAPeerCopiesACheckpoint` |
-| At most 2 s of acknowledged writes are unreadable while their signers are down | About 5 s in a burst, in which several versions share a commit of the store | `WriteBurstTest.knownIssueRootOfABurstIsReleasedWithinTheRootDelay` |
+| At most 2 s of acknowledged writes are unreadable while their signers are down | About 5 s in a burst, in which several versions share a commit of the store | Fixed by [deleting burst mode](burst-mode.md) |

@@ -3,7 +3,6 @@ package com.finchpost.consensus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * The replicated state. {@link #apply}, {@link #makeDurable}, {@link #createCheckpoint} and {@link #installCheckpoint}
@@ -15,9 +14,6 @@ public interface StateMachine {
      * exception is fatal to the node.
      */
     byte[] apply(LogPosition position, byte[] entry);
-
-    /** Announces a committed entry that {@link #apply} will probably receive soon. Must not block or change the state. */
-    default void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {}
 
     /**
      * Returns the position of the last entry in the state: {@link LogPosition#INITIAL} for the initial state, or empty
@@ -31,11 +27,6 @@ public interface StateMachine {
      * It may be before the last applied entry. The log up to it may be deleted.
      */
     LogPosition makeDurable() throws IOException;
-
-    /** Like {@link #makeDurable}, but may return an earlier position so as not to delay the next entry. */
-    default LogPosition advanceDurablePosition() throws IOException {
-        return makeDurable();
-    }
 
     /**
      * Creates {@code directory} with a copy of the state that is no older than the last {@link #makeDurable}.

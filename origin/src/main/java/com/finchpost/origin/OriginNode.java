@@ -21,19 +21,15 @@ import com.finchpost.origin.directory.ShardRebalancer;
 import com.finchpost.origin.directory.ShardSplitter;
 import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.origin.state.HistoryComparison;
-import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.time.ClusterClock;
 import com.finchpost.origin.time.ClusterTime;
-import com.finchpost.origin.write.LogCompression;
 import com.finchpost.origin.write.LogFormatUpgrader;
 import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
-import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustRoot;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.ReplicaEndpoints;
@@ -56,9 +52,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import org.jspecify.annotations.Nullable;
 
 /** One node of the origin: it wires the replicated log and its state machine to the HTTP APIs. See docs/origin.md. */
 public final class OriginNode implements AutoCloseable {
@@ -72,9 +66,6 @@ public final class OriginNode implements AutoCloseable {
     private static final Duration MAX_ENTRY_INTERVAL = Duration.ofSeconds(1);
 
     private static final Duration REGION_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
-
-    /** A version of a burst waits for its commit for at most twice this interval. */
-    private static final Duration BURST_COMMIT_INTERVAL = Duration.ofSeconds(1);
 
     private final OriginConfig config;
     private final NodeRuntime runtime;
@@ -191,13 +182,6 @@ public final class OriginNode implements AutoCloseable {
             publisher.publishNext(state.log().isCaughtUp() && !state.machine().isDisputed());
             isolatedReads.publishIfIsolated();
         });
-        AtomicLong dueVersion = new AtomicLong();
-        tasks.startTask(
-                "committer",
-                BURST_COMMIT_INTERVAL,
-                () -> state.machine()
-                        .commitThrough(dueVersion.getAndSet(
-                                publisher.getSignedVersions().getVersion())));
         tasks.startTask("members", MEMBERS_SAVE_INTERVAL, () -> new KnownMembers(config).saveMembers(state.log()));
         tasks.startTask("store", StoreSupervisor.INTERVAL, new StoreSupervisor(state)::superviseStore);
         tasks.startTask("log-format", LogFormatUpgrader.INTERVAL, new LogFormatUpgrader(state)::upgradeIfSupported);
@@ -247,9 +231,7 @@ public final class OriginNode implements AutoCloseable {
         Router router = server.getRouter();
         ExecutorService writeExecutor = Executors.newWorkStealingPool();
         var _ = termination.whenComplete((_, _) -> writeExecutor.shutdown());
-        LogCompression compression = new LogCompression(
-                () -> state.machine().getLayout().map(TreeLayout::shardCount).orElse(1));
-        new WriteEndpoint(state, time, compression, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
+        new WriteEndpoint(state, time, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
                 .registerRoutes(router);
         new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
         new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
@@ -297,14 +279,9 @@ public final class OriginNode implements AutoCloseable {
 
     private final class MachineListener implements OriginStateMachine.Listener {
         @Override
-        public void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot) {
+        public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
             clock.raiseLowerBound(version.root().header().timestampMillis());
             publisher.enqueueVersion(version, snapshot);
-        }
-
-        @Override
-        public void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {
-            publisher.enqueueCommit(root, signer, snapshot);
         }
 
         @Override

@@ -8,6 +8,7 @@ import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -20,12 +21,9 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +38,6 @@ final class VersionPublisher implements AutoCloseable {
     /** At a high version rate the delay shortens, because a root is useless once its version has left the window. */
     private static final int MAX_DELAYED_ROOTS = Replica.WINDOW_SIZE * 3 / 4;
 
-    /** A burst keeps few released versions, because their snapshots stop compaction from dropping overwritten pages. */
-    private static final int BURST_RELEASED_VERSIONS = 4;
-
     private final Replica replica;
     private final OriginFeed feed;
     private final long rootDelayNanos;
@@ -52,19 +47,14 @@ final class VersionPublisher implements AutoCloseable {
 
     private final SignedVersionWatch signedVersions = new SignedVersionWatch();
     private final BlockingQueue<QueuedVersion> queue = new ArrayBlockingQueue<>(MAX_QUEUED_VERSIONS);
-    private final Queue<Commit> burstCommits = new ConcurrentLinkedQueue<>();
     private volatile long lastSealNanos = System.nanoTime();
     private volatile @Nullable DelayedRoot released;
 
     // Used only by the thread that calls publishNext.
     private final Deque<DelayedRoot> delayedRoots = new ArrayDeque<>();
     private ControlState publishedControl = ControlState.EMPTY;
-    private long dequeuedVersion;
 
-    private record QueuedVersion(
-            SealedVersion version, @Nullable StoreSnapshot snapshot) {}
-
-    private record Commit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {}
+    private record QueuedVersion(SealedVersion version, StoreSnapshot snapshot) {}
 
     private record DelayedRoot(SignedRoot root, OnlineSigner signer, long publishedNanos) {}
 
@@ -78,32 +68,21 @@ final class VersionPublisher implements AutoCloseable {
     }
 
     /** Accepts a version from the apply thread, and blocks it while publication lags. */
-    void enqueueVersion(SealedVersion version, @Nullable StoreSnapshot snapshot) {
+    void enqueueVersion(SealedVersion version, StoreSnapshot snapshot) {
         lastSealNanos = System.nanoTime();
         Uninterruptibles.putUninterruptibly(queue, new QueuedVersion(version, snapshot));
         signedVersions.advanceTo(version.root().getVersion());
-    }
-
-    void enqueueCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {
-        burstCommits.add(new Commit(root, signer, snapshot));
     }
 
     /** Waits briefly for a version, and releases due roots. */
     void publishNext(boolean caughtUp) throws InterruptedException {
         QueuedVersion next = queue.poll(POLL_MILLIS, TimeUnit.MILLISECONDS);
         try {
-            while (!burstCommits.isEmpty() && burstCommits.element().root().getVersion() <= dequeuedVersion) {
-                Commit commit = burstCommits.remove();
-                try (StoreSnapshot _ = commit.snapshot()) {
-                    publishCommit(commit, delayedRoots.size() + 1 + BURST_RELEASED_VERSIONS, caughtUp);
-                }
-            }
             if (caughtUp) {
                 // Without a next version, as after the loss of the quorum, acknowledged writes still become visible.
                 releaseRoots(next == null ? rootDelayNanos + slackNanos : rootDelayNanos - slackNanos);
             }
             if (next != null) {
-                dequeuedVersion = next.version().root().getVersion();
                 publishVersion(next.version(), next.snapshot(), caughtUp);
             }
         } catch (VerificationException e) {
@@ -149,8 +128,7 @@ final class VersionPublisher implements AutoCloseable {
 
     @Override
     public void close() {
-        queue.stream().map(QueuedVersion::snapshot).filter(Objects::nonNull).forEach(StoreSnapshot::close);
-        burstCommits.forEach(commit -> commit.snapshot().close());
+        queue.stream().map(QueuedVersion::snapshot).forEach(StoreSnapshot::close);
         replica.close();
     }
 
@@ -158,29 +136,22 @@ final class VersionPublisher implements AutoCloseable {
      * A replayed version goes to the feed, so that mirrors find no gap after a restart of all nodes. It stays out of the
      * replica, where a client could activate it by supplying its root.
      */
-    private void publishVersion(SealedVersion version, @Nullable StoreSnapshot snapshot, boolean caughtUp)
+    private void publishVersion(SealedVersion version, StoreSnapshot snapshot, boolean caughtUp)
             throws VerificationException {
         try (snapshot) {
             if (!version.control().equals(publishedControl)) {
                 publishControl(version.control());
             }
-            if (snapshot != null) {
-                publishCommit(new Commit(version.root(), version.signer(), snapshot), Replica.WINDOW_SIZE, caughtUp);
+            // publishStoredVersion can have overtaken the queue.
+            if (caughtUp && version.root().getVersion() > replica.getLatestVersion()) {
+                replica.publish(version.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
+                delayedRoots.add(new DelayedRoot(version.root(), version.signer(), System.nanoTime()));
             }
         }
         feed.offerVersion(
                 version.manifest(),
                 version.summary(),
-                shard -> version.deltas().get(shard).compressContent());
-    }
-
-    private void publishCommit(Commit commit, int windowSize, boolean caughtUp) throws VerificationException {
-        // publishStoredVersion can have overtaken the queue.
-        if (caughtUp && commit.root().getVersion() > replica.getLatestVersion()) {
-            StoreSnapshot snapshot = commit.snapshot();
-            replica.publish(commit.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain(), windowSize);
-            delayedRoots.add(new DelayedRoot(commit.root(), commit.signer(), System.nanoTime()));
-        }
+                shard -> CompressedBlock.encode(version.deltas().get(shard).array()));
     }
 
     private void publishControl(ControlState control) throws VerificationException {

@@ -3,8 +3,6 @@ package com.finchpost.origin;
 import static com.finchpost.origin.OriginCluster.COMPANY;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.NodeSpec;
@@ -15,10 +13,8 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
 import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +42,7 @@ class WriteBurstTest {
 
     /** The long interval lets the first writes fill a version. No seal follows the last one. */
     @Test
-    void writeAcknowledgedDuringABurstBecomesReadableWithoutAQuorum(@TempDir Path directory) throws Exception {
+    void writeAcknowledgedAfterAFullVersionBecomesReadableWithoutAQuorum(@TempDir Path directory) throws Exception {
         NetworkSpec spec = OriginCluster.createSpec(3, new OriginSettings(3_000, 100, 0, null), true);
         try (OriginCluster cluster = OriginCluster.start(directory, spec)) {
             String leader = cluster.findNode(true);
@@ -66,40 +62,5 @@ class WriteBurstTest {
 
             assertThat(cluster.readCompany(leader, results.getLast().version())).containsEntry("score", "259");
         }
-    }
-
-    /** Expected failure: journal/contradictory-pages.md. Until its root is released, only its signers can serve a write. */
-    @Test
-    void knownIssueRootOfABurstIsReleasedWithinTheRootDelay(@TempDir Path directory) throws Exception {
-        // The long interval lets the writes fill versions.
-        NetworkSpec spec = OriginCluster.createSpec(1, new OriginSettings(10_000, 2_000, 0, null), true);
-        try (OriginCluster cluster = OriginCluster.start(directory, spec)) {
-            // Outside a burst, a root is released at most a quarter of root_delay_millis late.
-            Duration maxDelay = Duration.ofMillis(2_750);
-
-            // The delay depends on the phases of the commit timer and the seal timer.
-            Optional<Duration> excessiveDelay = IntStream.range(0, 10)
-                    .mapToObj(burstIndex -> measureReleaseDelay(cluster, burstIndex))
-                    .filter(delay -> delay.compareTo(maxDelay) > 0)
-                    .findFirst();
-
-            assertThrows(AssertionError.class, () -> assertThat(excessiveDelay).isEmpty());
-        }
-    }
-
-    /** Fills two versions, and returns the time from the acknowledgement until the node serves the last write. */
-    private static Duration measureReleaseDelay(OriginCluster cluster, int burstIndex) {
-        Transaction put = Transaction.of(Operation.ofPut("large.example", "score", "x".repeat(Limits.MAX_VALUE_BYTES)));
-        List<WriteResult> results = cluster.writeTransactions(
-                "origin-0",
-                IntStream.range(0, 300)
-                        .mapToObj(index -> put.withId("put-" + burstIndex + "-" + index))
-                        .toArray(Transaction[]::new));
-        long version = requireNonNull(results.getLast().version());
-        Stopwatch stopwatch = Stopwatch.createStarted();
-        await().atMost(OriginCluster.TIMEOUT)
-                .pollInterval(Duration.ofMillis(20))
-                .until(() -> cluster.nodes.get("origin-0").getStatus().version() >= version);
-        return stopwatch.elapsed();
     }
 }

@@ -80,9 +80,6 @@ public final class Replica implements AutoCloseable {
     private long releasedVersion;
 
     @GuardedBy("this")
-    private int maxVersionCount = WINDOW_SIZE;
-
-    @GuardedBy("this")
     private boolean closed;
 
     @GuardedBy("this")
@@ -145,11 +142,6 @@ public final class Replica implements AutoCloseable {
      * the same or a higher number are replaced. The caller has authenticated {@code header}.
      */
     public void publish(VersionHeader header, TopTree topTree, StoreSnapshot snapshot) {
-        publish(header, topTree, snapshot, WINDOW_SIZE);
-    }
-
-    /** Also shrinks the window to {@code windowSize} versions. */
-    public void publish(VersionHeader header, TopTree topTree, StoreSnapshot snapshot, int windowSize) {
         checkArgument(
                 topTree.getRootHash().equals(header.dataRoot()),
                 "topTree has root %s; version %s has %s",
@@ -172,14 +164,13 @@ public final class Replica implements AutoCloseable {
             boolean hasRoot = window.getFirst().root() != null;
             for (PublishedVersion version : versions) {
                 // The active version outlives the window, so that missing roots alone do not stop lookups.
-                boolean retained = window.size() < windowSize || (!hasRoot && version.root() != null);
+                boolean retained = window.size() < WINDOW_SIZE || (!hasRoot && version.root() != null);
                 if (retained && version.getVersion() < header.version()) {
                     window.add(version);
                     hasRoot |= version.root() != null;
                 }
             }
-            maxVersionCount = windowSize;
-            snapshots.addSnapshot(snapshot, header.version(), windowSize);
+            snapshots.addSnapshot(snapshot, header.version());
             setVersions(window);
             trimWindow(topTree, snapshot.getTopTree(TreeId.DATA));
         }
@@ -235,9 +226,9 @@ public final class Replica implements AutoCloseable {
         } else if (versions.stream()
                 .anyMatch(
                         version -> snapshots.hasLatestDataRoot(version.header().dataRoot()))) {
-            snapshots.addSnapshot(snapshot, getLatestVersion(), maxVersionCount);
+            snapshots.addSnapshot(snapshot, getLatestVersion());
         } else {
-            snapshots.replaceLatest(snapshot, getLatestVersion(), maxVersionCount);
+            snapshots.replaceLatest(snapshot, getLatestVersion());
         }
         setVersions(versions);
     }

@@ -40,19 +40,20 @@ final class SnapshotWindow {
         return entries;
     }
 
-    /** Adds the newest snapshot, and closes the unpinned ones beyond {@code windowSize}. */
-    void addSnapshot(StoreSnapshot snapshot, long version, int windowSize) {
+    /** Adds the newest snapshot, and closes the unpinned ones beyond {@link Replica#WINDOW_SIZE}. */
+    void addSnapshot(StoreSnapshot snapshot, long version) {
         Stream<Entry> window = Stream.concat(Stream.of(new Entry(snapshot, version)), entries.stream())
-                .limit(windowSize);
-        Stream<Entry> pinned = entries.stream().skip(windowSize - 1).filter(entry -> entry.equals(pinnedEntry));
+                .limit(Replica.WINDOW_SIZE);
+        Stream<Entry> pinned =
+                entries.stream().skip(Replica.WINDOW_SIZE - 1).filter(entry -> entry.equals(pinnedEntry));
         replaceEntries(Stream.concat(window, pinned).toList());
     }
 
     /** Replaces the newest snapshot if it was added at {@code version}. */
-    void replaceLatest(StoreSnapshot snapshot, long version, int windowSize) {
+    void replaceLatest(StoreSnapshot snapshot, long version) {
         List<Entry> current = entries;
         if (current.isEmpty() || current.getFirst().version() != version) {
-            addSnapshot(snapshot, version, windowSize);
+            addSnapshot(snapshot, version);
         } else {
             replaceEntries(Stream.concat(
                             Stream.of(new Entry(snapshot, version)),

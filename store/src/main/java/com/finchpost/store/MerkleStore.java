@@ -2,7 +2,6 @@ package com.finchpost.store;
 
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.store.engine.BackgroundWrite;
 import com.finchpost.store.engine.Directories;
 import com.finchpost.store.engine.Engine;
 import com.finchpost.store.engine.EngineBatch;
@@ -28,19 +27,14 @@ public final class MerkleStore implements AutoCloseable {
     /** The open engine with its latest snapshot, of which the store holds one reference. */
     private record State(Engine engine, PurgeScheduler purgeScheduler, StoreSnapshot snapshot) {}
 
-    private record BackgroundCommit(BackgroundWrite write, TopTree dataHashes, TopTree directoryHashes) {}
-
     private final Path directory;
     private final StoreOptions options;
 
     /** A semaphore, because a transaction may end on another thread than it began on. */
     private final Semaphore writerPermit = new Semaphore(1, true);
 
-    /** Replaced only by the holder of {@link #writerPermit}, or by a background commit that the holder waits for first. */
-    private volatile State state;
-
     /** Replaced only by the holder of {@link #writerPermit}. */
-    private volatile @Nullable BackgroundCommit backgroundCommit;
+    private volatile State state;
 
     // Guarded by writerPermit.
     private boolean commitFailed;
@@ -104,15 +98,7 @@ public final class MerkleStore implements AutoCloseable {
         writerPermit.acquireUninterruptibly();
         try {
             reopenIfFailed();
-            return new WriteTransaction(
-                    this,
-                    backgroundCommit == null
-                            ? openSnapshot()
-                            : new StoreSnapshot(
-                                    state.engine(),
-                                    backgroundCommit.write().openResult(),
-                                    backgroundCommit.dataHashes(),
-                                    backgroundCommit.directoryHashes()));
+            return new WriteTransaction(this, openSnapshot());
         } catch (RuntimeException e) {
             releaseWriter();
             throw e;
@@ -137,14 +123,6 @@ public final class MerkleStore implements AutoCloseable {
         return overlay;
     }
 
-    /** Waits until {@link #openSnapshot} shows every commit that has started, or throws the failure of one. */
-    public void waitForBackgroundCommit() {
-        BackgroundCommit commit = backgroundCommit;
-        if (commit != null) {
-            commit.write().waitForCompletion();
-        }
-    }
-
     /** Makes all commits that {@link #openSnapshot} shows survive power loss. */
     public void sync() {
         state.engine().getWriter().syncWrites();
@@ -152,7 +130,6 @@ public final class MerkleStore implements AutoCloseable {
 
     /** Writes a durable copy that {@link #open} accepts, using hard links. The directory must not exist yet. */
     public void createCheckpoint(Path checkpointDirectory) {
-        waitForBackgroundCommit();
         state.engine().getWriter().createCheckpoint(checkpointDirectory);
     }
 
@@ -249,7 +226,6 @@ public final class MerkleStore implements AutoCloseable {
     public void discardCorruptData() {
         writerPermit.acquireUninterruptibly();
         try {
-            finishBackgroundCommit();
             synchronized (this) {
                 Engine engine = state.engine();
                 // A closed engine means that reopening has failed, possibly because of corruption.
@@ -273,19 +249,20 @@ public final class MerkleStore implements AutoCloseable {
 
     void commitBatch(
             Durability durability, TopTree dataHashes, TopTree directoryHashes, Consumer<EngineBatch> builder) {
-        finishBackgroundCommit();
-        runWrite(() -> state.engine().getWriter().writeBatch(durability, builder));
-        publishCommit(dataHashes, directoryHashes);
-    }
-
-    void commitInBackground(
-            TopTree dataHashes, TopTree directoryHashes, EngineBatch batch, Consumer<StoreSnapshot> listener) {
-        finishBackgroundCommit();
-        BackgroundWrite write = new BackgroundWrite(state.engine(), batch, () -> {
-            publishCommit(dataHashes, directoryHashes);
-            listener.accept(openSnapshot());
-        });
-        backgroundCommit = new BackgroundCommit(write, dataHashes, directoryHashes);
+        Engine engine = state.engine();
+        try {
+            engine.getWriter().writeBatch(durability, builder);
+        } catch (DiskQuota.ExceededException e) {
+            throw e;
+        } catch (StoreException e) {
+            // Reopening does not remove corruption; that is left to discardCorruptData.
+            commitFailed = !(e instanceof StoreCorruptionException);
+            throw e;
+        }
+        replaceState(new State(
+                engine,
+                state.purgeScheduler(),
+                new StoreSnapshot(engine, engine.openSnapshot(), dataHashes, directoryHashes)));
     }
 
     void recordOverwrites(long byteCount) {
@@ -304,37 +281,6 @@ public final class MerkleStore implements AutoCloseable {
 
     void releaseWriter() {
         writerPermit.release();
-    }
-
-    private void finishBackgroundCommit() {
-        BackgroundCommit commit = backgroundCommit;
-        if (commit != null) {
-            try {
-                runWrite(commit.write()::waitForCompletion);
-            } finally {
-                backgroundCommit = null;
-            }
-        }
-    }
-
-    private void runWrite(Runnable write) {
-        try {
-            write.run();
-        } catch (DiskQuota.ExceededException e) {
-            throw e;
-        } catch (StoreException e) {
-            // Reopening does not remove corruption; that is left to discardCorruptData.
-            commitFailed = !(e instanceof StoreCorruptionException);
-            throw e;
-        }
-    }
-
-    private void publishCommit(TopTree dataHashes, TopTree directoryHashes) {
-        Engine engine = state.engine();
-        replaceState(new State(
-                engine,
-                state.purgeScheduler(),
-                new StoreSnapshot(engine, engine.openSnapshot(), dataHashes, directoryHashes)));
     }
 
     private synchronized void reopenIfFailed() {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param bucketBits of the data tree; fixed when the store is created
  * @param writeBufferBytes memory that unflushed commits may fill before a flush starts; allocated on demand
  * @param purgeInterval time between the full compactions that erase deleted records from disk
- * @param quota checked before each commit, except background commits; null for none
+ * @param quota checked before each commit; null for none
  * @param minimizesWrites whether to use leaf logs, a compressed write-ahead log and fewer compactions. They cut disk
  *     writes several times and slow uncached reads, so only mirrors use them; see journal/disk-writes.md
  */

@@ -6,13 +6,11 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.store.engine.EngineBatch;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,30 +112,13 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
             TopTree dataHashes = computeTopTree(TreeId.DATA);
             TopTree directoryHashes = computeTopTree(TreeId.DIRECTORY);
             long clearedBytes = dataUpdate.estimateClearedBytes();
-            store.commitBatch(
-                    durability, dataHashes, directoryHashes, batch -> writeChanges(batch, store.minimizesWrites()));
+            store.commitBatch(durability, dataHashes, directoryHashes, batch -> {
+                dataUpdate.writeChanges(batch, store.minimizesWrites());
+                directoryUpdate.writeChanges(batch, /* mayLogLeaves= */ false);
+                metadataUpdate.writeChanges(batch);
+            });
             store.recordOverwrites(dataUpdate.estimateOverwrittenBytes());
             store.startPurgeIfDue(clearedBytes);
-        } finally {
-            close();
-        }
-    }
-
-    /**
-     * Like {@link #commit}, but writes on another thread and without the write-ahead log. The next transaction starts
-     * from these changes at once; its commit waits for this one, and throws if this one failed. Even a process crash may
-     * discard the commit, whole and with all later ones, until a {@link MerkleStore#sync} or a {@link #commit}.
-     *
-     * @param listener receives the resulting snapshot on the writing thread, and closes it
-     */
-    public void commitInBackground(Consumer<StoreSnapshot> listener) {
-        try {
-            TopTree dataHashes = computeTopTree(TreeId.DATA);
-            TopTree directoryHashes = computeTopTree(TreeId.DIRECTORY);
-            EngineBatch batch = new EngineBatch();
-            // The next transaction reads from the batch, so it must hold whole entries.
-            writeChanges(batch, /* mayLogLeaves= */ false);
-            store.commitInBackground(dataHashes, directoryHashes, batch, listener);
         } finally {
             close();
         }
@@ -155,12 +136,6 @@ public final class WriteTransaction implements StoreReader, AutoCloseable {
     /** Rewrites the pages of a data bucket, without changing its records. */
     void mergeLeafLog(int bucketIndex) {
         getTreeUpdate(TreeId.DATA).mergeLeafLog(bucketIndex);
-    }
-
-    private void writeChanges(EngineBatch batch, boolean mayLogLeaves) {
-        dataUpdate.writeChanges(batch, mayLogLeaves);
-        directoryUpdate.writeChanges(batch, /* mayLogLeaves= */ false);
-        metadataUpdate.writeChanges(batch);
     }
 
     private TreeUpdate getTreeUpdate(TreeId tree) {

@@ -24,7 +24,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,17 +69,7 @@ class MerkleStoreModelTest {
             try (MerkleStore store = MerkleStore.open(storeDirectory, StoreOptions.forMirror(bucketBits))) {
                 List<Version> versions = new ArrayList<>();
                 for (int index = 0; index < 10; index++) {
-                    while (random.nextInt(3) == 0) {
-                        model = runTransaction(
-                                store,
-                                model,
-                                maxBatchSize,
-                                transaction -> transaction.commitInBackground(StoreSnapshot::close));
-                    }
-                    model = runTransaction(
-                            store, model, maxBatchSize, transaction -> transaction.commit(Durability.BUFFERED));
-                    // Waits for the background commits even if the last transaction was abandoned.
-                    StoreFixtures.commitMutations(store, List.of());
+                    model = runTransaction(store, model, maxBatchSize);
                     versions.add(new Version(store.openSnapshot(), new ReferenceTree(bucketBits, model)));
                 }
                 for (Version version : versions) {
@@ -174,7 +163,7 @@ class MerkleStoreModelTest {
                             .mapToObj(index -> Bytes.ofUtf8(index / 500 + "-" + index % 500))
                             .toList();
                     assertThat(transaction.getAllMetadata(keys)).isEqualTo(model);
-                    transaction.commitInBackground(StoreSnapshot::close);
+                    transaction.commit(Durability.BUFFERED);
                 }
             }
         }
@@ -182,10 +171,7 @@ class MerkleStoreModelTest {
 
     /** Returns the model after a transaction that is usually committed and sometimes abandoned. */
     private NavigableMap<RecordKey, Bytes> runTransaction(
-            MerkleStore store,
-            NavigableMap<RecordKey, Bytes> before,
-            int maxBatchSize,
-            Consumer<WriteTransaction> committer) {
+            MerkleStore store, NavigableMap<RecordKey, Bytes> before, int maxBatchSize) {
         int batchSize = 1 + random.nextInt(maxBatchSize);
         NavigableMap<RecordKey, Bytes> model = new TreeMap<>(before);
         try (WriteTransaction transaction = store.beginTransaction()) {
@@ -218,7 +204,7 @@ class MerkleStoreModelTest {
             if (random.nextInt(8) == 0) {
                 return before;
             }
-            committer.accept(transaction);
+            transaction.commit(Durability.BUFFERED);
             return model;
         }
     }

@@ -3,7 +3,6 @@ package com.finchpost.store;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,7 +26,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -252,32 +249,6 @@ class MerkleStoreTest {
         MerkleStore.destroy(directory.resolve("store"));
 
         assertThat(StoreFixtures.listFiles(target)).containsExactly(unrelatedFile);
-    }
-
-    @Test
-    void readerWaitsForABackgroundCommitThatTheNextCommitAlsoAwaits() throws Exception {
-        try (MerkleStore store = openStore("store")) {
-            var commitEnd = new CompletableFuture<Void>();
-            store.beginTransaction().commitInBackground(snapshot -> {
-                snapshot.close();
-                commitEnd.join();
-            });
-            Thread writer = Thread.ofPlatform()
-                    .start(() -> StoreFixtures.commitMutations(store, List.of(new Mutation.Put(KEY, VALUE))));
-            try {
-                await().atMost(Duration.ofMinutes(1))
-                        .until(() ->
-                                commitEnd.getNumberOfDependents() > 0 && writer.getState() == Thread.State.WAITING);
-
-                assertThat(Thread.ofPlatform()
-                                .start(store::waitForBackgroundCommit)
-                                .join(Duration.ofMillis(300)))
-                        .isFalse();
-            } finally {
-                commitEnd.complete(null);
-                writer.join();
-            }
-        }
     }
 
     private void editAndProveDeepestTrie() {

@@ -8,14 +8,12 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.store.engine.BackgroundWrite;
-import com.finchpost.store.engine.Engine;
-import com.finchpost.store.engine.EngineBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -24,6 +22,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Values are random, so compression leaves them verbatim and a byte search can find them in the store's files. */
 class PurgeTest {
@@ -164,33 +168,40 @@ class PurgeTest {
     }
 
     @Test
-    void deletedValueInABlobFileIsPurgedDuringABurst() throws IOException {
+    void deletedValueInABlobFileOfAnEarlierReleaseIsPurged() throws IOException, RocksDBException {
         Mutation.Put removed = createPut("a", 2000);
         Mutation.Put kept = createPut("b", 2000);
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {
-            // A logged commit would end the burst, after which any compaction may remove the blob file.
-            for (List<Mutation> mutations :
-                    List.<List<Mutation>>of(List.of(removed, kept), List.of(new Mutation.Delete(removed.key())))) {
-                try (WriteTransaction transaction = store.beginTransaction()) {
-                    transaction.applyAll(TreeId.DATA, mutations);
-                    transaction.commitInBackground(StoreSnapshot::close);
-                }
-                store.waitForBackgroundCommit();
-                store.sync();
-            }
-            assertThat(store.estimateDiskBytes(0, 16)).isGreaterThan(4000);
+            StoreFixtures.commitMutations(store, List.of(removed, kept));
         }
+        flushValuesToBlobFiles();
         assertThat(StoreFixtures.listFiles(directory))
                 .anyMatch(file -> file.toString().endsWith(".blob"));
-        assertThat(isOnDisk(removed.value())).isTrue();
 
-        try (Engine engine = Engine.open(directory, 1 << 20)) {
-            new BackgroundWrite(engine, new EngineBatch(), () -> {}).waitForCompletion();
-            StoreFixtures.purgeAllColumns(engine);
+        try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {
+            assertThat(store.estimateDiskBytes(0, 16)).isGreaterThan(4000);
+            StoreFixtures.commitMutations(store, List.of(new Mutation.Delete(removed.key())));
+            assertThat(isOnDisk(removed.value())).isTrue();
+            store.purgeDeletedRecords();
             waitUntilPurged(removed.value());
         }
         try (MerkleStore store = MerkleStore.open(directory, StoreOptions.forOrigin(4))) {
             assertThat(StoreFixtures.readAllRecords(store)).isEqualTo(Map.of(kept.key(), kept.value()));
+        }
+    }
+
+    /** Opening the database flushes its write-ahead log. */
+    private void flushValuesToBlobFiles() throws RocksDBException {
+        try (Options listOptions = new Options();
+                DBOptions databaseOptions = new DBOptions();
+                ColumnFamilyOptions columnOptions =
+                        new ColumnFamilyOptions().setEnableBlobFiles(true).setMinBlobSize(1000)) {
+            List<ColumnFamilyDescriptor> columns =
+                    RocksDB.listColumnFamilies(listOptions, directory.toString()).stream()
+                            .map(name -> new ColumnFamilyDescriptor(name, columnOptions))
+                            .toList();
+            RocksDB.open(databaseOptions, directory.toString(), columns, new ArrayList<>())
+                    .close();
         }
     }
 

@@ -5,7 +5,6 @@ import com.finchpost.consensus.StateMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /** Serialises the calls that change or copy a {@link StateMachine}. */
 public final class ExclusiveState {
@@ -34,16 +33,8 @@ public final class ExclusiveState {
         return reply;
     }
 
-    public void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {
-        stateMachine.prefetchEntry(position, entry);
-    }
-
     public synchronized LogPosition makeDurable() throws IOException {
         return stateMachine.makeDurable();
-    }
-
-    public synchronized LogPosition advanceDurablePosition() throws IOException {
-        return stateMachine.advanceDurablePosition();
     }
 
     synchronized void createCheckpoint(Path directory) throws IOException {

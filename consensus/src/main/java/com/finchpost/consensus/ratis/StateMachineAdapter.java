@@ -34,15 +34,12 @@ public final class StateMachineAdapter extends BaseStateMachine {
 
     public static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
 
-    private static final int PREFETCHED_ENTRY_COUNT = 8;
-
     private final ExclusiveState state;
     private final DirectorySync directorySync;
     private final LogRetention retention;
     private final CommitMarker commitMarker;
     private final Consumer<Throwable> fatalErrorHandler;
     private volatile LogPosition snapshot;
-    private long prefetchedIndex;
     private long purgedIndex;
 
     StateMachineAdapter(
@@ -67,7 +64,6 @@ public final class StateMachineAdapter extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         try {
             commitMarker.writePosition(RatisTypes.toPosition(entry));
-            prefetchEntriesAfter(entry.getIndex());
             byte[] reply = applyEntry(
                     RatisTypes.toPosition(entry),
                     entry.getStateMachineLogEntry().getLogData());
@@ -81,21 +77,6 @@ public final class StateMachineAdapter extends BaseStateMachine {
             fatalErrorHandler.accept(e);
             // Unlike a failed future, an exception keeps Ratis from applying the next entry.
             throw new IllegalStateException("applying index " + entry.getIndex() + " failed", e);
-        }
-    }
-
-    private void prefetchEntriesAfter(long appliedIndex) throws IOException {
-        RaftLog log = getRaftLog();
-        long lastIndex = Math.min(log.getLastCommittedIndex(), appliedIndex + PREFETCHED_ENTRY_COUNT);
-        prefetchedIndex = Math.max(prefetchedIndex, appliedIndex);
-        while (prefetchedIndex < lastIndex) {
-            LogEntryProto entry = log.get(++prefetchedIndex);
-            ByteString data = entry == null
-                    ? ByteString.EMPTY
-                    : entry.getStateMachineLogEntry().getLogData();
-            if (entry != null && data.startsWith(DATA_PREFIX)) {
-                state.prefetchEntry(RatisTypes.toPosition(entry), data.substring(1)::toByteArray);
-            }
         }
     }
 
@@ -123,7 +104,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
 
     /** Replaces Ratis's snapshot trigger, which ignores bytes and counts from zero after every restart. */
     private void compactLog(long appliedIndex) throws IOException {
-        LogPosition durable = state.advanceDurablePosition();
+        LogPosition durable = state.makeDurable();
         // The membership file must be durable before the entry that it copies is purged.
         directorySync.syncRenames();
         if (snapshot.isBefore(durable)) {

@@ -85,7 +85,6 @@ public final class BackupEndpoints {
                     503, "this origin node has sealed no version for " + SEAL_TIMEOUT.toSeconds() + " s");
         }
         String id = UUID.randomUUID().toString();
-        state.machine().commitThrough(Long.MAX_VALUE);
         state.requireStore().createCheckpoint(directory.resolve(id));
         Map<String, Long> fileSizes = new TreeMap<>();
         for (Path file : MoreFiles.listFiles(directory.resolve(id))) {

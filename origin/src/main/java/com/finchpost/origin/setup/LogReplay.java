@@ -2,10 +2,8 @@ package com.finchpost.origin.setup;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ClusterSecret;
-import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.SealedVersion;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
@@ -48,15 +46,8 @@ final class LogReplay implements OriginStateMachine.Listener {
     }
 
     @Override
-    public void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot) {
+    public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
         headers.add(version.root().header());
-        if (snapshot != null) {
-            snapshot.close();
-        }
-    }
-
-    @Override
-    public void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot) {
         snapshot.close();
     }
 

@@ -24,8 +24,9 @@ public record AnnotatedBatch(LogEntry.Batch plain, List<EncodedTransaction> tran
     /** The form whose annotations have guard bits. Needs {@link LogFormat} 4. */
     static final int GUARDED_TAG = 11;
 
-    /** Adds the annotations of {@code transactions} to {@code plainEntry}, which encodes the rest of them. */
-    public static byte[] annotateEntry(byte[] plainEntry, List<EncodedTransaction> transactions) {
+    @Override
+    public byte[] encode() {
+        byte[] plainEntry = plain.encode();
         ByteWriter annotations = new ByteWriter();
         boolean isGuarded = transactions.stream()
                 .anyMatch(transaction -> !transaction.getGuards().isEmpty());
@@ -47,11 +48,6 @@ public record AnnotatedBatch(LogEntry.Batch plain, List<EncodedTransaction> tran
     @Override
     public String tokenHash() {
         return plain.tokenHash();
-    }
-
-    @Override
-    public byte[] encode() {
-        return annotateEntry(plain.encode(), transactions);
     }
 
     /** Reads what follows the tag. */

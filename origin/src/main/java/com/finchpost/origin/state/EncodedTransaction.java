@@ -104,12 +104,8 @@ public record EncodedTransaction(
     }
 
     void write(ByteWriter writer) {
-        writeWithoutMutations(writer);
-        MutationCodec.writeMutations(writer, mutations);
-    }
-
-    void writeWithoutMutations(ByteWriter writer) {
         writeConditions(writer.writeU8Prefixed(id).writeHash(contentHash), conditions);
+        MutationCodec.writeMutations(writer, mutations);
     }
 
     static EncodedTransaction read(ByteReader reader) throws VerificationException {

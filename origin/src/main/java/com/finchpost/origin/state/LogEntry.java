@@ -27,7 +27,7 @@ public sealed interface LogEntry {
     byte[] encode();
 
     /** Transactions that apply in order. The reply is an {@link Outcome} for each. */
-    sealed interface Batch extends LogEntry permits Transactions, ShardedTransactions, AnnotatedBatch {
+    sealed interface Batch extends LogEntry permits Transactions, AnnotatedBatch {
         String tokenHash();
 
         List<EncodedTransaction> transactions();
@@ -36,22 +36,29 @@ public sealed interface LogEntry {
     record Transactions(String tokenHash, List<EncodedTransaction> transactions) implements Batch {
         private static final int TAG = 0;
 
-        /** Only release 0.3.0 writes this form: a list of compressed lists. */
+        /** A list of compressed lists. */
         private static final int COMPRESSED_TAG = 3;
+
+        /** A smaller entry costs little more than its fsync. */
+        private static final int MIN_COMPRESSED_ENTRY_BYTES = 64 << 10;
 
         @Override
         public byte[] encode() {
-            ByteWriter writer = writeHeader(TAG, EncodedTransaction.sumEncodedBytes(transactions))
+            ByteWriter list = new ByteWriter(Integer.BYTES + EncodedTransaction.sumEncodedBytes(transactions))
                     .writeVarint(transactions.size());
-            transactions.forEach(transaction -> transaction.write(writer));
-            return writer.toByteArray();
+            transactions.forEach(transaction -> transaction.write(list));
+            // Compression must not get a list past the entry limit, because no node could decompress it.
+            if (list.size() < MIN_COMPRESSED_ENTRY_BYTES || list.size() > ReplicatedLog.MAX_ENTRY_BYTES) {
+                return writeHeader(TAG).writeBytes(list.toByteArray()).toByteArray();
+            }
+            return writeHeader(COMPRESSED_TAG)
+                    .writeVarint(1)
+                    .writeVarintPrefixed(Bytes.wrap(CompressedBlock.encode(list.toByteArray())))
+                    .toByteArray();
         }
 
-        ByteWriter writeHeader(int tag, int expectedContentBytes) {
-            return new ByteWriter(Long.BYTES + tokenHash.length() + expectedContentBytes)
-                    .writeU8(FORMAT)
-                    .writeU8(tag)
-                    .writeU8Prefixed(Bytes.ofUtf8(tokenHash));
+        private ByteWriter writeHeader(int tag) {
+            return new ByteWriter().writeU8(FORMAT).writeU8(tag).writeU8Prefixed(Bytes.ofUtf8(tokenHash));
         }
 
         private static List<EncodedTransaction> readList(ByteReader reader) throws VerificationException {

@@ -12,7 +12,6 @@ import com.finchpost.origin.control.ControlState;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.tree.TreeLayout;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.store.StoreSnapshot;
 import com.google.common.primitives.Longs;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -22,7 +21,6 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the log. It reads no clock and draws no random number, so a replay signs exactly what was signed before. */
@@ -37,7 +35,6 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private final Listener listener;
     private final StoreReplacement replacement;
     private final StoreHealth storeHealth;
-    private final EntryPrefetcher prefetcher = new EntryPrefetcher();
     private final ManifestHistory history = new ManifestHistory();
 
     // The next three are null while the node has no state.
@@ -51,17 +48,8 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     /** The effects outside the replicated state. */
     public interface Listener {
-        /**
-         * Called on the apply thread, also during a replay. The listener owns {@code snapshot}, which is null during a
-         * burst.
-         */
-        void handleSeal(SealedVersion version, @Nullable StoreSnapshot snapshot);
-
-        /**
-         * Supplies the snapshot of a version that was sealed without one; versions that it skips never get one. Called on
-         * another thread, before any later snapshot is supplied. Must not block.
-         */
-        void handleCommit(SignedRoot root, OnlineSigner signer, StoreSnapshot snapshot);
+        /** Called on the apply thread, also during a replay. The listener owns {@code snapshot}. */
+        void handleSeal(SealedVersion version, StoreSnapshot snapshot);
 
         byte[] handlePeerRequest(byte[] request);
 
@@ -118,23 +106,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         return new LogEntry.Seal(timestampMillis, current.version(), current.manifestHash());
     }
 
-    /** Makes a snapshot of {@code version} or a later one follow, even if no more entries are applied. */
-    public synchronized void commitThrough(long version) {
-        try {
-            if (builder != null) {
-                builder.getCommitter().commitThrough(version);
-            }
-        } catch (RuntimeException e) {
-            handleFatalError(e);
-        }
-    }
-
     @Override
     public synchronized byte[] apply(LogPosition position, byte[] entry) {
         try {
-            EntryPrefetcher.DecodedEntry decoded = prefetcher.decodeEntry(position, entry);
-            return switch (decoded.entry()) {
-                case LogEntry.Batch batch -> applyTransactions(position, batch, decoded.idsUnusedThrough());
+            return switch (LogEntry.decode(entry)) {
+                case LogEntry.Batch batch -> applyTransactions(position, batch);
                 case LogEntry.Control wrapper -> applyCommand(wrapper);
                 case LogEntry.IdentifiedControl identified -> applyCommandOnce(identified);
                 case LogEntry.FormatUpgrade upgrade -> {
@@ -149,23 +125,14 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
                 case LogEntry.Purge _ -> Longs.toByteArray(getBuilder().requestPurge(position));
                 case LogEntry.Seal seal -> {
                     history.compareSeal(seal);
-                    sealVersion(position, seal.timestampMillis(), /* full= */ false);
+                    sealVersion(position, seal.timestampMillis());
                     yield EMPTY_REPLY;
                 }
             };
         } catch (VerificationException e) {
             throw new IllegalStateException(
                     "this release cannot apply the log entry at " + position + ": " + e.getMessage(), e);
-        } catch (RuntimeException | Error e) {
-            // The transaction may hold part of a version, which commitThrough must not commit.
-            closeBuilder();
-            throw e;
         }
-    }
-
-    @Override
-    public void prefetchEntry(LogPosition position, Supplier<byte[]> entry) {
-        getStore().ifPresent(current -> prefetcher.prefetchEntry(position, entry, current.records()));
     }
 
     @Override
@@ -175,14 +142,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public synchronized LogPosition makeDurable() {
-        getBuilder().getCommitter().commitThrough(Long.MAX_VALUE);
-        requireNonNull(store).records().waitForBackgroundCommit();
-        return store.syncHead();
-    }
-
-    @Override
-    public synchronized LogPosition advanceDurablePosition() {
-        return getBuilder().getCommitter().advanceDurablePosition();
+        return requireNonNull(store).syncHead();
     }
 
     @Override
@@ -229,18 +189,13 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     @Override
     public synchronized void close() {
-        closeBuilder();
-        Optional<StateStore> closing = getStore();
-        store = null;
-        closing.ifPresent(StateStore::close);
-    }
-
-    @GuardedBy("this")
-    private void closeBuilder() {
         if (builder != null) {
             builder.getCommitter().close();
             builder = null;
         }
+        Optional<StateStore> closing = getStore();
+        store = null;
+        closing.ifPresent(StateStore::close);
     }
 
     private synchronized void openStore() throws IOException {
@@ -258,16 +213,15 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private byte[] applyTransactions(LogPosition position, LogEntry.Batch batch, long idsUnusedThrough)
-            throws VerificationException {
+    private byte[] applyTransactions(LogPosition position, LogEntry.Batch batch) throws VerificationException {
         List<Outcome> outcomes = control.findCredential(batch.tokenHash()).isPresent()
-                ? getBuilder().applyTransactions(batch, idsUnusedThrough)
+                ? getBuilder().applyTransactions(batch)
                 : Collections.nCopies(batch.transactions().size(), new Outcome(Outcome.Kind.CREDENTIAL_REVOKED, 0));
         ByteWriter reply = new ByteWriter();
         outcomes.forEach(outcome -> outcome.write(reply));
         if (getBuilder().getPendingBytes() >= MAX_VERSION_BYTES) {
             // Reusing the previous timestamp can only make the version look older than it is.
-            sealVersion(position, getBuilder().getHead().timestampMillis(), /* full= */ true);
+            sealVersion(position, getBuilder().getHead().timestampMillis());
         }
         return reply.toByteArray();
     }
@@ -300,10 +254,10 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     }
 
     @GuardedBy("this")
-    private void sealVersion(LogPosition position, long timestampMillis, boolean full) {
+    private void sealVersion(LogPosition position, long timestampMillis) {
         SealedVersion version = getBuilder().sealVersion(position, timestampMillis);
         recordHead(getBuilder().getHead());
-        getBuilder().getCommitter().addVersion(version, full);
+        getBuilder().getCommitter().commitVersion(version);
     }
 
     @GuardedBy("this")

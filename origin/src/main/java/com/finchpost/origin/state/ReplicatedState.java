@@ -13,7 +13,6 @@ import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
-import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -56,10 +55,7 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
 
     /** Returns a snapshot, which the caller closes, of the latest sealed version. Call {@link #authenticateAfterBarrier} first. */
     public StoreSnapshot openCurrentSnapshot() {
-        machine.commitThrough(Long.MAX_VALUE);
-        MerkleStore records = requireStore().records();
-        records.waitForBackgroundCommit();
-        return records.openSnapshot();
+        return requireStore().records().openSnapshot();
     }
 
     /** Throws status 409 while the log must stay readable for a member of an older release. */

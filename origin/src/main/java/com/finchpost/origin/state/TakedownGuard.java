@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * </ul>
  *
  * @param metadata a store with the current {@link RemovedKeys}, apart from {@code unsealedDeletions}
- * @param records a store with the current records, which is expensive to obtain during a burst
+ * @param records a store with the current records, for which deferred mutations must be applied first
  */
 record TakedownGuard(Supplier<StoreReader> metadata, Supplier<StoreReader> records, Set<RecordKey> unsealedDeletions) {
     boolean isTakenDown(RecordKey key) {

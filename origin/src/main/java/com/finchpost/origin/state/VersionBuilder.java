@@ -12,6 +12,7 @@ import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.version.PayloadDigest;
+import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
@@ -23,7 +24,6 @@ import com.finchpost.store.WriteTransaction;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
@@ -34,8 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,11 +44,8 @@ import org.jspecify.annotations.Nullable;
  * restart replays the entries since. Not thread-safe.
  */
 final class VersionBuilder {
-    /** More than a burst adds while a commit is collected and written. */
-    private static final int RECENT_ID_COUNT = 1_000_000;
 
     private final StateStore store;
-    private final RecentIdFilter recentIds;
     private final VersionCommitter committer;
     private final ClusterSecret secret;
     private final CommandLedger commandLedger;
@@ -55,6 +53,10 @@ final class VersionBuilder {
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
     private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
+
+    /** The mutations of the next version, in order. */
+    private final List<Mutation> versionMutations = new ArrayList<>();
+
     /** Accepted mutations wait here until something reads the records, so that the store applies many in parallel. */
     private final List<Mutation> deferredMutations = new ArrayList<>();
 
@@ -70,7 +72,6 @@ final class VersionBuilder {
     private final ModerationTables moderationTables = new ModerationTables();
 
     private TreeLayout layout;
-    private List<EncodedDelta.Builder> deltaBuilders;
     private TopTree sealedTopTree;
     private StateHead head;
     private ControlState sealedControl;
@@ -90,11 +91,9 @@ final class VersionBuilder {
         sealedControl = store.readControlState();
         control = sealedControl;
         layout = control.sharding().getLayout(store.initialLayout());
-        deltaBuilders = createDeltaBuilders(layout);
         signer = OnlineSigner.of(control, secret);
         head = StateHead.read(committer.getTransaction());
         logFormat = LogFormat.read(committer.getTransaction());
-        recentIds = new RecentIdFilter(head.version(), RECENT_ID_COUNT);
         sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
     }
 
@@ -130,16 +129,12 @@ final class VersionBuilder {
         return pendingBytes;
     }
 
-    /** Applies {@code batch}, for whose ids version {@code idsUnusedThrough} has no outcome; -1 if none is known. */
-    List<Outcome> applyTransactions(LogEntry.Batch batch, long idsUnusedThrough) throws VerificationException {
+    List<Outcome> applyTransactions(LogEntry.Batch batch) throws VerificationException {
         List<EncodedTransaction> candidates = batch.transactions();
-        List<Bytes> uncertainIds = recentIds.selectIdsPossiblyUsedAfter(
-                idsUnusedThrough, Lists.transform(candidates, EncodedTransaction::id));
-        deltaBuilders.forEach(EncodedDelta.Builder::startEntry);
         String credentialName =
                 control.findCredential(batch.tokenHash()).orElseThrow().name();
-        int appliedCount = 0;
-        Map<Bytes, Bytes> sealedOutcomes = head.outcomes().findEntries(committer.getTransaction(), uncertainIds);
+        Map<Bytes, Bytes> sealedOutcomes = head.outcomes()
+                .findEntries(committer.getTransaction(), Lists.transform(candidates, EncodedTransaction::id));
         List<Outcome> outcomes = new ArrayList<>();
         for (EncodedTransaction candidate : candidates) {
             if (deletionHeapBytes >= OriginStateMachine.MAX_VERSION_BYTES) {
@@ -156,17 +151,9 @@ final class VersionBuilder {
                 pendingOutcomes.put(candidate.id(), OutcomeTable.encodeEntry(candidate, outcomes.getLast()));
                 pendingBytes += candidate.getEncodedBytes();
                 if (outcomes.getLast().kind() == Outcome.Kind.APPLIED) {
-                    appliedCount++;
                     moderationTables.addTransaction(credentialName, candidate);
                 }
             }
-        }
-        LogEntry.Batch plain = batch instanceof AnnotatedBatch annotated ? annotated.plain() : batch;
-        List<MutationRun> runsByShard =
-                plain instanceof ShardedTransactions sharded ? sharded.getRunsByShard() : List.of();
-        // Outside a burst there is time to compress each delta as a whole, which makes it smaller.
-        if (appliedCount == candidates.size() && runsByShard.size() == deltaBuilders.size() && committer.isInBurst()) {
-            Streams.forEachPair(deltaBuilders.stream(), runsByShard.stream(), EncodedDelta.Builder::reuseRun);
         }
         return outcomes;
     }
@@ -179,20 +166,8 @@ final class VersionBuilder {
             commandLedger.recordTokenChanges(control, next);
         }
         control = next;
-        if (!nextLayout.equals(layout)) {
-            // A version's deltas and its directory have the same shards.
-            List<EncodedDelta.Builder> unsplitBuilders = deltaBuilders;
-            layout = nextLayout;
-            deltaBuilders = createDeltaBuilders(layout);
-            unsplitBuilders.forEach(
-                    builder -> builder.buildDelta().decodeMutations().forEach(this::addToDelta));
-        }
-    }
-
-    private static List<EncodedDelta.Builder> createDeltaBuilders(TreeLayout layout) {
-        return Stream.generate(EncodedDelta.Builder::new)
-                .limit(layout.shardCount())
-                .toList();
+        // A version's deltas and its directory have the same shards.
+        layout = nextLayout;
     }
 
     /** Makes the next version carry a {@link PurgeRequest} for the latest one, which it returns. */
@@ -217,17 +192,15 @@ final class VersionBuilder {
         }
         reinstatementDigests.clear();
         removalDigests = ImmutableLongArray.builder();
-        List<EncodedDelta> deltas = deltaBuilders.parallelStream()
-                .map(EncodedDelta.Builder::buildDelta)
-                .toList();
+        CompletableFuture<List<Bytes>> deltas = CompletableFuture.supplyAsync(this::encodeDeltas);
         CompletableFuture<Void> outcomesWritten = CompletableFuture.runAsync(() -> {
             head.outcomes().putEntries(transaction, pendingOutcomes);
             moderationTables.writeVersion(transaction, head, timestampMillis);
             commandLedger.writeVersion(transaction);
-            recentIds.addVersion(head.version() + 1, pendingOutcomes.keySet());
         });
-        CompletableFuture<List<PayloadDigest>> deltaDigests = CompletableFuture.supplyAsync(
-                () -> deltas.parallelStream().map(EncodedDelta::computeDigest).toList());
+        CompletableFuture<List<PayloadDigest>> deltaDigests = deltas.thenApply(encoded -> encoded.parallelStream()
+                .map(delta -> PayloadDigest.of(delta.array()))
+                .toList());
         applyDeferredMutations();
         outcomesWritten.join();
         List<Mutation> directoryMutations = new ArrayList<>(writeControlChanges(transaction));
@@ -265,11 +238,21 @@ final class VersionBuilder {
         StoredVersion.write(transaction, root, manifest, encodedSummary);
 
         sealedTopTree = topTree;
+        versionMutations.clear();
         pendingOutcomes.clear();
         pendingBytes = 0;
         deletionHeapBytes = 0;
         unsealedDeletions.clear();
-        return new SealedVersion(manifest, root, summary, deltas, control, signer);
+        return new SealedVersion(manifest, root, summary, deltas.join(), control, signer);
+    }
+
+    private List<Bytes> encodeDeltas() {
+        Map<Integer, List<Mutation>> mutationsByShard = versionMutations.stream()
+                .collect(Collectors.groupingBy(mutation -> layout.getShardOfPartition(mutation.partitionHash())));
+        return IntStream.range(0, layout.shardCount())
+                .parallel()
+                .mapToObj(shard -> Bytes.wrap(new ShardDelta(mutationsByShard.getOrDefault(shard, List.of())).encode()))
+                .toList();
     }
 
     private void applyDeferredMutations() {
@@ -279,7 +262,7 @@ final class VersionBuilder {
 
     private Outcome executeTransaction(EncodedTransaction candidate) {
         if (!candidate.conditions().isEmpty()) {
-            prepareToReadRecords();
+            applyDeferredMutations();
         }
         for (int index = 0; index < candidate.conditions().size(); index++) {
             if (!candidate.conditions().get(index).isMetIn(committer.getTransaction())) {
@@ -332,14 +315,8 @@ final class VersionBuilder {
     }
 
     private WriteTransaction readCurrentRecords() {
-        prepareToReadRecords();
-        return committer.getTransaction();
-    }
-
-    private void prepareToReadRecords() {
-        // Once it has unsealed mutations, the transaction cannot commit before the next seal.
-        committer.commitThrough(head.version());
         applyDeferredMutations();
+        return committer.getTransaction();
     }
 
     private void journalRemoval(RecordKey removed) {
@@ -391,11 +368,7 @@ final class VersionBuilder {
 
     private void addMutation(Mutation mutation) {
         deferredMutations.add(mutation);
-        addToDelta(mutation);
-    }
-
-    private void addToDelta(Mutation mutation) {
-        deltaBuilders.get(layout.getShardOfPartition(mutation.partitionHash())).addMutation(mutation);
+        versionMutations.add(mutation);
     }
 
     /** Returns the mutations of the directory tree. */

@@ -30,7 +30,6 @@ final class WriteBatcher {
     private static final int MAX_CONCURRENT_FULL_APPENDS = 16;
 
     private final ReplicatedState state;
-    private final LogCompression compression;
     private final Executor executor;
 
     @GuardedBy("this")
@@ -48,8 +47,7 @@ final class WriteBatcher {
             int byteCount,
             CompletableFuture<List<Outcome>> outcomes) {}
 
-    WriteBatcher(ReplicatedState state, LogCompression compression, Executor executor) {
-        this.compression = compression;
+    WriteBatcher(ReplicatedState state, Executor executor) {
         this.state = state;
         this.executor = executor;
     }
@@ -79,10 +77,10 @@ final class WriteBatcher {
                 batch.stream()
                         .flatMap(submission -> submission.transactions().stream())
                         .toList());
-        byte[] encoded = compression.encodeEntry(entry);
-        if (state.machine().getLogFormat() > LogFormat.INITIAL) {
-            encoded = AnnotatedBatch.annotateEntry(encoded, entry.transactions());
-        }
+        byte[] encoded = (state.machine().getLogFormat() > LogFormat.INITIAL
+                        ? new AnnotatedBatch(entry, entry.transactions())
+                        : entry)
+                .encode();
         var _ = state.log()
                 .append(encoded)
                 .thenApply(Outcome::decodeAll)

@@ -51,7 +51,6 @@ public final class WriteEndpoint {
     public WriteEndpoint(
             ReplicatedState state,
             ClusterTime time,
-            LogCompression compression,
             SignedVersionWatch signedVersions,
             Executor executor,
             Metrics metrics) {
@@ -59,7 +58,7 @@ public final class WriteEndpoint {
         this.time = time;
         this.signedVersions = signedVersions;
         this.executor = executor;
-        batcher = new WriteBatcher(state, compression, executor);
+        batcher = new WriteBatcher(state, executor);
         outcomeCounts = Maps.toMap(
                 List.of(WriteResult.Outcome.values()),
                 outcome -> metrics.registerCounter(
@@ -94,7 +93,7 @@ public final class WriteEndpoint {
 
     /**
      * A writer that keeps its requests in order could otherwise send only one per version interval, so a bulk request
-     * is sealed at once. Concurrent bulk requests are not: they fill versions, which share commits.
+     * is sealed at once. Concurrent bulk requests are not: they fill versions.
      */
     private CompletableFuture<List<WriteResult>> executeRequest(
             WriteRequest request, Set<Guard> guards, Credential credential) {

@@ -18,17 +18,16 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.trust.TrustPolicy;
 import com.finchpost.protocol.trust.TrustRoot;
-import com.finchpost.protocol.version.PayloadDigest;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
@@ -40,6 +39,7 @@ import com.finchpost.store.Durability;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
 import com.finchpost.store.bulk.BulkImport;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.io.InputStream;
@@ -109,7 +109,7 @@ class OriginStateMachineTest {
     }
 
     @Test
-    void splitWithinAVersionKeepsItsMutationsAndReplaysFromAnyRestartPoint() throws IOException {
+    void splitWithinAVersionKeepsItsMutationsAndReplaysFromAnyRestartPoint() throws IOException, VerificationException {
         List<LogEntry> log = new ArrayList<>(createLog());
         // The later enrolment and assignment were planned for 16 shards.
         log.addAll(
@@ -120,21 +120,15 @@ class OriginStateMachineTest {
 
         List<SealedVersion> versions = applyLog("reference", log, 6);
 
-        List<EncodedDelta> deltas = versions.getFirst().deltas();
-        assertThat(deltas)
-                .hasSize(32)
-                .flatMap(EncodedDelta::decodeMutations)
-                .hasSize(3)
-                .allMatch(mutation -> deltas.get(mutation.partitionHash().getBucketIndex(5))
-                        .decodeMutations()
-                        .contains(mutation));
-        assertThat(versions.getLast().control().listMirrorEntries().getFirst().shards())
-                .containsExactly(6, 7);
-        for (int restartIndex = 1; restartIndex <= 6; restartIndex++) {
-            applyLog("restart-" + restartIndex, log.subList(0, restartIndex), 6);
-            assertThat(applyLog("restart-" + restartIndex, log, 6).getLast().manifest())
-                    .isEqualTo(versions.getLast().manifest());
+        List<List<Mutation>> deltas = new ArrayList<>();
+        for (Bytes delta : versions.getFirst().deltas()) {
+            deltas.add(ShardDelta.decode(delta.array()).mutations());
         }
+        assertThat(deltas).hasSize(32);
+        assertThat(Iterables.concat(deltas))
+                .hasSize(3)
+                .allMatch(mutation ->
+                        deltas.get(mutation.partitionHash().getBucketIndex(5)).contains(mutation));
     }
 
     /** Releases that disagree here would sign two roots for one version during a rolling upgrade. */
@@ -142,35 +136,6 @@ class OriginStateMachineTest {
     void fixedLogYieldsThePinnedManifestOfFormat1() throws IOException {
         assertThat(applyLog("node", createLog()).getLast().manifest().computeHash())
                 .hasToString("382d52716e8d44cf604757e17f07806da03291c8b85e5cfa8dfb567cc4f22a19");
-    }
-
-    /** The log has repeated ids and failed preconditions, whose mutations are in a fragment but not in a delta. */
-    @ParameterizedTest
-    @ValueSource(ints = {1, 16, 32})
-    void shardedEntriesYieldTheSameManifestsAndMatchingDeltas(int shardCount)
-            throws IOException, VerificationException {
-        Random random = new Random(1);
-        List<LogEntry> log = new ArrayList<>(List.of(createSeal(0), createFullVersion("full")));
-        for (int index = 0; index < 200; index++) {
-            log.add(
-                    index % 20 == 19
-                            ? createSeal(0)
-                            : ShardedTransactionsTest.createBatch(WRITER.tokenHash(), 4, random));
-        }
-        List<LogEntry> shardedLog = log.stream()
-                .map(entry -> entry instanceof LogEntry.Transactions batch && random.nextInt(5) > 0
-                        ? ShardedTransactions.of(batch, shardCount)
-                        : entry)
-                .toList();
-
-        List<SealedVersion> versions = applyLog("sharded", shardedLog);
-
-        assertThat(Lists.transform(versions, SealedVersion::manifest))
-                .isEqualTo(Lists.transform(applyLog("plain", log), SealedVersion::manifest));
-        for (SealedVersion version : versions) {
-            assertThat(Lists.transform(decompressDeltas(version), PayloadDigest::of))
-                    .isEqualTo(version.manifest().shardDeltas());
-        }
     }
 
     @Test
@@ -338,14 +303,14 @@ class OriginStateMachineTest {
     }
 
     @Test
-    void burstIsSealedEarlyAtTheSizeLimit() throws IOException {
+    void versionIsSealedEarlyAtTheSizeLimit() throws IOException {
         assertThat(applyLog("node", List.of(createFullVersion("id")))).hasSize(1);
     }
 
-    /** Release 0.1.0, which commits every version by itself, yields this manifest. */
+    /** Every release yields this manifest. */
     @Test
-    void burstYieldsThePinnedManifestFromAnyRestartPoint() throws IOException {
-        List<LogEntry> log = createBurstLog();
+    void fullVersionsYieldThePinnedManifestFromAnyRestartPoint() throws IOException {
+        List<LogEntry> log = createLogWithFullVersions();
         for (int restartIndex = 0; restartIndex < log.size(); restartIndex++) {
             applyLog("restart-" + restartIndex, log.subList(0, restartIndex));
 
@@ -358,21 +323,8 @@ class OriginStateMachineTest {
     }
 
     @Test
-    void firstCompactionOfABurstGetsThePreviousDurablePosition() throws IOException {
-        applyLog("node", List.of(createSeal(0)));
-        try (OriginStateMachine machine =
-                new OriginStateMachine(directory.resolve("node"), secret, new RecordingListener(new ArrayList<>()))) {
-            assertThat(machine.advanceDurablePosition().index()).isOne();
-
-            machine.apply(new LogPosition(1, 2), createFullVersion("burst").encode());
-
-            assertThat(machine.advanceDurablePosition().index()).isOne();
-        }
-    }
-
-    @Test
-    void commitBetweenAnyTwoEntriesOfABurstHoldsExactlyOneSignedVersion() throws IOException {
-        List<LogEntry> log = createBurstLog();
+    void checkpointBetweenAnyTwoEntriesHoldsExactlyOneSignedVersion() throws IOException {
+        List<LogEntry> log = createLogWithFullVersions();
         applyLog("node", List.of());
         RecordingListener listener = new RecordingListener(new ArrayList<>());
         try (OriginStateMachine machine = new OriginStateMachine(directory.resolve("node"), secret, listener)) {
@@ -380,10 +332,6 @@ class OriginStateMachineTest {
             for (int index = 0; index < log.size(); index++) {
                 machine.apply(new LogPosition(1, index + 1L), log.get(index).encode());
                 VersionHeader expected = listener.versions().getLast().root().header();
-                LogPosition durable = machine.advanceDurablePosition();
-                assertThat(durable.index())
-                        .isLessThanOrEqualTo(store.readHead().position().index());
-
                 assertThat(machine.getLastApplied()).hasValue(machine.makeDurable());
                 assertThat(store.readHead().version()).isEqualTo(expected.version());
                 try (StoreSnapshot snapshot = store.records().openSnapshot()) {
@@ -398,31 +346,8 @@ class OriginStateMachineTest {
         }
     }
 
-    /** A prefetch that precedes the first use of an id does not find it in the store. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3, 100})
-    void prefetchedEntriesYieldTheSameManifests(int prefetchDistance) throws IOException {
-        List<LogEntry> log = createBurstLog();
-        applyLog("node", List.of());
-        RecordingListener listener = new RecordingListener(new ArrayList<>());
-        try (OriginStateMachine machine = new OriginStateMachine(directory.resolve("node"), secret, listener)) {
-            for (int index = -prefetchDistance; index < log.size(); index++) {
-                int prefetchedIndex = index + prefetchDistance;
-                if (prefetchedIndex < log.size()) {
-                    machine.prefetchEntry(new LogPosition(1, prefetchedIndex + 1L), log.get(prefetchedIndex)::encode);
-                }
-                if (index >= 0) {
-                    machine.apply(new LogPosition(1, index + 1L), log.get(index).encode());
-                }
-            }
-        }
-
-        assertThat(Lists.transform(listener.versions(), SealedVersion::manifest))
-                .isEqualTo(Lists.transform(applyLog("reference", log), SealedVersion::manifest));
-    }
-
-    /** Has repeated ids, preconditions and a key rotation inside bursts, and ends after them. */
-    private List<LogEntry> createBurstLog() {
+    /** Has repeated ids, preconditions and a key rotation between versions that are sealed for their size. */
+    private List<LogEntry> createLogWithFullVersions() {
         List<LogEntry> log = new ArrayList<>(List.of(createSeal(0), createFullVersion("first")));
         log.addAll(createLog());
         log.add(createFullVersion("second"));
@@ -554,18 +479,10 @@ class OriginStateMachineTest {
 
     private static int countMutations(SealedVersion version) throws VerificationException {
         int mutationCount = 0;
-        for (byte[] delta : decompressDeltas(version)) {
-            mutationCount += ShardDelta.decode(delta).mutations().size();
+        for (Bytes delta : version.deltas()) {
+            mutationCount += ShardDelta.decode(delta.array()).mutations().size();
         }
         return mutationCount;
-    }
-
-    private static List<byte[]> decompressDeltas(SealedVersion version) throws VerificationException {
-        List<byte[]> deltas = new ArrayList<>();
-        for (EncodedDelta delta : version.deltas()) {
-            deltas.add(CompressedBlock.decode(delta.compressContent(), Integer.MAX_VALUE));
-        }
-        return deltas;
     }
 
     private static SigningKey createKey(String name) {

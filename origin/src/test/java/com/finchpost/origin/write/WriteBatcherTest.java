@@ -28,9 +28,7 @@ class WriteBatcherTest {
                 ClusterSecret.generate(),
                 createStub(OriginStateMachine.Listener.class, ""))) {
             WriteBatcher batcher = new WriteBatcher(
-                    new ReplicatedState(machine, createStub(ReplicatedLog.class, reply)),
-                    new LogCompression(() -> 1),
-                    this::queueTask);
+                    new ReplicatedState(machine, createStub(ReplicatedLog.class, reply)), this::queueTask);
             CompletableFuture<?> outcomes = batcher.submitTransactions("token", List.of());
             tasks.remove().run();
 

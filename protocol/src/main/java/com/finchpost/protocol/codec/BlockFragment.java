@@ -37,30 +37,10 @@ public record BlockFragment(byte[] encoded, int contentLength) {
     private static final int MAX_SECTION_HEADER_BYTES = 11;
 
     public static BlockFragment compress(byte[] content) {
-        return content.length < CompressedBlock.MIN_COMPRESSIBLE_BYTES
-                ? new BlockFragment(content, content.length)
-                : selectShorter(extractBlocks(CompressedBlock.compressFrame(content)), content);
-    }
-
-    static BlockFragment selectShorter(byte[] blocks, byte[] content) {
+        byte[] blocks = content.length < CompressedBlock.MIN_COMPRESSIBLE_BYTES
+                ? content
+                : extractBlocks(CompressedBlock.compressFrame(content));
         return new BlockFragment(blocks.length + FRAMING_BYTES < content.length ? blocks : content, content.length);
-    }
-
-    /** Returns the {@link CompressedBlock} of the contents of {@code fragments}, which {@link JoinableFragments} made. */
-    public static byte[] joinFragments(List<BlockFragment> fragments) throws VerificationException {
-        int length = fragments.stream().mapToInt(BlockFragment::contentLength).sum();
-        ByteWriter blocks = new ByteWriter(fragments.stream()
-                .mapToInt(fragment -> BLOCK_HEADER_BYTES + fragment.encoded.length)
-                .sum());
-        fragments.forEach(fragment -> fragment.writeBlocks(blocks));
-        if (blocks.size() + FRAMING_BYTES >= length) {
-            // A frame must be shorter than its content.
-            blocks.clear();
-            for (BlockFragment fragment : fragments) {
-                blocks.writeBytes(fragment.decompress());
-            }
-        }
-        return new BlockFragment(blocks.toByteArray(), length).encodeBlock();
     }
 
     public byte[] decompress() throws VerificationException {
@@ -99,18 +79,6 @@ public record BlockFragment(byte[] encoded, int contentLength) {
 
     private byte[] encodeBlock() {
         return concat(embedBetween(new byte[0], new byte[0]).toArray(byte[][]::new));
-    }
-
-    private void writeBlocks(ByteWriter writer) {
-        if (encoded.length < contentLength) {
-            writer.writeBytes(encoded);
-            return;
-        }
-        for (int offset = 0; offset < contentLength; offset += MAX_RAW_BLOCK_BYTES) {
-            int length = Math.min(MAX_RAW_BLOCK_BYTES, contentLength - offset);
-            writeLittleEndian(writer, length << BLOCK_SIZE_SHIFT, BLOCK_HEADER_BYTES);
-            writer.writeBytes(encoded, offset, length);
-        }
     }
 
     /** Returns the blocks of a single-segment frame, with the last-block flag cleared. */

@@ -7,7 +7,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.HexFormat;
-import java.util.List;
 
 /** A SHA-256 digest as four big-endian words, ordered as unsigned bytes. */
 public record Hash(long word0, long word1, long word2, long word3) implements Comparable<Hash> {
@@ -26,13 +25,6 @@ public record Hash(long word0, long word1, long word2, long word3) implements Co
         // A virtual thread ends too soon to reuse its ThreadLocal.
         MessageDigest digest = Thread.currentThread().isVirtual() ? createDigest() : THREAD_DIGEST.get();
         digest.update(data, offset, length);
-        return read(digest.digest(), 0);
-    }
-
-    /** Returns the digest of the concatenation of {@code parts}. */
-    public static Hash digestParts(List<byte[]> parts) {
-        MessageDigest digest = createDigest();
-        parts.forEach(digest::update);
         return read(digest.digest(), 0);
     }
 

@@ -3,7 +3,6 @@
  *
  * <p>{@code ByteReader} checks every bound, because its input is untrusted. {@code Json} is the one mapping between
  * records and JSON; a record's declared nullness decides which members are required. {@code CompressedBlock} frames a
- * section. {@code BlockFragment} and {@code JoinableFragments} let a node compress content once and embed it in many
- * frames.
+ * section. {@code BlockFragment} lets a node compress content once and embed it in many frames.
  */
 package com.finchpost.protocol.codec;

@@ -57,11 +57,8 @@ public record ShardDelta(List<Mutation> mutations) {
     }
 
     public byte[] encode() {
-        return concat(encodeHeader(mutations.size()), MutationCodec.encodeWithoutCount(mutations));
-    }
-
-    /** Returns the bytes that precede the mutations. */
-    public static byte[] encodeHeader(int mutationCount) {
-        return new ByteWriter().writeU8(FORMAT).writeVarint(mutationCount).toByteArray();
+        return concat(
+                new ByteWriter().writeU8(FORMAT).writeVarint(mutations.size()).toByteArray(),
+                MutationCodec.encodeWithoutCount(mutations));
     }
 }

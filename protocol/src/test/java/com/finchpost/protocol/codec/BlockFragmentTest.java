@@ -4,11 +4,7 @@ import static com.google.common.primitives.Bytes.concat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.protocol.VerificationException;
-import com.google.common.collect.Lists;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,30 +25,6 @@ class BlockFragmentTest {
             byte[] block = concat(fragment.embedBetween(prefix, suffix).toArray(byte[][]::new));
 
             assertThat(CompressedBlock.decode(block, 1 << 20)).isEqualTo(concat(prefix, content, suffix));
-        }
-    }
-
-    /** A fragment that starts with a run of one symbol would use the initial repeat offset 1 if zstd were allowed to. */
-    @ParameterizedTest
-    @CsvSource({"700, 1", "2000, 2", "2000, 20", "2000, 256", "300000, 3", "300000, 256", "2500000, 4"})
-    void joinedFragmentsDecodeToTheConcatenationInAnyOrder(int maxLength, int symbolCount)
-            throws VerificationException {
-        List<byte[]> contents = Stream.generate(
-                        () -> concat(new byte[random.nextInt(20)], createBytes(random.nextInt(maxLength), symbolCount)))
-                .limit(6)
-                .toList();
-        List<BlockFragment> fragments =
-                contents.stream().map(JoinableFragments::compress).toList();
-        for (int fragmentCount = 0; fragmentCount < 8; fragmentCount++) {
-            List<Integer> order =
-                    random.ints(fragmentCount, 0, contents.size()).boxed().toList();
-            byte[] expected = concat(order.stream().map(contents::get).toArray(byte[][]::new));
-            byte[] block = BlockFragment.joinFragments(Lists.transform(order, fragments::get));
-            assertThat(Arrays.mismatch(CompressedBlock.decode(block, expected.length), expected))
-                    .isEqualTo(-1);
-            if (fragmentCount > 0 && maxLength > 2000 && symbolCount < 256) {
-                assertThat(block.length).isLessThan(expected.length / 2);
-            }
         }
     }
 

@@ -5,7 +5,6 @@ import com.finchpost.store.engine.EngineBatch.Change;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
@@ -13,7 +12,7 @@ import org.rocksdb.WriteBatch;
 /** A batch's changes to one column. They are sorted on first use, which is cheap if they arrived nearly in order. */
 final class ColumnChanges {
     private final List<Change> changes = new ArrayList<>();
-    private volatile int sortedCount;
+    private int sortedCount;
 
     void addChange(Change change) {
         changes.add(change);
@@ -26,30 +25,10 @@ final class ColumnChanges {
     /** Returns the changes in key order. Those of one key keep their order. */
     List<Change> sortByKey() {
         if (sortedCount != changes.size()) {
-            synchronized (this) {
-                if (sortedCount != changes.size()) {
-                    changes.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
-                    sortedCount = changes.size();
-                }
-            }
+            changes.sort((first, second) -> Arrays.compareUnsigned(first.key(), second.key()));
+            sortedCount = changes.size();
         }
         return changes;
-    }
-
-    @Nullable
-    Change findLastChange(byte[] key) {
-        List<Change> sorted = sortByKey();
-        int low = 0;
-        int high = sorted.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (Arrays.compareUnsigned(sorted.get(middle).key(), key) <= 0) {
-                low = middle + 1;
-            } else {
-                high = middle;
-            }
-        }
-        return low > 0 && Arrays.equals(sorted.get(low - 1).key(), key) ? sorted.get(low - 1) : null;
     }
 
     void copyTo(WriteBatch batch, ColumnFamilyHandle handle) throws RocksDBException {

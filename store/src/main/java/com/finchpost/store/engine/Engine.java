@@ -83,7 +83,7 @@ public final class Engine implements AutoCloseable {
 
     /** Returns a snapshot of an engine that is closed from the start. It stands in for one that cannot be opened yet. */
     public static EngineSnapshot createClosedSnapshot(Path directory) {
-        return new EngineSnapshot(new Engine(directory), null, null);
+        return new EngineSnapshot(new Engine(directory), null);
     }
 
     /** Throws {@link UnsatisfiedLinkError} if RocksDB cannot be loaded. The process cannot recover from that. */
@@ -125,12 +125,8 @@ public final class Engine implements AutoCloseable {
     }
 
     public EngineSnapshot openSnapshot() {
-        return openView(database -> new EngineSnapshot(this, database.getSnapshot(), null));
-    }
-
-    EngineSnapshot openView(NativeCall<EngineSnapshot> factory) {
         return call(database -> {
-            EngineSnapshot snapshot = factory.call(database);
+            EngineSnapshot snapshot = new EngineSnapshot(this, database.getSnapshot());
             openSnapshots.add(snapshot);
             return snapshot;
         });
@@ -184,7 +180,7 @@ public final class Engine implements AutoCloseable {
         });
     }
 
-    /** Returns the size of the values that a burst left outside the table files, which {@link #estimateBytes} omits. */
+    /** Returns the size of the values that releases up to 0.6.0 left in blob files, which {@link #estimateBytes} omits. */
     public long getBlobBytes() {
         return call(database -> database.getLongProperty(getHandle(Column.VALUES), "rocksdb.live-blob-file-size"));
     }
@@ -270,7 +266,6 @@ public final class Engine implements AutoCloseable {
         closeLock.writeLock().lock();
         try {
             List.copyOf(openSnapshots).forEach(this::releaseSnapshot);
-            writer.releaseBurstBuffer();
             rocksDb.close();
             closeOptions(reservations == null ? null : reservations.getCompactionLimit());
         } finally {

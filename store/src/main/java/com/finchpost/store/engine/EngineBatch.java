@@ -12,7 +12,7 @@ import org.rocksdb.WriteOptions;
 
 /**
  * The operations of one atomic write. Range deletions apply first, whenever they were added, and a key's last change
- * wins. One thread adds the operations; after that, several may read them.
+ * wins. Not thread-safe.
  */
 public final class EngineBatch {
     /** A tag, a column id and two lengths. */
@@ -37,7 +37,7 @@ public final class EngineBatch {
         addChange(column, new Change(key, value, /* isAppend= */ false));
     }
 
-    /** Extends an entry of {@link Column#PAGES} without rewriting it. Not for a {@link BackgroundWrite}. */
+    /** Extends an entry of {@link Column#PAGES} without rewriting it. */
     public void appendToPageEntry(byte[] key, Bytes suffix) {
         addChange(Column.PAGES, new Change(key, suffix, /* isAppend= */ true));
     }
@@ -64,36 +64,21 @@ public final class EngineBatch {
         changes.values().forEach(ColumnChanges::sortByKey);
     }
 
-    /** Returns null if the batch does not affect {@code key}. */
-    @Nullable
-    Change findChange(Column column, Bytes key) {
-        ColumnChanges columnChanges = changes.get(column);
-        Change change = columnChanges == null ? null : columnChanges.findLastChange(key.array());
-        if (change != null) {
-            return change;
-        }
-        for (RangeDeletion range : rangeDeletions) {
-            if (range.column() == column && range.fromKey().compareTo(key) <= 0 && key.compareTo(range.toKey()) < 0) {
-                return new Change(key.array(), null, /* isAppend= */ false);
-            }
-        }
-        return null;
-    }
-
-    /** Writes through {@code buffer} in key order, which spares the memtable a search per entry. */
-    void writeTo(Engine engine, WriteOptions options, WriteBatch buffer) {
+    /** Writes in key order, which spares the memtable a search per entry. */
+    void writeTo(Engine engine, WriteOptions options) {
         engine.run(database -> {
-            buffer.clear();
-            for (RangeDeletion range : rangeDeletions) {
-                buffer.deleteRange(
-                        engine.getHandle(range.column()),
-                        range.fromKey().array(),
-                        range.toKey().array());
+            try (WriteBatch buffer = new WriteBatch(estimateBytes())) {
+                for (RangeDeletion range : rangeDeletions) {
+                    buffer.deleteRange(
+                            engine.getHandle(range.column()),
+                            range.fromKey().array(),
+                            range.toKey().array());
+                }
+                for (Map.Entry<Column, ColumnChanges> entry : changes.entrySet()) {
+                    entry.getValue().copyTo(buffer, engine.getHandle(entry.getKey()));
+                }
+                database.write(options, buffer);
             }
-            for (Map.Entry<Column, ColumnChanges> entry : changes.entrySet()) {
-                entry.getValue().copyTo(buffer, engine.getHandle(entry.getKey()));
-            }
-            database.write(options, buffer);
         });
     }
 

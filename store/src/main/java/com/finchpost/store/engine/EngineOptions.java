@@ -12,13 +12,11 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
-import org.rocksdb.MutableColumnFamilyOptions;
 
 /** The RocksDB configuration of one store. The measurements behind it are in journal/storage-engine.md. */
 final class EngineOptions implements AutoCloseable {
     private static final int MAX_OPEN_FILES = 4096;
     private static final long ARENA_BLOCK_BYTES = 64L << 10;
-    private static final int MIN_BLOB_BYTES = 512;
     private static final int SMALL_BLOCK_BYTES = 4 << 10;
     static final int VALUE_BLOCK_BYTES = 8 << 10;
     private static final int BASE_LEVEL_WRITE_BUFFERS = 4;
@@ -108,35 +106,8 @@ final class EngineOptions implements AutoCloseable {
         return Objects.requireNonNull(columns.get(column));
     }
 
-    /**
-     * Returns the options that change when a burst starts or ends.
-     *
-     * <p>A burst compacts in large steps. Snapshots retain the pages of its latest commits, so a compaction drops
-     * overwritten pages only if it reads many more flushes than that. Values are flushed to blob files, which compaction
-     * does not rewrite. Otherwise, and while {@code purging}, compaction moves them back into table files.
-     */
-    MutableColumnFamilyOptions createModeOptions(Column column, boolean burst, boolean purging) {
-        boolean blobFiles = burst && !purging && column == Column.VALUES;
-        // A seek for values opens every level-0 file, so that column keeps fewer.
-        int burstFileCount = column == Column.VALUES ? 12 : 32;
-        return MutableColumnFamilyOptions.builder()
-                .setMaxWriteBufferNumber(burst ? 5 : 2)
-                .setMaxBytesForLevelBase((burst ? 16 : BASE_LEVEL_WRITE_BUFFERS)
-                        * getColumnOptions(column).writeBufferSize())
-                .setLevel0FileNumCompactionTrigger(burst ? burstFileCount : 4)
-                // These stay raised after a burst, whose files would otherwise stall the next writes.
-                .setLevel0SlowdownWritesTrigger(56)
-                .setLevel0StopWritesTrigger(72)
-                .setEnableBlobFiles(blobFiles)
-                .setEnableBlobGarbageCollection(!blobFiles)
-                .build();
-    }
-
     private ColumnFamilyOptions createColumnOptions(Column column, long writeBufferBytes) {
-        // The Java binding has no setter for this option.
-        Properties properties = new Properties();
-        properties.setProperty("blob_compression_opts", "{level=1}");
-        ColumnFamilyOptions options = ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)
+        ColumnFamilyOptions options = new ColumnFamilyOptions()
                 .setWriteBufferSize(writeBufferBytes)
                 .setArenaBlockSize(ARENA_BLOCK_BYTES)
                 .setTargetFileSizeBase(tableFileBytes)
@@ -158,8 +129,8 @@ final class EngineOptions implements AutoCloseable {
                         // One codec on all levels lets sorted writes move down without being recompressed.
                         .setCompressionType(CompressionType.ZSTD_COMPRESSION)
                         .setCompressionOptions(SharedResources.FAST_ZSTD)
-                        .setMinBlobSize(MIN_BLOB_BYTES)
-                        .setBlobCompressionType(CompressionType.ZSTD_COMPRESSION)
+                        // Releases up to 0.6.0 can have left values in blob files. Compaction moves them into table
+                        // files.
                         .setEnableBlobGarbageCollection(true)
                         .setBlobGarbageCollectionAgeCutoff(1);
         };

@@ -24,14 +24,12 @@ public final class EngineSnapshot implements AutoCloseable {
 
     private final Engine engine;
     private final @Nullable Snapshot snapshot;
-    private final @Nullable BackgroundWrite backgroundWrite;
     private final ReadOptions readOptions;
     private final long sequence;
     private volatile boolean closed;
 
-    /** Reads at {@code snapshot}, or else the latest state with the changes of {@code backgroundWrite}. */
-    EngineSnapshot(Engine engine, @Nullable Snapshot snapshot, @Nullable BackgroundWrite backgroundWrite) {
-        this.backgroundWrite = backgroundWrite;
+    /** {@code snapshot} is null only if {@code engine} was never open. */
+    EngineSnapshot(Engine engine, @Nullable Snapshot snapshot) {
         this.engine = engine;
         this.snapshot = snapshot;
         this.readOptions = new ReadOptions().setSnapshot(snapshot).setPrefixSameAsStart(true);
@@ -49,10 +47,6 @@ public final class EngineSnapshot implements AutoCloseable {
 
     public byte @Nullable [] get(Column column, byte[] key) {
         checkOpen();
-        EngineBatch.Change change = findUnwrittenChange(column, key);
-        if (change != null) {
-            return change.value() == null ? null : change.value().array();
-        }
         return engine.call(database -> database.get(engine.getHandle(column), readOptions, key));
     }
 
@@ -62,17 +56,9 @@ public final class EngineSnapshot implements AutoCloseable {
      */
     public void getAllMetadata(List<byte[]> keys, BiConsumer<byte[], byte[]> visitor) {
         checkOpen();
-        List<byte[]> storedKeys = new ArrayList<>();
-        for (byte[] key : keys) {
-            EngineBatch.Change change = findUnwrittenChange(Column.METADATA, key);
-            if (change == null) {
-                storedKeys.add(key);
-            } else if (change.value() != null) {
-                visitor.accept(key, change.value().array());
-            }
-        }
-        storedKeys.sort(Arrays::compareUnsigned);
-        for (byte[] key : storedKeys.subList(countLeadingAbsentKeys(storedKeys), storedKeys.size())) {
+        List<byte[]> sortedKeys = new ArrayList<>(keys);
+        sortedKeys.sort(Arrays::compareUnsigned);
+        for (byte[] key : sortedKeys.subList(countLeadingAbsentKeys(sortedKeys), sortedKeys.size())) {
             byte[] value = get(Column.METADATA, key);
             if (value != null) {
                 visitor.accept(key, value);
@@ -123,7 +109,7 @@ public final class EngineSnapshot implements AutoCloseable {
     }
 
     private <T> Queue<T> scanPartition(byte[] firstKey, int count, Function<RocksIterator, T> entryReader) {
-        prepareIteration();
+        checkOpen();
         return engine.call(database -> {
             Queue<T> entries = new ArrayDeque<>(count);
             try (RocksIterator iterator = database.newIterator(engine.getHandle(Column.VALUES), readOptions)) {
@@ -141,7 +127,7 @@ public final class EngineSnapshot implements AutoCloseable {
 
     /** Visits the entries from {@code fromKey} up to, but excluding, {@code toKey} while the visitor returns true. */
     public void scanRange(Column column, byte[] fromKey, byte[] toKey, BiPredicate<byte[], byte[]> visitor) {
-        prepareIteration();
+        checkOpen();
         engine.run(database -> {
             try (Slice upperBound = new Slice(toKey);
                     ReadOptions scanOptions = new ReadOptions()
@@ -172,17 +158,6 @@ public final class EngineSnapshot implements AutoCloseable {
             throw new StoreException("store " + engine.directory + " was closed during a scan");
         }
         return counter.countBytes();
-    }
-
-    private EngineBatch.@Nullable Change findUnwrittenChange(Column column, byte[] key) {
-        return backgroundWrite == null ? null : backgroundWrite.findUnwrittenChange(column, key);
-    }
-
-    private void prepareIteration() {
-        checkOpen();
-        if (backgroundWrite != null) {
-            backgroundWrite.waitForCompletion();
-        }
     }
 
     private void checkOpen() {

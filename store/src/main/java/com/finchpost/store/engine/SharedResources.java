@@ -43,7 +43,6 @@ final class SharedResources {
     static final CompressionOptions FAST_ZSTD =
             new CompressionOptions().setEnabled(true).setLevel(1);
     static final WriteOptions BUFFERED_WRITE = new WriteOptions();
-    static final WriteOptions UNLOGGED_WRITE = new WriteOptions().setDisableWAL(true);
     static final WriteOptions SYNCED_WRITE = new WriteOptions().setSync(true);
 
     /**

@@ -3,7 +3,7 @@
  *
  * <p>{@code Engine} guards the native handles against use after closing. {@code KeySpace} makes a range of buckets one
  * range of keys, so a shard can be dropped with range deletions. {@code EngineWriter} orders writes so that a crash
- * leaves a prefix of them, also in a burst that bypasses the write-ahead log.
+ * leaves a prefix of them.
  *
  * <p>Under a disk quota, writes and compactions are admitted before they use space: see {@code SpaceReservations} and
  * {@code CompactionLimit}.

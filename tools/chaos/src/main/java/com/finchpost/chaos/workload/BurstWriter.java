@@ -19,11 +19,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Moves the origin in and out of the commit protocol that it uses for write bursts. Its transactions fill versions up to
- * their size limit, but are refused or delete what they put, so the history needs no record of them.
+ * Sends bursts of transactions that fill versions up to their size limit. They are refused or delete what they put, so
+ * the history needs no record of them.
  */
 public final class BurstWriter implements AutoCloseable {
-    /** Longer than the origin stays in a burst. */
     private static final int MAX_PAUSE_MILLIS = 9_000;
 
     private static final Transaction REFUSED_TRANSACTION = new Transaction(
@@ -31,7 +30,7 @@ public final class BurstWriter implements AutoCloseable {
             List.of(new Precondition("burst.example", "score", true, null)),
             Collections.nCopies(50, Operation.ofPut("burst.example", "score", "x".repeat(Limits.MAX_VALUE_BYTES))));
 
-    /** Large enough for its log entry to be divided by shard, and to reach the mirrors in that form. */
+    /** Reaches the mirrors, as large deltas of many shards. */
     private static final Transaction SELF_DELETING_TRANSACTION = new Transaction(
             null,
             List.of(),

@@ -16,6 +16,7 @@ import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.control.Tokens;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.enrolment.MirrorStatement;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class LogEntryFuzzTest {
+    /** Written by release 0.6.0. */
+    private static final String SHARDED_ENTRY =
+            "AQQFdG9rZW4EuwhHJAIAhAMAD1lGPGBsWw5dPagfNuP3wXWsIwxg51whRM47dSJHYHwFc2NvcmXoB3RleHQgAQhyZXZpZXcv"
+                    + "MQIAFGRcGDyqUgYAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAACEhAunvsh90Dkh/UptEm7EZfEDzbkQ/q/2PABSg5exRqMWM"
+                    + "AAAAcgFhTp+VdoeP7WSl3fMIwJSYEk8nuWRm5u/cinWH5eENEiYBD1lGPGBsWw5dPagfNuP3wXWsIwxg51whRM47dSJHYHwF"
+                    + "c2NvcmUBAgAOAWLVTLj7mDSCyNqrjh6VnLzxLD9eaqCbYM+oeqA72gagoQABAA==";
+
     static Stream<byte[]> listEntries() {
         String tokenHash = Tokens.hashToken("token");
         DirectoryEntry mirror = Seeds.MIRROR;
@@ -47,32 +55,21 @@ class LogEntryFuzzTest {
                 new OperatorCommand.AddInvitation(new InvitationRecord("volunteer", tokenHash, 1, 1)),
                 new OperatorCommand.RevokeMirror(mirror.id()),
                 new OperatorCommand.SetDelisted(mirror.id(), true, 1));
-        return Stream.<LogEntry>concat(
-                        Stream.of(
-                                new LogEntry.Transactions(
-                                        tokenHash, List.of(EncodedTransaction.of("id-1", Seeds.TRANSACTION))),
-                                new LogEntry.IdentifiedControl(
-                                        Seeds.HASH, new LogEntry.Control(tokenHash, new SplitCommand.CancelSplit())),
-                                new LogEntry.Seal(1, 2, Seeds.HASH)),
-                        commands.map(command -> new LogEntry.Control(tokenHash, command)))
-                .flatMap(entry -> entry instanceof LogEntry.Transactions batch
-                        ? Stream.of(
-                                batch.encode(), ShardedTransactions.of(batch, 4).encode())
-                        : Stream.of(entry.encode()));
+        Stream<LogEntry> entries = Stream.concat(
+                Stream.of(
+                        new LogEntry.Transactions(tokenHash, List.of(EncodedTransaction.of("id-1", Seeds.TRANSACTION))),
+                        new LogEntry.IdentifiedControl(
+                                Seeds.HASH, new LogEntry.Control(tokenHash, new SplitCommand.CancelSplit())),
+                        new LogEntry.Seal(1, 2, Seeds.HASH)),
+                commands.map(command -> new LogEntry.Control(tokenHash, command)));
+        return Stream.concat(
+                entries.map(LogEntry::encode), Stream.of(Base64.getDecoder().decode(SHARDED_ENTRY)));
     }
 
     @MethodSource("listEntries")
     @FuzzTest
     void fuzzLogEntry(byte[] input) {
         tryDecode(input, LogEntry::decode)
-                .ifPresent(entry -> assertEquals(
-                        Optional.of(toPlainEntry(entry)),
-                        tryDecode(entry.encode(), LogEntry::decode).map(LogEntryFuzzTest::toPlainEntry)));
-    }
-
-    private static LogEntry toPlainEntry(LogEntry entry) {
-        return entry instanceof ShardedTransactions sharded
-                ? new LogEntry.Transactions(sharded.tokenHash(), sharded.transactions())
-                : entry;
+                .ifPresent(entry -> assertEquals(Optional.of(entry), tryDecode(entry.encode(), LogEntry::decode)));
     }
 }

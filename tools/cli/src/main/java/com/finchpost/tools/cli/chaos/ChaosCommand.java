@@ -89,7 +89,7 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
 
     @Option(
             names = "--bursts",
-            description = "Also send bursts of large transactions, which the origin commits in the background.")
+            description = "Also send bursts of large transactions, which fill versions to their size limit.")
     private boolean bursts;
 
     @Option(
