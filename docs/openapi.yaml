@@ -409,7 +409,7 @@ paths:
       operationId: createBackup
       tags: [origin]
       summary: Create a checkpoint on this node
-      security: [token: [operator]]
+      security: [token: [archiver]]
       responses:
         '200':
           description: Kept until it is unread for 5 minutes
@@ -421,7 +421,7 @@ paths:
       operationId: readBackupChunk
       tags: [origin]
       summary: Up to 4 MiB of a checkpoint file
-      security: [token: [operator]]
+      security: [token: [archiver]]
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
         - {name: file, in: path, required: true, schema: {type: string}}
@@ -435,7 +435,7 @@ paths:
       operationId: releaseBackup
       tags: [origin]
       summary: Delete a checkpoint, which delays purges; idempotent
-      security: [token: [operator]]
+      security: [token: [archiver]]
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
       responses:
@@ -668,7 +668,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The token in admin.json. The operator role includes the moderator role, which includes the viewer role.
+      description: The token in admin.json. The operator role includes every other, and the moderator role includes the viewer role.
     mirrorCredential:
       type: apiKey
       in: header
@@ -898,7 +898,7 @@ components:
       required: [name, role, token_hash]
       properties:
         name: {$ref: '#/components/schemas/Label'}
-        role: {enum: [viewer, moderator, operator]}
+        role: {enum: [archiver, viewer, moderator, operator]}
         token_hash: {type: string}
     Invitation:
       type: object

@@ -80,9 +80,13 @@ public final class AdminEndpoints {
     private Response executeCommand(Request request) throws InterruptedException {
         Credential operator = state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
         OperatorCommand command = JsonBodies.decodeRequest(request, OperatorCommand.class);
-        if (command instanceof OperatorCommand.AddCredential(Credential added)
-                && added.role() == Credential.Role.VIEWER) {
-            state.requireLogFormat(LogFormat.MODERATION);
+        if (command instanceof OperatorCommand.AddCredential(Credential added)) {
+            state.requireLogFormat(
+                    switch (added.role()) {
+                        case ARCHIVER -> LogFormat.ARCHIVE;
+                        case VIEWER -> LogFormat.MODERATION;
+                        case MODERATOR, OPERATOR -> LogFormat.INITIAL;
+                    });
         }
         state.commitCommand(command, operator, CommandIds.deriveId(request, command));
         return Response.ofNoContent();

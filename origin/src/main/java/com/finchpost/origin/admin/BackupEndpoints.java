@@ -73,7 +73,7 @@ public final class BackupEndpoints {
     }
 
     private Response createBackup(Request request) throws IOException, InterruptedException {
-        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.ARCHIVER);
         state.machine().getStoreHealth().findProblem().ifPresent(problem -> {
             throw new HttpException(503, problem);
         });
@@ -96,7 +96,7 @@ public final class BackupEndpoints {
     }
 
     private Response releaseBackup(Request request) throws IOException, InterruptedException {
-        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.ARCHIVER);
         Download download = downloads.remove(request.getPathParameter("id"));
         if (download != null) {
             DurableFiles.deleteRecursively(directory.resolve(download.backup().id()));
@@ -105,7 +105,7 @@ public final class BackupEndpoints {
     }
 
     private Response readChunk(Request request) throws IOException, InterruptedException {
-        state.authenticateAfterBarrier(request, Credential.Role.OPERATOR);
+        state.authenticateAfterBarrier(request, Credential.Role.ARCHIVER);
         Download download = downloads.computeIfPresent(
                 request.getPathParameter("id"), (_, known) -> new Download(known.backup(), System.nanoTime()));
         String fileName = request.getPathParameter("file");

@@ -16,7 +16,7 @@ public final class Authenticator {
     public static Credential requireRole(Request request, ControlState state, Credential.Role required) {
         Credential credential = state.findCredential(requireTokenHash(request))
                 .orElseThrow(() -> new HttpException(401, REVOKED_MESSAGE));
-        if (credential.role().compareTo(required) < 0) {
+        if (!credential.role().includesRole(required)) {
             throw new HttpException(
                     403,
                     "credential '" + credential.name() + "' lacks the " + Ascii.toLowerCase(required.name()) + " role");

@@ -25,8 +25,11 @@ public final class LogFormat {
     /** Adds transaction guards, the {@link CommandLedger}, and bounds on the records that company deletions remove. */
     public static final int GUARDS = 4;
 
+    /** Adds the archiver's credential. */
+    public static final int ARCHIVE = 5;
+
     /** The format of a new or restored network. */
-    public static final int LATEST = GUARDS;
+    public static final int LATEST = ARCHIVE;
 
     private static final Bytes KEY = Bytes.ofUtf8("log-format");
 

@@ -1,0 +1,141 @@
+package com.finchpost.origin.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.consensus.CommittedEntry;
+import com.finchpost.consensus.LogReader;
+import com.finchpost.protocol.codec.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/**
+ * Reads an archive as it was when it was opened, also while its archiver runs. A method either delivers everything that the
+ * catalog lists, or throws {@link ArchiveDamageException} after the intact part. Thread-safe.
+ */
+public final class ArchiveReader {
+    private final ArchiveDirectory directory;
+    private final Catalog catalog;
+
+    private ArchiveReader(ArchiveDirectory directory) throws IOException {
+        this.directory = directory;
+        catalog = directory.readCatalog();
+    }
+
+    public static ArchiveReader open(Path directory, ArchiveKey key) throws IOException {
+        checkArgument(Files.isDirectory(directory), "the archive directory %s does not exist", directory);
+        return new ArchiveReader(new ArchiveDirectory(directory, key));
+    }
+
+    /** Returns the timelines, oldest first. */
+    public List<Timeline> listTimelines() {
+        return catalog.timelines();
+    }
+
+    /** Returns the newest timeline if it has a base. Otherwise any restore would lose entries, which the error names. */
+    public Timeline requireLatestTimeline() throws ArchiveDamageException {
+        Timeline restorable = listTimelines().reversed().stream()
+                .filter(timeline -> !timeline.bases().isEmpty())
+                .findFirst()
+                .orElseThrow(() -> new ArchiveDamageException(directory.path() + " has no base backup yet"));
+        Timeline latest = listTimelines().getLast();
+        if (latest.bases().isEmpty()) {
+            throw new ArchiveDamageException("%s has a gap, and no base backup after it yet: %s"
+                    .formatted(directory.path(), describeGap(restorable, latest)));
+        }
+        return latest;
+    }
+
+    /** Says what separates two timelines. */
+    public static String describeGap(Timeline earlier, Timeline later) {
+        return earlier.historyId().equals(later.historyId()) && earlier.getLastIndex() + 1 < later.getFirstIndex()
+                ? "log entries %d to %d are missing".formatted(earlier.getLastIndex() + 1, later.getFirstIndex() - 1)
+                : "history %s ends at log entry %d, and history %s starts at entry %d"
+                        .formatted(
+                                earlier.historyId(), earlier.getLastIndex(), later.historyId(), later.getFirstIndex());
+    }
+
+    /** Writes the files of a backup into {@code targetDirectory}, which must be empty or absent. */
+    public void extractBase(Timeline timeline, Base base, Path targetDirectory) throws IOException {
+        checkArgument(timeline.bases().contains(base), "the timeline has no base %s", base.getFileName());
+        Files.createDirectories(targetDirectory);
+        String content = "the base backup of version " + base.version();
+        try (FrameFile file = openFile(base.getFileName(), content)) {
+            for (BaseContents.StoredFile stored : Json.decode(
+                            readFrame(file, base.getFileName(), content), BaseContents.class)
+                    .files()) {
+                try (OutputStream output =
+                        Files.newOutputStream(targetDirectory.resolve(stored.name()), StandardOpenOption.CREATE_NEW)) {
+                    for (long offset = 0; offset < stored.byteCount(); offset += BaseContents.CHUNK_BYTES) {
+                        output.write(readFrame(file, base.getFileName(), content));
+                    }
+                }
+            }
+        }
+    }
+
+    /** Visits the entries after {@code appliedIndex}, in order. All are committed; the last ones can be unsealed. */
+    public void readEntries(Timeline timeline, long appliedIndex, LogReader.EntryVisitor visitor) throws IOException {
+        if (appliedIndex + 1 < timeline.getFirstIndex()) {
+            throw new ArchiveDamageException("%s lacks log entries %d to %d"
+                    .formatted(directory.path(), appliedIndex + 1, timeline.getFirstIndex() - 1));
+        }
+        for (Segment segment : timeline.segments()) {
+            if (segment.lastIndex() > appliedIndex && segment.byteCount() > 0) {
+                readSegment(segment, appliedIndex, visitor);
+            }
+        }
+    }
+
+    private void readSegment(Segment segment, long appliedIndex, LogReader.EntryVisitor visitor) throws IOException {
+        long nextIndex = segment.firstIndex();
+        try (FrameFile file = openFile(segment.getFileName(), describeEntries(nextIndex, segment))) {
+            while (nextIndex <= segment.lastIndex()) {
+                LogBatch batch =
+                        LogBatch.decode(readFrame(file, segment.getFileName(), describeEntries(nextIndex, segment)));
+                if (batch.getFirstIndex() != nextIndex) {
+                    throw createDamageError(
+                            segment.getFileName(),
+                            describeEntries(nextIndex, segment),
+                            new IOException("the next batch starts at index " + batch.getFirstIndex()));
+                }
+                for (CommittedEntry entry : batch.entries()) {
+                    if (entry.position().index() > appliedIndex) {
+                        visitor.visitEntry(entry.position().index(), entry.content());
+                    }
+                }
+                nextIndex = batch.getLastIndex() + 1;
+            }
+        }
+    }
+
+    private static String describeEntries(long firstIndex, Segment segment) {
+        return "log entries " + firstIndex + " to " + segment.lastIndex();
+    }
+
+    private FrameFile openFile(String fileName, String content) throws IOException {
+        try {
+            return directory.openFile(catalog, fileName, StandardOpenOption.READ);
+        } catch (NoSuchFileException e) {
+            throw createDamageError(fileName, content, new IOException("the file is missing", e));
+        }
+    }
+
+    private byte[] readFrame(FrameFile file, String fileName, String content) throws ArchiveDamageException {
+        try {
+            return file.readFrame();
+        } catch (IOException e) {
+            throw createDamageError(fileName, content, e);
+        }
+    }
+
+    private ArchiveDamageException createDamageError(String fileName, String content, IOException cause) {
+        return new ArchiveDamageException(
+                "cannot read %s from %s: %s".formatted(content, directory.path().resolve(fileName), cause.getMessage()),
+                cause);
+    }
+}

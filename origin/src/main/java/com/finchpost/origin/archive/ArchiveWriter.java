@@ -1,0 +1,248 @@
+package com.finchpost.origin.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.origin.state.StateHead;
+import com.finchpost.protocol.codec.Json;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Changes an archive, which it locks against other writers. A change is durable when its method returns. After an exception
+ * or a crash it is absent or complete, and can be repeated. Thread-safe; storing a base does not delay appends.
+ */
+public final class ArchiveWriter implements AutoCloseable {
+    private static final long MAX_SEGMENT_BYTES = 256L << 20;
+
+    private final ArchiveDirectory directory;
+    private final FileChannel lockFile;
+
+    /** Written only under this object's lock. */
+    private volatile Catalog catalog;
+
+    private ArchiveWriter(ArchiveDirectory directory, FileChannel lockFile) throws IOException {
+        this.directory = directory;
+        this.lockFile = lockFile;
+        boolean isNew = !Files.exists(directory.path().resolve(ArchiveDirectory.CATALOG_NAME))
+                && directory.listDataFiles().isEmpty();
+        catalog = isNew ? new Catalog(UUID.randomUUID(), 1, List.of()) : directory.readCatalog();
+        // First, because a partial base can have filled the disk.
+        deleteFiles(Sets.difference(directory.listDataFiles().keySet(), catalog.listFileNames()));
+        try (DirectoryStream<Path> temporaryFiles =
+                Files.newDirectoryStream(directory.path(), "." + ArchiveDirectory.CATALOG_NAME + "*.tmp")) {
+            for (Path file : temporaryFiles) {
+                Files.delete(file);
+            }
+        }
+        if (isNew) {
+            commitStructure(catalog);
+        }
+        // A killed writer can have left the last batch and catalog in the page cache alone.
+        DurableFiles.syncTree(directory.path());
+    }
+
+    /** Opens the archive in {@code directory}, or creates one if the directory holds no part of one. */
+    public static ArchiveWriter open(Path directory, ArchiveKey key) throws IOException {
+        DurableFiles.createDirectories(directory);
+        FileChannel lockFile =
+                FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new IOException("the archive " + directory + " is in use by another archiver");
+            }
+            return new ArchiveWriter(new ArchiveDirectory(directory, key), lockFile);
+        } catch (IOException | RuntimeException e) {
+            lockFile.close();
+            throw e;
+        }
+    }
+
+    /** Returns the timelines, oldest first. */
+    public List<Timeline> listTimelines() {
+        return catalog.timelines();
+    }
+
+    /** Starts a timeline whose first entry will have {@code firstIndex}. */
+    public synchronized void startTimeline(UUID historyId, long firstIndex) throws IOException {
+        Timeline timeline = new Timeline(
+                historyId, List.of(), List.of(Segment.createEmpty(catalog.nextFileNumber(), firstIndex)), 0, null);
+        commitStructure(catalog.withReservedFile().withTimelines(appendElement(listTimelines(), timeline)));
+    }
+
+    /** Appends {@code batch}, which must follow the last entry of the last timeline. */
+    public synchronized void appendBatch(LogBatch batch) throws IOException {
+        if (getLastSegment().byteCount() >= MAX_SEGMENT_BYTES || !isLastSegmentComplete()) {
+            startSegment();
+        }
+        Segment segment = getLastSegment();
+        Timeline extended;
+        try (FrameFile file = directory.openFile(
+                catalog, segment.getFileName(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            checkArgument(
+                    batch.getFirstIndex() == segment.lastIndex() + 1,
+                    "the batch starts at index %s, expected %s",
+                    batch.getFirstIndex(),
+                    segment.lastIndex() + 1);
+            file.truncateAt(segment.byteCount());
+            file.writeFrame(batch.encode());
+            file.syncFrames();
+            extended = listTimelines().getLast().withBatch(batch, file.getOffset());
+        }
+        if (segment.byteCount() == 0) {
+            DurableFiles.syncPath(directory.path());
+        }
+        Catalog updated = catalog.withLastTimeline(extended);
+        directory.writeCatalog(ArchiveDirectory.CATALOG_NAME, updated);
+        catalog = updated;
+    }
+
+    /** Makes later entries go to a new file, so that a following base can replace all earlier ones. */
+    public synchronized void startSegment() throws IOException {
+        Timeline timeline = listTimelines().getLast();
+        if (getLastSegment().byteCount() > 0) {
+            Segment next = Segment.createEmpty(catalog.nextFileNumber(), timeline.getLastIndex() + 1);
+            commitStructure(catalog.withReservedFile()
+                    .withLastTimeline(timeline.withSegments(appendElement(timeline.segments(), next))));
+        }
+    }
+
+    /**
+     * Stores the verified backup in {@code backupDirectory}, whose state is {@code head}, as a base of the last timeline.
+     *
+     * @param expected that timeline, as it was at any time before the backup was taken
+     * @throws IOException also if another timeline has started since
+     */
+    public void addBase(Timeline expected, Path backupDirectory, StateHead head, Base.Cutoff cutoff)
+            throws IOException {
+        Base base = new Base(reserveFile(), head.position().index(), head.version(), head.timestampMillis(), cutoff);
+        try {
+            writeBase(base, backupDirectory);
+        } catch (IOException | RuntimeException e) {
+            deleteFiles(Set.of(base.getFileName()));
+            throw e;
+        }
+        synchronized (this) {
+            Timeline timeline = listTimelines().getLast();
+            long segmentNumber = expected.segments().getLast().fileNumber();
+            if (timeline.segments().stream().noneMatch(segment -> segment.fileNumber() == segmentNumber)
+                    || base.index() + 1 < timeline.getFirstIndex()) {
+                deleteFiles(Set.of(base.getFileName()));
+                throw new IOException("the archived log does not continue the base backup at index " + base.index());
+            }
+            commitStructure(catalog.withLastTimeline(timeline.withBases(appendElement(timeline.bases(), base))));
+        }
+    }
+
+    /** Deletes every base before {@code oldest}, and every segment that only those need. */
+    public synchronized void deleteBefore(Base oldest) throws IOException {
+        List<Timeline> kept = new ArrayList<>(listTimelines().stream()
+                .dropWhile(timeline -> !timeline.bases().contains(oldest))
+                .toList());
+        checkArgument(!kept.isEmpty(), "the archive has no base %s", oldest.getFileName());
+        Timeline first = kept.getFirst();
+        List<Base> bases =
+                first.bases().stream().dropWhile(base -> !base.equals(oldest)).toList();
+        List<Segment> segments = first.segments().stream()
+                .dropWhile(segment -> segment.lastIndex() <= oldest.index()
+                        && !segment.equals(first.segments().getLast()))
+                .toList();
+        kept.set(0, first.withBases(bases).withSegments(segments));
+        if (!kept.equals(listTimelines())) {
+            commitStructure(catalog.withTimelines(kept));
+        }
+        // Also what an earlier, failed call has left. A base that is being stored has a higher number.
+        deleteFiles(Sets.difference(
+                Maps.filterValues(directory.listDataFiles(), number -> number < oldest.fileNumber())
+                        .keySet(),
+                catalog.listFileNames()));
+    }
+
+    /** Returns whether every file of the last timeline that its newest base needs has at least its listed size. */
+    boolean isLastTimelineComplete() {
+        Timeline timeline = listTimelines().getLast();
+        if (timeline.bases().isEmpty()) {
+            return false;
+        }
+        Base base = timeline.bases().getLast();
+        return Files.exists(directory.path().resolve(base.getFileName()))
+                && timeline.segments().stream()
+                        .filter(segment -> segment.lastIndex() > base.index())
+                        .allMatch(this::isSegmentComplete);
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    private Segment getLastSegment() {
+        return listTimelines().getLast().segments().getLast();
+    }
+
+    private boolean isLastSegmentComplete() {
+        return isSegmentComplete(getLastSegment());
+    }
+
+    private boolean isSegmentComplete(Segment segment) {
+        // File.length() is 0 for a missing file.
+        return directory.path().resolve(segment.getFileName()).toFile().length() >= segment.byteCount();
+    }
+
+    private synchronized long reserveFile() throws IOException {
+        commitStructure(catalog.withReservedFile());
+        return catalog.nextFileNumber() - 1;
+    }
+
+    private void writeBase(Base base, Path backupDirectory) throws IOException {
+        List<BaseContents.StoredFile> files = new ArrayList<>();
+        for (Path file : MoreFiles.listFiles(backupDirectory)) {
+            files.add(new BaseContents.StoredFile(file.getFileName().toString(), Files.size(file)));
+        }
+        try (FrameFile output = directory.openFile(
+                catalog, base.getFileName(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+            output.writeFrame(Json.encode(new BaseContents(files)));
+            for (BaseContents.StoredFile file : files) {
+                try (InputStream input = Files.newInputStream(backupDirectory.resolve(file.name()))) {
+                    for (long offset = 0; offset < file.byteCount(); offset += BaseContents.CHUNK_BYTES) {
+                        output.writeFrame(input.readNBytes(BaseContents.CHUNK_BYTES));
+                    }
+                }
+                // Gigabytes of dirty pages would delay the fsyncs of the log.
+                output.syncFrames();
+            }
+            output.syncFrames();
+        }
+        DurableFiles.syncPath(directory.path());
+    }
+
+    /** The copy comes last, so it never lists what the catalog lacks. */
+    private void commitStructure(Catalog updated) throws IOException {
+        directory.writeCatalog(ArchiveDirectory.CATALOG_NAME, updated);
+        catalog = updated;
+        directory.writeCatalog(ArchiveDirectory.CATALOG_COPY_NAME, updated);
+    }
+
+    private void deleteFiles(Set<String> fileNames) throws IOException {
+        for (String fileName : fileNames) {
+            DurableFiles.deleteRecursively(directory.path().resolve(fileName));
+        }
+    }
+
+    private static <T> List<T> appendElement(List<T> list, T element) {
+        return Stream.concat(list.stream(), Stream.of(element)).toList();
+    }
+}
