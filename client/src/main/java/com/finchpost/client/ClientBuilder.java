@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link FinchpostClient}. None is required. */
@@ -32,6 +33,7 @@ public final class ClientBuilder {
     TimeSource minTimeSource = TimeSource.DEVICE_CLOCK;
     DeviceClock clock = DeviceClock.SYSTEM;
     PolicyParameters parameters = PolicyParameters.DEFAULT;
+    LongSupplier skippedMillis = () -> 0;
 
     ClientBuilder(NetworkProfile network) {
         this.network = network;
@@ -70,6 +72,15 @@ public final class ClientBuilder {
 
     public ClientBuilder clock(DeviceClock newClock) {
         clock = newClock;
+        return this;
+    }
+
+    /**
+     * For load generators, which skip a client's idle time. {@code millis} advances the timers of selection, the directory
+     * and the key-epoch check. It has no effect on an answer's freshness.
+     */
+    public ClientBuilder skippedTime(LongSupplier millis) {
+        skippedMillis = millis;
         return this;
     }
 

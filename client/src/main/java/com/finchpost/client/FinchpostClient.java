@@ -55,6 +55,8 @@ public final class FinchpostClient implements Closeable {
     private final Object closeLock = new Object();
     private final @Nullable EventLoops ownedEventLoops;
     private final HttpTransport transport;
+    private final NodeFetcher fetcher;
+    private final AdvancedClock timerClock;
     private final TrustStore trust;
     private final HintStore hints;
     private final Searcher searcher;
@@ -65,10 +67,11 @@ public final class FinchpostClient implements Closeable {
     FinchpostClient(ClientBuilder options) throws IOException {
         StateFile stateFile = options.statePath == null ? null : StateFile.open(options.statePath);
         trust = new TrustStore(options.network.trustRoot(), stateFile);
+        timerClock = new AdvancedClock(options.clock, options.skippedMillis);
         var directoryCache = new DirectoryCache(
                 options.network.directory(),
                 stateFile,
-                options.clock,
+                timerClock,
                 trust.getSnapshot().recoveryEpoch());
         if (options.transport == null) {
             ownedEventLoops = EventLoops.create(1);
@@ -78,7 +81,7 @@ public final class FinchpostClient implements Closeable {
             transport = options.transport;
         }
         hints = new HintStore(stateFile);
-        var fetcher = new NodeFetcher(transport, trust);
+        fetcher = new NodeFetcher(transport, trust);
         var policyStore = new PolicyStore(hints);
         searcher = new Searcher(
                 options.parameters,
@@ -86,11 +89,11 @@ public final class FinchpostClient implements Closeable {
                 options.region,
                 policyStore.loadState(trust.getLegacySelection()),
                 policyStore::saveState,
-                options.clock,
+                timerClock,
                 options.listener);
         time = new TimeSynchronizer(fetcher, trust, hints, options.clock, options.minTimeSource, executor, searcher);
         keyEpochMonitor = new KeyEpochMonitor(
-                options.network.config(), fetcher, trust, hints, options.clock, executor, ThreadLocalRandom::current);
+                options.network.config(), fetcher, trust, hints, timerClock, executor, ThreadLocalRandom::current);
         Duration attemptTimeout = Duration.ofMillis(options.parameters.attemptTimeoutMillis());
         maintenance = new DirectoryMaintenance(directoryCache, searcher, time, executor, attemptTimeout);
         searcher.setProber(maintenance::startProbe);
@@ -210,7 +213,7 @@ public final class FinchpostClient implements Closeable {
                 searchPermits.release();
             }
         };
-        try (var task = new QueryTask(time, new AcceptanceLock(trust), tree, query)) {
+        try (var task = new QueryTask(fetcher, time, new AcceptanceLock(trust), tree, query)) {
             maintenance.applyRecovery(trust.getSnapshot().recoveryEpoch());
             time.renewIfDue();
             result = searcher.runLookup(task, releasePermit);
@@ -222,7 +225,9 @@ public final class FinchpostClient implements Closeable {
         maintenance.refreshIfDue(result.servedBy());
         keyEpochMonitor.checkIfDue(
                 result.servedBy(),
-                () -> result.root().header().timestampMillis() + time.estimateAgeMillis(result.root()));
+                () -> result.root().header().timestampMillis()
+                        + time.estimateAgeMillis(result.root())
+                        + timerClock.offsetMillis().getAsLong());
         return result;
     }
 }

@@ -1,5 +1,6 @@
 package com.finchpost.client;
 
+import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.SearchTask;
 import com.finchpost.client.state.AcceptanceLock;
@@ -14,6 +15,7 @@ import com.finchpost.protocol.trust.VerifiedAnswer;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -22,6 +24,7 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
     /** A node that is overtaken this often is slower than the longest retention of the {@link AcceptanceLock}. */
     private static final int MAX_OVERTAKEN_COUNT = 4;
 
+    private final NodeFetcher fetcher;
     private final TimeSynchronizer time;
     private final TreeId tree;
     private final Query query;
@@ -34,7 +37,8 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
 
     private volatile boolean closed;
 
-    QueryTask(TimeSynchronizer time, AcceptanceLock floorLock, TreeId tree, Query query) {
+    QueryTask(NodeFetcher fetcher, TimeSynchronizer time, AcceptanceLock floorLock, TreeId tree, Query query) {
+        this.fetcher = fetcher;
         this.time = time;
         this.floorLock = floorLock;
         this.tree = tree;
@@ -60,6 +64,11 @@ final class QueryTask implements SearchTask<QueryResult>, AutoCloseable {
                 floorLock.releaseRetainedLock();
             }
         }
+    }
+
+    @Override
+    public void sendPreflight(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
+        fetcher.sendPreflight(node, timeout);
     }
 
     /** Does not wait for an attempt that is committing, which then releases the lock by itself. */

@@ -13,12 +13,23 @@ public final class RetransmissionTimeout {
     /** Added to the round trip, in place of 200 ms. Above the 40 ms by which receivers usually delay acknowledgements. */
     private static final int MINIMUM_MICROS = 50_000;
 
+    private static final int KERNEL_MINIMUM_MICROS = 200_000;
+
     private RetransmissionTimeout() {}
 
     /** Applies to a TCP socket and to the sockets that it accepts. Has no effect before Linux 6.15. */
     public static void lowerMinimum(Channel channel) {
+        setMinimum(channel, MINIMUM_MICROS);
+    }
+
+    /** Undoes {@link #lowerMinimum}, for a socket that models a browser's. */
+    public static void restoreMinimum(Channel channel) {
+        setMinimum(channel, KERNEL_MINIMUM_MICROS);
+    }
+
+    private static void setMinimum(Channel channel, int micros) {
         try {
-            channel.config().setOption(TCP_RTO_MIN_US, MINIMUM_MICROS);
+            channel.config().setOption(TCP_RTO_MIN_US, micros);
         } catch (ChannelException _) {
             // The kernel lacks the option, and keeps its default.
         }

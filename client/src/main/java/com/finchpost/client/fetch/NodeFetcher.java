@@ -174,6 +174,17 @@ public final class NodeFetcher {
         }
     }
 
+    /** Returns once {@code node} has responded to a request for the root, with any status. */
+    public void sendPreflight(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
+        try {
+            var _ = sendRequest(HttpRequest.get(node.url() + ReadPaths.ROOT)
+                    .withMaxResponseBytes(SignedNote.MAX_BYTES)
+                    .withTimeout(timeout));
+        } catch (VerificationException e) {
+            throw describeForeignResponse(e);
+        }
+    }
+
     public boolean isConnected(NodeAddress node) {
         return transport.isConnected(node.url());
     }

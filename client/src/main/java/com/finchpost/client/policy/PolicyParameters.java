@@ -110,6 +110,26 @@ public record PolicyParameters(
             /* suspectAgeMillis= */ 10_000,
             /* maxLagMillis= */ 5_000);
 
+    /** Where the TypeScript client's {@code BROWSER_PARAMETERS} differ. decision-vectors.test.ts compares the two. */
+    public static final Map<String, Integer> BROWSER_VALUES = Map.ofEntries(
+            Map.entry("race_hedge_millis", 1000),
+            Map.entry("race_width", 1),
+            Map.entry("race_region_count", 4),
+            Map.entry("failover_width", 2),
+            Map.entry("later_width", 2),
+            Map.entry("overload_width", 1),
+            Map.entry("budget_tokens", 96),
+            Map.entry("max_connection_starts", 32),
+            Map.entry("ended_connection_millis", 5000),
+            Map.entry("max_silent_connections", 96),
+            Map.entry("silent_connection_millis", 135_000),
+            Map.entry("preflight_threshold", 2),
+            Map.entry("overload_origin_millis", 8000),
+            Map.entry("probe_width", 1),
+            Map.entry("overload_probe_millis", 30_000));
+
+    public static final PolicyParameters BROWSER = DEFAULT.withValues(BROWSER_VALUES);
+
     /** Returns a copy with other values, whose keys are the parameters' names in snake_case. */
     public PolicyParameters withValues(Map<String, Integer> valuesByName) {
         ObjectNode json = Json.MAPPER.valueToTree(this);

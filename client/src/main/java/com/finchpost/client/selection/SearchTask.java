@@ -29,4 +29,7 @@ public interface SearchTask<R> {
      * @throws IOException to end the search
      */
     Optional<Accepted<R>> runAttempt(Attempt attempt) throws AttemptException, IOException, InterruptedException;
+
+    /** Returns once {@code node} has responded to a small request, with any status. Only lookups get preflights. */
+    default void sendPreflight(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {}
 }

@@ -35,6 +35,7 @@ public final class Searcher {
     private static final long REFUSED_TIMER_SPACING_MILLIS = 10;
 
     private final SelectionPolicy policy;
+    private final Duration timeoutAfterPreflight;
     private final DeviceClock clock;
     private final AttemptListener listener;
     private final Consumer<PolicyState> stateWriter;
@@ -65,6 +66,7 @@ public final class Searcher {
             DeviceClock clock,
             AttemptListener listener) {
         this.stateWriter = stateWriter;
+        timeoutAfterPreflight = Duration.ofMillis(parameters.repeatTimeoutMillis());
         this.clock = clock;
         this.listener = listener;
         long wallMillis = clock.readWallMillis();
@@ -304,8 +306,8 @@ public final class Searcher {
 
         private void executeAction(PolicyAction.SearchAction action) {
             switch (action) {
-                case PolicyAction.StartAttempt(int _, NodeAddress node, long timeoutMillis, boolean _) -> {
-                    var attempt = new RunningAttempt(node, Duration.ofMillis(timeoutMillis));
+                case PolicyAction.StartAttempt(int _, NodeAddress node, long timeoutMillis, boolean needsPreflight) -> {
+                    var attempt = new RunningAttempt(node, Duration.ofMillis(timeoutMillis), needsPreflight);
                     attemptsByUrl.put(node.url(), attempt);
                     notifyListener(() -> listener.onAttemptStarted(purpose, node));
                     attempt.thread.start();
@@ -332,11 +334,13 @@ public final class Searcher {
         private final class RunningAttempt implements SearchTask.Attempt {
             private final NodeAddress node;
             private final Duration timeout;
+            private final boolean needsPreflight;
             private final Thread thread = Thread.ofVirtual().unstarted(this::runTask);
             private final long startMillis = readMillis();
             private long responseMillis = Long.MAX_VALUE;
 
-            RunningAttempt(NodeAddress node, Duration timeout) {
+            RunningAttempt(NodeAddress node, Duration timeout, boolean needsPreflight) {
+                this.needsPreflight = needsPreflight;
                 this.node = node;
                 this.timeout = timeout;
             }
@@ -348,7 +352,7 @@ public final class Searcher {
 
             @Override
             public Duration getTimeout() {
-                return timeout;
+                return needsPreflight ? timeoutAfterPreflight : timeout;
             }
 
             @Override
@@ -390,6 +394,10 @@ public final class Searcher {
 
             private void runTask() {
                 try {
+                    if (needsPreflight) {
+                        task.sendPreflight(node, timeout);
+                        onConnected();
+                    }
                     Optional<SearchTask.Accepted<R>> accepted = task.runAttempt(this);
                     endAttempt(() -> accepted.ifPresentOrElse(
                             this::recordWinner, () -> dispatchEvent(new PolicyEvent.Overtaken(id, node))));

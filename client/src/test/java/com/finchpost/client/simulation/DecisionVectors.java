@@ -113,8 +113,9 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
             run.fleet.setOrigins(Behavior.STALLING);
             run.runLookups(1, 2, 120_000);
         }));
-        vectors.add(recordVector("a browser", null, SimulatedFleet.BROWSER_VALUES, DecisionVectors::runBrowserFaults));
-        Map<String, Integer> partialRace = new HashMap<>(SimulatedFleet.BROWSER_VALUES);
+        vectors.add(
+                recordVector("a browser", null, PolicyParameters.BROWSER_VALUES, DecisionVectors::runBrowserFaults));
+        Map<String, Integer> partialRace = new HashMap<>(PolicyParameters.BROWSER_VALUES);
         partialRace.put("race_region_count", 2);
         vectors.add(
                 recordVector("a browser that races two regions", null, partialRace, DecisionVectors::runBrowserFaults));

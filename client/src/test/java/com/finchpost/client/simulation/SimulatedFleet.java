@@ -16,24 +16,6 @@ import java.util.function.IntPredicate;
 final class SimulatedFleet {
     static final int REGIONAL_ROUND_TRIP_MILLIS = 30;
 
-    /** The TypeScript client's {@code BROWSER_PARAMETERS}, which decision-vectors.test.ts compares with these. */
-    static final Map<String, Integer> BROWSER_VALUES = Map.ofEntries(
-            Map.entry("race_hedge_millis", 1000),
-            Map.entry("race_width", 1),
-            Map.entry("race_region_count", 4),
-            Map.entry("failover_width", 2),
-            Map.entry("later_width", 2),
-            Map.entry("overload_width", 1),
-            Map.entry("budget_tokens", 96),
-            Map.entry("max_connection_starts", 32),
-            Map.entry("ended_connection_millis", 5000),
-            Map.entry("max_silent_connections", 96),
-            Map.entry("silent_connection_millis", 135_000),
-            Map.entry("preflight_threshold", 2),
-            Map.entry("overload_origin_millis", 8000),
-            Map.entry("probe_width", 1),
-            Map.entry("overload_probe_millis", 30_000));
-
     private static final int REMOTE_ROUND_TRIP_MILLIS = 150;
     private static final double ABSENCE_SHARE = 0.25;
     private static final int ABSENCE_BYTES = 1100;
@@ -92,7 +74,7 @@ final class SimulatedFleet {
     /** Gives the devices that are created from now on a browser's connections and parameters. */
     void useBrowsers() {
         hasBrowsers = true;
-        parameters = parameters.withValues(BROWSER_VALUES);
+        parameters = parameters.withValues(PolicyParameters.BROWSER_VALUES);
     }
 
     SimulatedFleet addNodes(int mirrorsPerRegion) {

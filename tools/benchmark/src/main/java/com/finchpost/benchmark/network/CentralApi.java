@@ -4,6 +4,8 @@ import com.finchpost.client.CompanyPage;
 import com.finchpost.client.time.TimeSource;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.BrowserTransport;
+import com.finchpost.harness.load.ClientAddresses;
 import com.finchpost.harness.load.LoadRecorder;
 import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.network.EmulatedAddresses;
@@ -25,8 +27,6 @@ import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
-import com.finchpost.transport.HttpTransport;
-import com.finchpost.transport.NettyTransport;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +51,7 @@ final class CentralApi implements SimulatedClient.Factory, Closeable {
 
     record PageBody(@Nullable String score, List<CompanyPage.Review> reviews) {}
 
-    private final int regionCount;
+    private final ClientAddresses clientAddresses;
     private final Path directory = Files.createTempDirectory("finchpost-central-");
     private final NodeRuntime runtime = NodeRuntime.create(Fleet.createEventLoops());
     final EventLoops clientEventLoops = Fleet.createEventLoops();
@@ -60,7 +60,7 @@ final class CentralApi implements SimulatedClient.Factory, Closeable {
     private final NodeAddress address;
 
     CentralApi(Dataset dataset, int regionCount) throws IOException {
-        this.regionCount = regionCount;
+        clientAddresses = ClientAddresses.ofEmulatedRegions(regionCount);
         Map<String, Response> pages = IntStream.range(0, dataset.getCompanyCount())
                 .parallel()
                 .boxed()
@@ -85,17 +85,18 @@ final class CentralApi implements SimulatedClient.Factory, Closeable {
 
     @Override
     public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) {
-        HttpTransport transport = new NettyTransport(
+        var transport = new BrowserTransport(
                 clientEventLoops,
                 clientTls,
                 AddressPolicy.ALLOW_PRIVATE,
-                Fleet.bindClientAddress(clientIndex, regionCount).andThen(recorder.createTrafficCounter()));
+                clientAddresses.bindNextAddress(clientIndex).andThen(recorder.createTrafficCounter()));
         return new SimulatedClient(
                 company -> transport
                         .send(HttpRequest.get(address.url() + "/page?company=" + company))
                         .thenApply(response -> decodePage(company, response)),
-                transport,
-                transport::close);
+                transport::closeConnections,
+                transport::close,
+                transport);
     }
 
     @Override

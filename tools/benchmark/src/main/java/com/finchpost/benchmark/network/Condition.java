@@ -1,6 +1,7 @@
 package com.finchpost.benchmark.network;
 
 import com.finchpost.harness.cluster.ClusterNode;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -33,10 +34,27 @@ public enum Condition {
     HALF_FLEET {
         @Override
         void applyTo(Fleet fleet) throws IOException {
+            loseRegions(fleet, fleet.regions.size() / 2);
+        }
+    },
+
+    /** Like {@link #HALF_FLEET}, for two regions. */
+    TWO_REGIONS {
+        @Override
+        void applyTo(Fleet fleet) throws IOException {
+            loseRegions(fleet, 2);
+        }
+    },
+
+    /** Every second mirror of each region loses all packets. */
+    ALTERNATE_MIRRORS {
+        @Override
+        void applyTo(Fleet fleet) throws IOException {
             fleet.setLinks(
                     0,
-                    fleet.regions.subList(0, fleet.regions.size() / 2).stream()
-                            .flatMap(region -> fleet.listMirrorsIn(region).stream())
+                    fleet.regions.stream()
+                            .flatMap(region -> Lists.partition(fleet.listMirrorsIn(region), 2).stream())
+                            .map(List::getFirst)
                             .toList());
         }
     };
@@ -51,5 +69,14 @@ public enum Condition {
 
     String getFigurePrefix() {
         return name().toLowerCase(Locale.ROOT) + "_";
+    }
+
+    private static void loseRegions(Fleet fleet, int regionCount) throws IOException {
+        fleet.setLinks(
+                0,
+                fleet.regions.stream()
+                        .limit(regionCount)
+                        .flatMap(region -> fleet.listMirrorsIn(region).stream())
+                        .toList());
     }
 }

@@ -7,6 +7,7 @@ import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.load.ClientAddresses;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadResult;
 import com.finchpost.harness.load.LoadSchedule;
@@ -17,10 +18,8 @@ import com.finchpost.harness.load.WriteLoad;
 import com.finchpost.harness.load.check.AnswerChecker;
 import com.finchpost.harness.load.check.AnswerLog;
 import com.finchpost.harness.load.check.WrittenEdit;
-import com.finchpost.harness.network.EmulatedAddresses;
 import com.finchpost.harness.network.EmulatedNetwork;
 import com.finchpost.harness.network.LinkConditions;
-import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import java.io.Closeable;
@@ -34,10 +33,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tools.jackson.databind.JsonNode;
 
 /** A running cluster in a temporary directory, for one measurement. It is also removed if the JVM is interrupted. */
 final class Fleet implements Closeable {
@@ -48,6 +45,7 @@ final class Fleet implements Closeable {
     final List<String> regions;
     final EventLoops eventLoops = createEventLoops();
 
+    private final ClientAddresses clientAddresses;
     private final Path directory;
     private final List<LoadResult> writeResults = new ArrayList<>();
     private final Thread shutdownHook = new Thread(this::removeCluster);
@@ -57,19 +55,12 @@ final class Fleet implements Closeable {
         cluster = LocalCluster.create(directory, spec);
         network = NetworkProfile.of(cluster.getClientConfig());
         regions = cluster.getTopology().listRegions();
+        clientAddresses = ClientAddresses.ofEmulatedRegions(regions.size());
     }
 
     /** Returns when every node is ready. If the start fails, the directory stays, for its logs. */
     static Fleet start(ClusterSpec spec) throws IOException {
-        return start(spec, null);
-    }
-
-    /** {@code originUplinkMbps} caps the uplink of each origin node, unless it is null. */
-    static Fleet start(ClusterSpec spec, @Nullable Double originUplinkMbps) throws IOException {
         Fleet fleet = new Fleet(spec);
-        if (originUplinkMbps != null) {
-            fleet.capOriginUplinks(originUplinkMbps);
-        }
         fleet.setLinks(0, List.of());
         Runtime.getRuntime().addShutdownHook(fleet.shutdownHook);
         try {
@@ -91,12 +82,7 @@ final class Fleet implements Closeable {
     }
 
     ChannelCustomizer bindClientAddress(int clientIndex) {
-        return bindClientAddress(clientIndex, regions.size());
-    }
-
-    static ChannelCustomizer bindClientAddress(int clientIndex, int regionCount) {
-        return EmulatedAddresses.bindSource(
-                EmulatedAddresses.getClientHost(clientIndex % regionCount, clientIndex / regionCount));
+        return clientAddresses.bindNextAddress(clientIndex);
     }
 
     /** Sets the loss rate of all links. The offline mirrors and {@code unreachableNodes} lose every packet. */
@@ -121,7 +107,8 @@ final class Fleet implements Closeable {
                 eventLoops,
                 this::bindClientAddress,
                 (builder, clientIndex) ->
-                        builder.region(settings.regionIsKnown() ? getClientRegion(clientIndex) : null));
+                        builder.region(settings.regionIsKnown() ? getClientRegion(clientIndex) : null),
+                settings.profile());
     }
 
     /** Writes edits without any reads. Later loads continue the edit stream, and check answers against all of it. */
@@ -168,15 +155,6 @@ final class Fleet implements Closeable {
         Runtime.getRuntime().removeShutdownHook(shutdownHook);
         eventLoops.close();
         removeCluster();
-    }
-
-    private void capOriginUplinks(double uplinkMbps) throws IOException {
-        for (ClusterNode origin : cluster.getOrigins()) {
-            Path configFile = directory.resolve(origin.id()).resolve("origin.json");
-            JsonNode config = Json.MAPPER.readTree(Files.readAllBytes(configFile));
-            config.withObjectProperty("server").put("uplink_mbps", uplinkMbps);
-            Files.writeString(configFile, Json.encodeLine(config));
-        }
     }
 
     private LoadResult writeEdits(Dataset dataset, LoadSchedule schedule, int editsPerSecond)

@@ -4,17 +4,26 @@ package com.finchpost.benchmark.network;
 public record FleetScale(
         int originCount,
         int mirrorCount,
+        int regionCount,
         double mirrorCoverage,
         long recordCount,
         double lookupsPerSecond,
         int editsPerSecond) {
+    /**
+     * Each of the 20 running mirrors gets its share of the peak, 134 lookups/s, which needs 32 processors. With more
+     * regions, the running mirrors of one could not hold every shard.
+     */
+    public static final FleetScale PEAK = new FleetScale(3, 25, 2, 0.25, 200_000, 2680, 300);
+
     public static FleetScale selectScale(int processorCount) {
         if (processorCount >= 24) {
-            return new FleetScale(5, 160, 0.25, 30_000, 1000, 300);
+            return new FleetScale(5, 160, 8, 0.25, 30_000, 1000, 300);
         }
         if (processorCount >= 12) {
-            return new FleetScale(5, 80, 0.5, 20_000, 400, 150);
+            return new FleetScale(5, 80, 8, 0.5, 20_000, 400, 150);
         }
-        return processorCount >= 4 ? new FleetScale(5, 32, 1, 5_000, 100, 20) : new FleetScale(1, 24, 1, 5_000, 60, 10);
+        return processorCount >= 4
+                ? new FleetScale(5, 32, 8, 1, 5_000, 100, 20)
+                : new FleetScale(1, 24, 8, 1, 5_000, 60, 10);
     }
 }

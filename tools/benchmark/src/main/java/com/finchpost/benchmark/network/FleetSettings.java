@@ -3,17 +3,20 @@ package com.finchpost.benchmark.network;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.ReferenceScale;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.ClientProfile;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.load.ReadTraffic;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fleet and the load of a network benchmark.
  *
  * @param mirrorCoverage the fraction of the shards that each mirror holds
  * @param regionIsKnown whether new clients are configured with their region
+ * @param originUplinkMbps the {@code uplink_mbps} of each origin node, or null for no limit; likewise {@code mirrorUplinkMbps}
  */
 public record FleetSettings(
         int originCount,
@@ -25,7 +28,10 @@ public record FleetSettings(
         int editsPerSecond,
         int warmupSeconds,
         int durationSeconds,
-        boolean regionIsKnown) {
+        boolean regionIsKnown,
+        ClientProfile profile,
+        @Nullable Double originUplinkMbps,
+        @Nullable Double mirrorUplinkMbps) {
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
     /** A process uses at most four processors, and each further one repeats the JIT compiler's work. */
@@ -37,6 +43,10 @@ public record FleetSettings(
 
     static final int MAX_MIRRORS_PER_PROCESS = 50;
 
+    public FleetSettings {
+        profile.checkTraffic(traffic);
+    }
+
     /** Returns the fleet without faults. */
     ClusterSpec createClusterSpec() {
         return new ClusterSpec()
@@ -46,6 +56,9 @@ public record FleetSettings(
                 .regions(regionCount)
                 .mirrorsPerProcess(Math.clamp(Math.ceilDiv(mirrorCount, MIN_PROCESS_COUNT), 1, MAX_MIRRORS_PER_PROCESS))
                 .emulatedNetwork()
+                .remoteRaftLinks()
+                .originUplinkMbps(originUplinkMbps)
+                .uplinkMbps(mirrorUplinkMbps)
                 .originJvmOptions(JVM_OPTIONS)
                 .mirrorJvmOptions(JVM_OPTIONS)
                 .scaleCache(dataset.recordCount())
@@ -57,6 +70,8 @@ public record FleetSettings(
     Figures summarizeReport(LoadReport report) {
         return report.summarize()
                 .putCount("processors", PROCESSOR_COUNT)
+                .putCount("clients", traffic.clientCount())
+                .putCount("regions", regionCount)
                 .putCount("origins", originCount)
                 .putCount("mirrors", mirrorCount)
                 .putExact("mirror_coverage", mirrorCoverage)

@@ -9,6 +9,7 @@ import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.load.ClientProfile;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadSchedule;
@@ -85,7 +86,10 @@ public final class HonestMirrorBenchmark {
                 editsPerSecond,
                 WARMUP_SECONDS,
                 durationSeconds,
-                false);
+                false,
+                ClientProfile.JAVA,
+                null,
+                null);
         Map<Behavior, Integer> counts = new EnumMap<>(Behavior.class);
         int otherCount = mirrorCount - 1;
         for (int index = 0; index < otherCount; index++) {

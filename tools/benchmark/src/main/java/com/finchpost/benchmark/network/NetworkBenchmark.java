@@ -55,13 +55,21 @@ public final class NetworkBenchmark {
             FutureTask<Boolean> faults = new FutureTask<>(() -> applyConditions(fleet, schedule));
             Thread.startVirtualThread(faults);
             try (var monitor = new FleetMonitor(fleet.cluster, schedule.withDuration(settings.durationSeconds()))) {
-                report = fleet.runLoad(settings, schedule, fleet.createClientFactory(settings));
+                var causes = new WaitCauseRecorder(fleet, fleet.createClientFactory(settings), schedule);
+                report = fleet.runLoad(settings, schedule, causes);
                 faults.get();
                 long firstSecond = schedule.getFirstMeasuredSecond();
                 steady = report.selectSeconds(firstSecond, firstSecond + settings.durationSeconds());
                 figures = settings.summarizeReport(steady);
                 monitor.putFigures(steady, figures);
+                causes.putShares(figures, 0, settings.durationSeconds());
+                causes.putTail(figures, "", 0, settings.durationSeconds());
                 for (Interval interval : intervals) {
+                    causes.putTail(
+                            figures,
+                            interval.condition().getFigurePrefix(),
+                            interval.startOffset(),
+                            interval.endOffset());
                     putCondition(
                             figures,
                             interval.condition().getFigurePrefix(),

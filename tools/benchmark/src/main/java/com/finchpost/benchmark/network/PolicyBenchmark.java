@@ -2,6 +2,7 @@ package com.finchpost.benchmark.network;
 
 import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.harness.load.ClientClass;
+import com.finchpost.harness.load.ClientLocations;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.IntervalStatistics;
 import com.finchpost.harness.load.LoadCounter;
@@ -21,6 +22,7 @@ public final class PolicyBenchmark {
     public enum Variant {
         DEFAULT,
         KNOWN_REGION,
+        TIME_ZONE_REGION,
         REGION_RACE_1,
         REGION_RACE_3,
         LATE_HEDGES,
@@ -54,6 +56,9 @@ public final class PolicyBenchmark {
         SimulatedClient.Factory variantClients = switch (variant) {
             case DEFAULT -> clients;
             case KNOWN_REGION -> clients.withOptions((builder, index) -> builder.region(fleet.getClientRegion(index)));
+            case TIME_ZONE_REGION ->
+                clients.withOptions((builder, index) -> builder.region(fleet.regions.get(
+                        ClientLocations.getRegionIndex(ClientLocations.getTimeZone(index, fleet.regions.size())))));
             case REGION_RACE_1 -> applyParameter(clients, "race_width", 1);
             case REGION_RACE_3 -> applyParameter(clients, "race_width", 3);
             case LATE_HEDGES -> applyParameter(clients, "hedge_percentile", 95);
@@ -63,7 +68,7 @@ public final class PolicyBenchmark {
     }
 
     private static SimulatedClient.Factory applyParameter(VerifyingClientFactory clients, String name, int value) {
-        PolicyParameters parameters = PolicyParameters.DEFAULT.withValues(Map.of(name, value));
+        PolicyParameters parameters = clients.profile().getParameters().withValues(Map.of(name, value));
         return clients.withOptions((builder, _) -> builder.parameters(parameters));
     }
 

@@ -9,6 +9,7 @@ import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.load.VerifyingClientFactory;
+import com.finchpost.transport.ChannelCustomizer;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * On top of the reference faults, the mirrors of whole regions fall silent under load, and the clients there restart:
@@ -36,19 +36,14 @@ public final class RegionLossBenchmark {
         this.fleet = fleet;
     }
 
-    /** {@code originUplinkMbps} caps the uplink of each origin node, unless it is null. */
-    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount, @Nullable Double originUplinkMbps)
+    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount)
             throws IOException, InterruptedException, ExecutionException {
         checkArgument(
                 lostRegionCount >= 1 && lostRegionCount <= settings.regionCount(),
                 "lost region count is %s; expected 1 to %s",
                 lostRegionCount,
                 settings.regionCount());
-        checkArgument(
-                originUplinkMbps == null || originUplinkMbps > 0,
-                "origin uplink is %s Mbit/s; expected more than 0",
-                originUplinkMbps);
-        try (Fleet fleet = Fleet.start(settings.createClusterSpec().referenceFaults(), originUplinkMbps)) {
+        try (Fleet fleet = Fleet.start(settings.createClusterSpec().referenceFaults())) {
             return new RegionLossBenchmark(settings, fleet)
                     .measureRegionLoss(settings.startSchedule(), lostRegionCount);
         }
@@ -91,18 +86,15 @@ public final class RegionLossBenchmark {
         return (clientIndex, recorder) -> {
             String region = fleet.getClientRegion(clientIndex);
             AtomicBoolean restarted = new AtomicBoolean(lostRegions.contains(region));
-            SimulatedClient client = clients.createClient(clientIndex, recorder, origins);
-            return new SimulatedClient(
-                    company -> {
-                        if (lostRegions.contains(region) && !restarted.getAndSet(true)) {
-                            client.transport().closeConnections();
-                        }
-                        var page = client.lookup().apply(company);
-                        var _ = page.thenAccept(origins::recordPage);
-                        return page;
-                    },
-                    client.transport(),
-                    client.resources());
+            SimulatedClient client = clients.createClient(clientIndex, recorder, origins, ChannelCustomizer.NONE);
+            return client.withLookup(company -> {
+                if (lostRegions.contains(region) && !restarted.getAndSet(true)) {
+                    client.closeConnections().run();
+                }
+                var page = client.lookup().apply(company);
+                var _ = page.thenAccept(origins::recordPage);
+                return page;
+            });
         };
     }
 

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.network.EmulatedAddresses;
 import com.finchpost.harness.network.ReferenceCertificate;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.config.NetworkSpec;
@@ -108,8 +109,10 @@ public final class ClusterCreator {
                         node.id(),
                         node.region(),
                         node.url(),
-                        createServerConfig(node),
-                        planner.allocateAddress(node.getHost()),
+                        createServerConfig(node).withUplinkMbps(spec.originUplinkMbps),
+                        spec.remoteRaftLinks
+                                ? node.getHost() + ":" + EmulatedAddresses.REMOTE_PORT
+                                : planner.allocateAddress(node.getHost()),
                         null,
                         null))
                 .toList();

@@ -30,6 +30,7 @@ public final class ClusterSpec {
     boolean http3;
     boolean referenceFaults;
     boolean emulatedNetwork;
+    boolean remoteRaftLinks;
     int shardCount = TreeLayout.DEFAULT_SHARD_COUNT;
     long seed = 1;
     long expectedRecordCount;
@@ -49,6 +50,9 @@ public final class ClusterSpec {
 
     @Nullable
     Double uplinkMbps;
+
+    @Nullable
+    Double originUplinkMbps;
 
     @Nullable
     Long pageFileBytes;
@@ -139,6 +143,17 @@ public final class ClusterSpec {
     public ClusterSpec emulatedNetwork() {
         emulatedNetwork = true;
         tls = true;
+        return this;
+    }
+
+    /** In an emulated network, gives every Raft connection the delay and the loss of a link between regions. */
+    public ClusterSpec remoteRaftLinks() {
+        remoteRaftLinks = true;
+        return this;
+    }
+
+    public ClusterSpec originUplinkMbps(@Nullable Double originUplink) {
+        originUplinkMbps = originUplink;
         return this;
     }
 

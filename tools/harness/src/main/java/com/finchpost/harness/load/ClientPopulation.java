@@ -2,6 +2,7 @@ package com.finchpost.harness.load;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -36,6 +37,7 @@ final class ClientPopulation implements Closeable {
     private final List<Member> replacedMembers = new ArrayList<>();
     private final ExecutorService closingThreads = Executors.newVirtualThreadPerTaskExecutor();
     private volatile @Nullable IOException closeFailure;
+    private int resumedIndex;
 
     ClientPopulation(SimulatedClient.Factory factory, LoadRecorder recorder) {
         this.factory = factory;
@@ -53,6 +55,25 @@ final class ClientPopulation implements Closeable {
             case COLD -> disconnectClient(random);
             case NEW -> replaceClient(random);
         };
+    }
+
+    /**
+     * Returns the next idle client in turn, after {@code gap} has passed for it. The turns leave each client the longest
+     * real time for its background requests. The population must not be empty.
+     */
+    Selection resumeClient(Duration gap, RandomGenerator random) {
+        for (int count = 0; count < members.size(); count++) {
+            resumedIndex = (resumedIndex + 1) % members.size();
+            Member member = members.get(resumedIndex);
+            if (member.isIdle()) {
+                return new Selection(member, member.client().idleTime().skipIdleTime(gap));
+            }
+        }
+        return selectWarmClient(random);
+    }
+
+    int getSize() {
+        return members.size();
     }
 
     @Override
@@ -91,7 +112,7 @@ final class ClientPopulation implements Closeable {
             return selectWarmClient(random);
         }
         idle.get().warmingUp().set(true);
-        idle.get().client().transport().closeConnections();
+        idle.get().client().closeConnections().run();
         return new Selection(idle.get(), ClientClass.COLD);
     }
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -19,11 +19,15 @@ import javax.management.ObjectName;
 
 /**
  * Records the generator's own CPU time and delay, and the disturbances that invalidate a measurement: a step of the wall
- * clock, which voids every client's time proof at once, and a long stall.
+ * clock, which voids every client's time proof at once, a long stall, and a shortage of descriptors, which looks like
+ * unreachable nodes.
  */
 final class GeneratorMonitor implements AutoCloseable {
     private static final long SAMPLE_INTERVAL_MILLIS = 250;
     private static final long MAX_CLOCK_STEP_MILLIS = 1_000;
+
+    /** Leaves room for the sockets that open between two samples. */
+    private static final double MAX_DESCRIPTOR_SHARE = 0.95;
 
     /** A shorter stall only adds to the measured waits. */
     private static final Duration MAX_STALL = Duration.ofSeconds(5);
@@ -31,7 +35,8 @@ final class GeneratorMonitor implements AutoCloseable {
     private final LoadRecorder recorder;
     private final InstantSource wallClock;
     private final LongSupplier arrivalDelayNanos;
-    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final UnixOperatingSystemMXBean system =
+            ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
 
     // The previous sample. Confined to the thread that calls takeSample.
@@ -39,6 +44,7 @@ final class GeneratorMonitor implements AutoCloseable {
     private long cpuNanos = system.getProcessCpuTime();
     private long clockOffsetMillis;
     private boolean stalled;
+    private boolean lackedDescriptors;
 
     /** {@code arrivalDelayNanos} returns how long the next lookup is overdue. */
     GeneratorMonitor(LoadRecorder recorder, InstantSource wallClock, LongSupplier arrivalDelayNanos) {
@@ -58,6 +64,7 @@ final class GeneratorMonitor implements AutoCloseable {
         recorder.addCount(LoadCounter.GENERATOR_CPU_MICROS, NANOSECONDS.toMicros(cpuNanos - previousCpuNanos));
         detectClockStep();
         detectStall();
+        detectDescriptorShortage();
     }
 
     @Override
@@ -70,6 +77,24 @@ final class GeneratorMonitor implements AutoCloseable {
         clockOffsetMillis += stepMillis;
         if (Math.abs(stepMillis) > MAX_CLOCK_STEP_MILLIS) {
             recorder.recordDisturbance("the wall clock stepped by " + stepMillis + " ms, as after a suspension");
+        }
+    }
+
+    private void detectDescriptorShortage() {
+        long maxCount = system.getMaxFileDescriptorCount();
+        if (!lackedDescriptors && countDescriptors() > MAX_DESCRIPTOR_SHARE * maxCount) {
+            lackedDescriptors = true;
+            recorder.recordDisturbance(
+                    "the generator was near its limit of " + maxCount + " descriptors; lower --clients");
+        }
+    }
+
+    private long countDescriptors() {
+        try {
+            return system.getOpenFileDescriptorCount();
+        } catch (InternalError _) {
+            // Counting needs a descriptor itself.
+            return Long.MAX_VALUE;
         }
     }
 

@@ -32,6 +32,9 @@ public final class ReadLoad {
     /** Builds the population. Much more would overload the fleet with handshakes before the measurement. */
     private static final double RAMP_NEW_SHARE = 0.03;
 
+    /** Browsing traffic has no new clients after the ramp. */
+    private static final double BROWSING_RAMP_NEW_SHARE = 0.1;
+
     private static final int MIN_RAMP_CONCURRENCY = 16;
     private static final double MAX_RAMP_WAIT_SECONDS = 0.25;
 
@@ -109,7 +112,7 @@ public final class ReadLoad {
                         .recordFailure(drawClientClass(false));
             } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
                 startLookup(
-                        population.selectClient(drawClientClass(progress < 1), traffic.clientCount(), random),
+                        selectClient(population, progress < 1),
                         stage.hotShare(),
                         scheduledNanos,
                         schedule.startSecond() + (long) offsetSeconds);
@@ -123,6 +126,17 @@ public final class ReadLoad {
 
     private long measureArrivalDelayNanos() {
         return LongMath.saturatedSubtract(System.nanoTime() - schedule.startNanos(), nextArrivalOffsetNanos);
+    }
+
+    private ClientPopulation.Selection selectClient(ClientPopulation population, boolean isRamp) throws IOException {
+        if (traffic.pattern() == ReadTraffic.Pattern.REFERENCE) {
+            return population.selectClient(drawClientClass(isRamp), traffic.clientCount(), random);
+        }
+        boolean addsClient =
+                isRamp && population.getSize() < traffic.clientCount() && random.nextDouble() < BROWSING_RAMP_NEW_SHARE;
+        return addsClient || population.getSize() == 0
+                ? population.selectClient(ClientClass.NEW, traffic.clientCount(), random)
+                : population.resumeClient(ReadTraffic.drawBrowsingGap(random), random);
     }
 
     private ClientClass drawClientClass(boolean isRamp) {

@@ -3,8 +3,10 @@ package com.finchpost.harness.load;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.Comparators;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /**
  * The lookups of one generator. Each share is a fraction of all lookups.
@@ -18,10 +20,26 @@ public record ReadTraffic(
         double coldShare,
         double newShare,
         double hotShare,
-        List<Stage> stages) {
+        List<Stage> stages,
+        Pattern pattern) {
     public static final double REFERENCE_COLD_SHARE = 0.10;
     public static final double REFERENCE_NEW_SHARE = 0.02;
     static final double ABSENCE_SHARE = 0.25;
+
+    private static final double MEDIAN_GAP_MILLIS = 60_000;
+
+    /** Of the gaps, 61% exceed 30 s, 18% 10 minutes, and 11% 22 minutes. This is an assumption about shoppers. */
+    private static final double GAP_LOG_DEVIATION = 2.5;
+
+    private static final double MAX_GAP_MILLIS = Duration.ofDays(30).toMillis();
+
+    /** What decides the state of a lookup's client. */
+    public enum Pattern {
+        /** {@code coldShare} and {@code newShare}. */
+        REFERENCE,
+        /** The log-normal gap since the client's previous lookup. */
+        BROWSING
+    }
 
     /** The traffic from {@code offsetSeconds} after the warm-up until the next stage. */
     public record Stage(int offsetSeconds, double lookupsPerSecond, double hotShare) {
@@ -47,11 +65,20 @@ public record ReadTraffic(
     }
 
     public ReadTraffic(double lookupsPerSecond, int clientCount, double coldShare, double newShare, double hotShare) {
-        this(lookupsPerSecond, clientCount, coldShare, newShare, hotShare, List.of());
+        this(lookupsPerSecond, clientCount, coldShare, newShare, hotShare, List.of(), Pattern.REFERENCE);
     }
 
     public static ReadTraffic ofReference(double lookupsPerSecond, int clientCount) {
         return new ReadTraffic(lookupsPerSecond, clientCount, REFERENCE_COLD_SHARE, REFERENCE_NEW_SHARE, 0);
+    }
+
+    public ReadTraffic withPattern(Pattern newPattern) {
+        return new ReadTraffic(lookupsPerSecond, clientCount, coldShare, newShare, hotShare, stages, newPattern);
+    }
+
+    static Duration drawBrowsingGap(RandomGenerator random) {
+        double millis = MEDIAN_GAP_MILLIS * Math.exp(GAP_LOG_DEVIATION * random.nextGaussian());
+        return Duration.ofMillis((long) Math.min(millis, MAX_GAP_MILLIS));
     }
 
     /** Returns the traffic at {@code offsetSeconds} after the warm-up, which is negative during the warm-up. */

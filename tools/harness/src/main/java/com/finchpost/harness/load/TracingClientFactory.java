@@ -8,7 +8,6 @@ import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.NodeAddress;
-import com.finchpost.transport.ChannelCustomizer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -72,15 +71,12 @@ public final class TracingClientFactory implements SimulatedClient.Factory, Clos
             return clients.createClient(clientIndex, recorder);
         }
         ClientTracer tracer = new ClientTracer();
-        ChannelCustomizer networkPath = clients.networkPath()
-                .apply(clientIndex)
-                .andThen((_, address) ->
-                        tracer.addEvent("connect", address.getHostString() + ":" + address.getPort(), null));
-        SimulatedClient client = new VerifyingClientFactory(
-                        clients.network(), clients.eventLoops(), _ -> networkPath, clients.options())
-                .createClient(clientIndex, recorder, tracer);
-        return new SimulatedClient(
-                company -> tracer.traceLookup(client, company), client.transport(), client.resources());
+        SimulatedClient client = clients.createClient(
+                clientIndex,
+                recorder,
+                tracer,
+                (_, address) -> tracer.addEvent("connect", address.getHostString() + ":" + address.getPort(), null));
+        return client.withLookup(company -> tracer.traceLookup(client, company));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.finchpost.harness.load;
 
 import com.finchpost.client.ClientBuilder;
+import com.finchpost.client.CompanyPage;
 import com.finchpost.client.FinchpostClient;
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.client.selection.AttemptException;
@@ -13,47 +14,78 @@ import com.finchpost.transport.HttpTransport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 
 /**
  * Creates unmodified {@link FinchpostClient}s whose state is in memory.
  *
- * @param networkPath returns the delay emulation for a client index
+ * @param networkPath returns the source address or the delay emulation for a client index
  * @param options sets further options for a client index
  */
 public record VerifyingClientFactory(
         NetworkProfile network,
         EventLoops eventLoops,
         IntFunction<ChannelCustomizer> networkPath,
-        ObjIntConsumer<ClientBuilder> options)
+        ObjIntConsumer<ClientBuilder> options,
+        ClientProfile profile)
         implements SimulatedClient.Factory {
+    public VerifyingClientFactory(
+            NetworkProfile network,
+            EventLoops eventLoops,
+            IntFunction<ChannelCustomizer> networkPath,
+            ObjIntConsumer<ClientBuilder> options) {
+        this(network, eventLoops, networkPath, options, ClientProfile.JAVA);
+    }
+
     /** Returns a factory that applies {@code moreOptions} after this one's options. */
     public VerifyingClientFactory withOptions(ObjIntConsumer<ClientBuilder> moreOptions) {
-        return new VerifyingClientFactory(network, eventLoops, networkPath, (builder, clientIndex) -> {
+        ObjIntConsumer<ClientBuilder> allOptions = (builder, clientIndex) -> {
             options.accept(builder, clientIndex);
             moreOptions.accept(builder, clientIndex);
-        });
+        };
+        return new VerifyingClientFactory(network, eventLoops, networkPath, allOptions, profile);
     }
 
     @Override
     public SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException {
-        return createClient(clientIndex, recorder, AttemptListener.NONE);
+        return createClient(clientIndex, recorder, AttemptListener.NONE, ChannelCustomizer.NONE);
     }
 
-    /** Creates a client that reports its attempts to both {@code recorder} and {@code listener}. */
-    public SimulatedClient createClient(int clientIndex, LoadRecorder recorder, AttemptListener listener)
+    /** Creates a client that also reports its attempts to {@code listener}, and its connections to {@code observer}. */
+    public SimulatedClient createClient(
+            int clientIndex, LoadRecorder recorder, AttemptListener listener, ChannelCustomizer observer)
             throws IOException {
-        HttpTransport transport = network.createTransport(
-                eventLoops, networkPath.apply(clientIndex).andThen(recorder.createTrafficCounter()));
+        ChannelCustomizer customizer =
+                networkPath.apply(clientIndex).andThen(observer).andThen(recorder.createTrafficCounter());
         ClientBuilder builder = FinchpostClient.builder(network)
                 .inMemoryState()
-                .transport(transport)
+                .parameters(profile.getParameters())
                 .listener(new AttemptCounter(recorder, network.directory().getOrigins(), listener));
-        options.accept(builder, clientIndex);
-        FinchpostClient client = builder.build();
+        if (profile == ClientProfile.JAVA) {
+            HttpTransport transport = network.createTransport(eventLoops, customizer);
+            FinchpostClient client = buildClient(builder.transport(transport), clientIndex);
+            return new SimulatedClient(company -> lookupPage(client, company), transport::closeConnections, client);
+        }
+        var transport = new BrowserTransport(eventLoops, network.tls(), network.addressPolicy(), customizer);
+        var device = new BrowserDevice(transport, recorder);
+        FinchpostClient client = buildClient(
+                builder.transport(transport).clock(device).skippedTime(transport::getSkippedMillis), clientIndex);
         return new SimulatedClient(
-                company -> client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE), transport, client);
+                company -> device.observeLookup(lookupPage(client, company)),
+                transport::closeConnections,
+                client,
+                device);
+    }
+
+    private FinchpostClient buildClient(ClientBuilder builder, int clientIndex) throws IOException {
+        options.accept(builder, clientIndex);
+        return builder.build();
+    }
+
+    private static CompletableFuture<CompanyPage> lookupPage(FinchpostClient client, String company) {
+        return client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE);
     }
 
     private record AttemptCounter(LoadRecorder recorder, List<NodeAddress> origins, AttemptListener delegate)

@@ -17,7 +17,16 @@ public final class EmulatedAddresses {
     /** The source of sockets that bind no address. Its packets bypass the relay. */
     static final String CONTROL_HOST = "10.0.0.1";
 
-    private static final int MAX_REGION_COUNT = 255;
+    /**
+     * A socket that binds no address and connects to this port gets {@link #REMOTE_HOST} as its source. That puts Raft,
+     * whose sockets the harness cannot bind, on the links between regions.
+     */
+    public static final int REMOTE_PORT = 9_999;
+
+    /** In a region without nodes. */
+    static final String REMOTE_HOST = "10.255.0.1";
+
+    private static final int MAX_REGION_COUNT = 254;
     private static final int HOSTS_PER_OCTET = 254;
     private static final int FIRST_CLIENT_OCTET = 64;
 
@@ -34,6 +43,16 @@ public final class EmulatedAddresses {
         return formatHost(
                 regionIndex,
                 FIRST_CLIENT_OCTET * HOSTS_PER_OCTET + index % ((256 - FIRST_CLIENT_OCTET) * HOSTS_PER_OCTET));
+    }
+
+    /** Returns the addresses of a load generator's clients in a region, as a CIDR prefix. */
+    public static String getClientPrefix(int regionIndex) {
+        return "10." + (regionIndex + 1) + ".128.0/18";
+    }
+
+    /** Returns the index of the region that contains {@code host}. */
+    public static int getRegionIndex(String host) {
+        return Byte.toUnsignedInt(InetAddress.ofLiteral(host).getAddress()[1]) - 1;
     }
 
     /** Returns a customizer that makes {@code host} the source address of outgoing connections. */

@@ -31,6 +31,8 @@ public final class RelayProcess {
             address add CONTROL/32 dev lo
             route add local PREFIX dev lo
             route add PREFIX dev DEVICE table 100 src %s congctl cubic initcwnd 32
+            route add PREFIX dev DEVICE table 101 src REMOTE_HOST congctl cubic initcwnd 32
+            rule add priority 9 iif lo to PREFIX ipproto tcp dport REMOTE_PORT lookup 101
             rule add priority 10 from CONTROL lookup local
             rule add priority 11 to CONTROL lookup local
             rule add priority 12 iif lo to PREFIX lookup 100
@@ -38,6 +40,8 @@ public final class RelayProcess {
             rule delete priority 0
             """.replace("DEVICE", DEVICE_NAME)
             .replace("CONTROL", EmulatedAddresses.CONTROL_HOST)
+            .replace("REMOTE_HOST", EmulatedAddresses.REMOTE_HOST)
+            .replace("REMOTE_PORT", Integer.toString(EmulatedAddresses.REMOTE_PORT))
             .replace("PREFIX", EmulatedAddresses.PREFIX);
 
     private static final List<String> KERNEL_SETTINGS = List.of(

@@ -38,7 +38,9 @@ class EmulatedNetworkTest {
     static final class Probe {
         static void main(String[] arguments) throws IOException {
             String result = "passed";
-            try (var server = new ServerSocket(PORT)) {
+            try (var server = new ServerSocket(PORT);
+                    var raftServer = new ServerSocket(EmulatedAddresses.REMOTE_PORT)) {
+                assertThat(measureTransferMillis(raftServer, NEAR_HOST, 1)).isGreaterThanOrEqualTo(2 * 150);
                 checkLinks(server);
             } catch (AssertionError e) {
                 result = e.toString();
@@ -64,7 +66,7 @@ class EmulatedNetworkTest {
         private static long measureTransferMillis(ServerSocket server, String host, int byteCount) throws IOException {
             long startNanos = System.nanoTime();
             try (var client = new Socket()) {
-                client.connect(new InetSocketAddress(InetAddress.ofLiteral(host), PORT), 2000);
+                client.connect(new InetSocketAddress(InetAddress.ofLiteral(host), server.getLocalPort()), 2000);
                 try (Socket accepted = server.accept()) {
                     accepted.getOutputStream().write(new byte[byteCount]);
                     client.getInputStream().skipNBytes(byteCount);

@@ -7,6 +7,7 @@ import com.finchpost.benchmark.network.FleetScale;
 import com.finchpost.benchmark.network.FleetSettings;
 import com.finchpost.harness.cluster.ReferenceScale;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.ClientProfile;
 import com.finchpost.harness.load.ReadTraffic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,8 +22,38 @@ import picocli.CommandLine.Spec;
 final class FleetOptions {
     private static final String SCALED_DEFAULT = " Default: by the number of processors.";
 
+    private static final double ORIGIN_UPLINK_MBPS = 100;
+    private static final double MIRROR_UPLINK_MBPS = 40;
+
+    /** A browser keeps every socket, so more clients could need over 20,000 descriptors. */
+    private static final int MAX_DEFAULT_CLIENT_COUNT = 2_000;
+
+    enum Preset {
+        SCALED,
+        PEAK
+    }
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec spec;
+
+    @Option(
+            names = "--preset",
+            description = "The defaults. scaled: by the number of processors. peak: 25 mirrors in 2 regions, with 134"
+                    + " lookups/s on each running one; it needs 32 processors.")
+    private Preset preset = Preset.SCALED;
+
+    @Option(names = "--profile", description = "The clients' policy and connections: browser or java.")
+    private ClientProfile profile = ClientProfile.BROWSER;
+
+    @Option(
+            names = "--origin-uplink-mbps",
+            description = "Uplink of each origin node. Default: 100 in bench network, and otherwise no limit.")
+    private @Nullable Double originUplinkMbps;
+
+    @Option(
+            names = "--mirror-uplink-mbps",
+            description = "Uplink of each mirror. Default: 40 in bench network, and otherwise no limit.")
+    private @Nullable Double mirrorUplinkMbps;
 
     @Option(names = "--origins", description = "Origin nodes, each in another region." + SCALED_DEFAULT)
     private @Nullable Integer originCount;
@@ -30,8 +61,10 @@ final class FleetOptions {
     @Option(names = "--mirrors", description = "Mirrors, offline ones included." + SCALED_DEFAULT)
     private @Nullable Integer mirrorCount;
 
-    @Option(names = "--regions", description = "Regions, with round trips of 30 ms inside and 150 ms between them.")
-    private int regionCount = 8;
+    @Option(
+            names = "--regions",
+            description = "Regions, with round trips of 30 ms inside and 150 ms between them. Default: 8.")
+    private @Nullable Integer regionCount;
 
     @Option(
             names = "--mirror-coverage",
@@ -47,7 +80,7 @@ final class FleetOptions {
     @Option(names = "--rate", description = "Lookups per second." + SCALED_DEFAULT)
     private @Nullable Double rate;
 
-    @Option(names = "--clients", description = "The most simulated clients. Default: twice the rate.")
+    @Option(names = "--clients", description = "The most simulated clients. Default: twice the rate, up to 2,000.")
     private @Nullable Integer clientCount;
 
     @Option(
@@ -71,35 +104,57 @@ final class FleetOptions {
     @Option(names = "--json", description = "Print one JSON object. An infinite wait is null.")
     private boolean json;
 
-    /** The default edit rate gives each mirror the reference network's reads per edit, and so its local share. */
     FleetSettings createSettingsAtReferenceRatios() {
+        return createSettingsAtReferenceRatios(ReadTraffic.Pattern.REFERENCE);
+    }
+
+    /**
+     * The default edit rate gives each mirror the reference network's reads per edit, and so its local share. Every node
+     * has a finite uplink.
+     */
+    FleetSettings createSettingsAtReferenceRatios(ReadTraffic.Pattern pattern) {
         FleetSettings defaults = createSettings();
-        return createSettings(requireNonNullElse(
-                editRate,
-                ReferenceScale.computeEditsPerSecond(defaults.traffic().lookupsPerSecond(), defaults.mirrorCount())));
+        return createSettings(
+                pattern,
+                requireNonNullElse(
+                        editRate,
+                        ReferenceScale.computeEditsPerSecond(
+                                defaults.traffic().lookupsPerSecond(), defaults.mirrorCount())),
+                requireNonNullElse(originUplinkMbps, ORIGIN_UPLINK_MBPS),
+                requireNonNullElse(mirrorUplinkMbps, MIRROR_UPLINK_MBPS));
     }
 
     FleetSettings createSettings() {
-        return createSettings(editRate);
+        return createSettings(ReadTraffic.Pattern.REFERENCE, editRate, originUplinkMbps, mirrorUplinkMbps);
     }
 
-    private FleetSettings createSettings(@Nullable Integer editsPerSecond) {
-        FleetScale scale = FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
+    private FleetSettings createSettings(
+            ReadTraffic.Pattern pattern,
+            @Nullable Integer editsPerSecond,
+            @Nullable Double originMbps,
+            @Nullable Double mirrorMbps) {
+        FleetScale scale = preset == Preset.PEAK
+                ? FleetScale.PEAK
+                : FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
         double lookupsPerSecond = requireNonNullElse(rate, scale.lookupsPerSecond());
+        int defaultClientCount = (int) Math.min(Math.ceil(2 * lookupsPerSecond), MAX_DEFAULT_CLIENT_COUNT);
         return new FleetSettings(
                 requireNonNullElse(originCount, scale.originCount()),
                 requireNonNullElse(mirrorCount, scale.mirrorCount()),
-                regionCount,
+                requireNonNullElse(regionCount, scale.regionCount()),
                 requireNonNullElse(mirrorCoverage, scale.mirrorCoverage()),
                 new Dataset(
                         seed == null ? ThreadLocalRandom.current().nextLong(1_000_000) : seed,
                         requireNonNullElse(recordCount, scale.recordCount())),
-                ReadTraffic.ofReference(
-                        lookupsPerSecond, requireNonNullElse(clientCount, (int) Math.ceil(2 * lookupsPerSecond))),
+                ReadTraffic.ofReference(lookupsPerSecond, requireNonNullElse(clientCount, defaultClientCount))
+                        .withPattern(pattern),
                 requireNonNullElse(editsPerSecond, scale.editsPerSecond()),
                 warmupSeconds,
                 durationSeconds,
-                regionIsKnown);
+                regionIsKnown,
+                profile,
+                originMbps,
+                mirrorMbps);
     }
 
     void printProgress(String message) {

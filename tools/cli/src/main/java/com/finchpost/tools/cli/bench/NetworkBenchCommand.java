@@ -2,8 +2,9 @@ package com.finchpost.tools.cli.bench;
 
 import com.finchpost.benchmark.network.Condition;
 import com.finchpost.benchmark.network.NetworkBenchmark;
+import com.finchpost.harness.load.ReadTraffic;
 import java.util.ArrayList;
-import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
@@ -21,18 +22,27 @@ public final class NetworkBenchCommand implements WideAreaBenchCommand {
     private boolean skipPeers;
 
     @Option(
-            names = "--skip",
+            names = "--traffic",
+            description = "reference: 10%% of the lookups are cold, and 2%% from a new client. browsing: each client"
+                    + " idles for log-normal gaps, and makes its background requests.")
+    private ReadTraffic.Pattern pattern = ReadTraffic.Pattern.REFERENCE;
+
+    @Option(
+            names = "--conditions",
             split = ",",
             paramLabel = "CONDITION",
-            description = "Conditions to leave out after the steady state: ${COMPLETION-CANDIDATES}.")
+            description = "What follows the steady state, in order: any of ${COMPLETION-CANDIDATES}.")
+    private List<Condition> conditions = List.of(Condition.LOSSY, Condition.ORIGIN_OUTAGE, Condition.HALF_FLEET);
+
+    @Option(names = "--skip", split = ",", paramLabel = "CONDITION", description = "Conditions to leave out.")
     private List<Condition> skippedConditions = new ArrayList<>();
 
     @Override
     public int runBenchmark() throws Exception {
-        Set<Condition> conditions = EnumSet.allOf(Condition.class);
-        conditions.removeAll(skippedConditions);
+        Set<Condition> selected = new LinkedHashSet<>(conditions);
+        selected.removeAll(skippedConditions);
         return options.printResult(
-                new NetworkBenchmark(options.createSettingsAtReferenceRatios(), conditions, options::printProgress)
+                new NetworkBenchmark(options.createSettingsAtReferenceRatios(pattern), selected, options::printProgress)
                         .run(!skipPeers));
     }
 }

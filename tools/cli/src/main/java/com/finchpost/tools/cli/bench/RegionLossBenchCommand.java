@@ -1,7 +1,6 @@
 package com.finchpost.tools.cli.bench;
 
 import com.finchpost.benchmark.network.RegionLossBenchmark;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,12 +16,8 @@ public final class RegionLossBenchCommand implements WideAreaBenchCommand {
     @Option(names = "--lost-regions", description = "Regions to lose. With all of them, only the origin remains.")
     private int lostRegionCount = 2;
 
-    @Option(names = "--origin-uplink-mbps", description = "Uplink cap of each origin node. Default: no cap.")
-    private @Nullable Double originUplinkMbps;
-
     @Override
     public int runBenchmark() throws Exception {
-        return options.printResult(
-                RegionLossBenchmark.run(options.createSettings(), lostRegionCount, originUplinkMbps));
+        return options.printResult(RegionLossBenchmark.run(options.createSettings(), lostRegionCount));
     }
 }

@@ -4,12 +4,13 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.harness.load.ClientAddresses;
+import com.finchpost.harness.load.ClientProfile;
 import com.finchpost.harness.load.ReadLoad;
 import com.finchpost.harness.load.ReadTraffic;
 import com.finchpost.harness.load.TracingClientFactory;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.protocol.config.ClientConfig;
-import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import com.google.common.base.Splitter;
 import java.io.IOException;
@@ -34,8 +35,26 @@ final class LoadReadCommand implements Callable<Integer> {
     @Option(names = "--rate", description = "Lookups per second.")
     private double rate = 1000;
 
-    @Option(names = "--clients", description = "The most simulated clients. Each keeps about three sockets open.")
+    @Option(names = "--clients", description = "The most simulated clients. Each keeps up to about eight sockets open.")
     private int clientCount = 1000;
+
+    @Option(names = "--profile", description = "The clients' policy and connections: browser or java.")
+    private ClientProfile profile = ClientProfile.BROWSER;
+
+    @Option(
+            names = "--traffic",
+            description =
+                    "reference: by --cold-share and --new-share. browsing: each client idles for log-normal gaps.")
+    private ReadTraffic.Pattern pattern = ReadTraffic.Pattern.REFERENCE;
+
+    @Option(
+            names = "--source-prefix",
+            split = ",",
+            paramLabel = "CIDR",
+            description =
+                    "Local IPv4 addresses, of which each client gets its own. The default does that on loopback and"
+                            + " in an emulated network. Elsewhere it is the machine's address for all clients.")
+    private List<String> sourcePrefixes = new ArrayList<>();
 
     @Option(names = "--region", description = "Tell new clients their region. By default they find it by racing.")
     private @Nullable String region;
@@ -77,12 +96,17 @@ final class LoadReadCommand implements Callable<Integer> {
                 coldShare,
                 newShare,
                 hotShare,
-                stages.stream().map(LoadReadCommand::parseStage).toList());
+                stages.stream().map(LoadReadCommand::parseStage).toList(),
+                pattern);
+        profile.checkTraffic(traffic);
+        var addresses =
+                sourcePrefixes.isEmpty() ? ClientAddresses.ofNetwork(config) : new ClientAddresses(sourcePrefixes);
         var dataset = options.createDataset();
         var schedule = options.createSchedule();
         try (OutputStream output = options.openOutput();
                 EventLoops eventLoops = EventLoops.create()) {
-            var clients = new VerifyingClientFactory(network, eventLoops, _ -> ChannelCustomizer.NONE, (_, _) -> {});
+            var clients =
+                    new VerifyingClientFactory(network, eventLoops, addresses::bindNextAddress, (_, _) -> {}, profile);
             try (var tracer = traceFile == null ? null : new TracingClientFactory(clients, traceShare, traceFile)) {
                 ReadLoad.run(dataset, traffic, schedule, tracer == null ? clients : tracer, eventLoops, editLimit)
                         .writeTo(output);

@@ -1,0 +1,48 @@
+package com.finchpost.harness.load;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.time.ZoneId;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The time zones of a test network's regions and clients. A client lies in region {@code clientIndex % regionCount}. */
+public final class ClientLocations {
+    private static final int CLIENTS_PER_WRONG_ZONE = 10;
+
+    private static final List<ZoneId> REGION_ZONES = Stream.of(
+                    "Europe/Berlin",
+                    "America/New_York",
+                    "Asia/Tokyo",
+                    "America/Los_Angeles",
+                    "Asia/Kolkata",
+                    "America/Sao_Paulo",
+                    "Australia/Sydney",
+                    "Africa/Johannesburg")
+            .map(ZoneId::of)
+            .toList();
+
+    private ClientLocations() {}
+
+    public static ZoneId getRegionTimeZone(int regionIndex) {
+        return REGION_ZONES.get(regionIndex);
+    }
+
+    /** Returns the index of the region that {@code timeZone} names, or -1. */
+    public static int getRegionIndex(ZoneId timeZone) {
+        return REGION_ZONES.indexOf(timeZone);
+    }
+
+    /** Returns the time zone of a client's device. Every tenth client of a region has that of another region. */
+    public static ZoneId getTimeZone(int clientIndex, int regionCount) {
+        checkArgument(
+                regionCount <= REGION_ZONES.size(),
+                "region count is %s; only %s regions have time zones",
+                regionCount,
+                REGION_ZONES.size());
+        int indexInRegion = clientIndex / regionCount;
+        boolean isWrong = regionCount > 1 && indexInRegion % CLIENTS_PER_WRONG_ZONE == CLIENTS_PER_WRONG_ZONE - 1;
+        int regionOffset = isWrong ? 1 + indexInRegion / CLIENTS_PER_WRONG_ZONE % (regionCount - 1) : 0;
+        return getRegionTimeZone((clientIndex + regionOffset) % regionCount);
+    }
+}
