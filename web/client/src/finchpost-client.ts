@@ -78,6 +78,8 @@ export interface ClientOptions {
   readonly bootClock?: BootClock;
   /** Called for every rejected answer and failed request, including those of successful lookups. */
   readonly onAttemptFailure?: (failure: AttemptFailure) => void;
+  /** Called after each change of the trust root, also outside a lookup. Revalidate displayed answers then. */
+  readonly onTrustChange?: () => void;
 }
 
 export interface LookupOptions {
@@ -133,6 +135,9 @@ export class FinchpostClient {
     const { clock = readSystemClock, onAttemptFailure } = options;
     const parameters = resolveParameters(options);
     const fetchNode: FetchFunction = (url, init) => (options.fetch ?? fetch)(url, init);
+    const { onTrustChange } = options;
+    // In a microtask, so that an error of the listener cannot interrupt the adoption.
+    trustStore.onTrustChange = onTrustChange && (() => queueMicrotask(onTrustChange));
     this.#clock = clock;
     this.#store = options.store;
     this.#hints = hints;
@@ -279,15 +284,18 @@ export class FinchpostClient {
   async revalidateAnswer<T extends AnswerMetadata>(answer: T): Promise<T | undefined> {
     const { keyEpoch, version, signedAt: timestamp } = answer;
     await this.trustStore.loadState();
-    const { trustRoot, floor, requiredRoot } = this.trustStore.verifier;
-    if (this.trustStore.isEpochVoided(keyEpoch)) return undefined;
-    if (requiredRoot && keyEpoch < requiredRoot.keyEpoch) return undefined;
-    if (keyEpoch !== trustRoot.keyEpoch || version < (floor?.version ?? 0n)) return undefined;
+    if (!this.isKeyEpochCurrent(keyEpoch)) return undefined;
+    if (version < (this.trustStore.verifier.floor?.version ?? 0n)) return undefined;
     const clock = this.#time.findClock({ keyEpoch, timestamp }, this.#minTimeSource);
     if (!clock) return undefined;
     const ageMs = Math.max(0, clock.readUpperBound() - timestamp);
     if (!(ageMs <= MAX_ROOT_AGE_MS)) return undefined;
     return addJsonConversion({ ...answer, ageMs, timeSource: clock.source });
+  }
+
+  /** Whether the client knows of no rotation or recovery after `keyEpoch`. */
+  isKeyEpochCurrent(keyEpoch: bigint): boolean {
+    return this.trustStore.isEpochCurrent(keyEpoch);
   }
 
   /** Reads the whole signed directory now. Lookups also do so by themselves when it is due. */

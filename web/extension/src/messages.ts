@@ -73,10 +73,15 @@ export interface LookupRequest extends LookupSource {
   readonly page?: PageCursor;
 }
 
+export interface Revalidation extends AnswerVersion {
+  /** If set, `version` is compared with the newest one accepted for this host's domain, not with the floor. */
+  readonly host?: string | undefined;
+}
+
 export type WorkerRequest =
   | LookupRequest
   | { readonly type: 'cancel'; readonly viewId: string }
-  | ({ readonly type: 'revalidate' } & AnswerVersion)
+  | ({ readonly type: 'revalidate' } & Revalidation)
   | { readonly type: 'diagnostics' };
 
 /** Tells the visible views that the view `viewId` has received an answer. */
@@ -86,6 +91,9 @@ export interface AnswerNotification extends AnswerVersion {
   /** Every company that the lookup covered. Which of them an answer names can change with the version. */
   readonly candidateHosts: readonly string[];
 }
+
+/** `trust-change` tells all views that the worker has adopted another trust root. */
+export type WorkerNotification = AnswerNotification | { readonly type: 'trust-change' };
 
 const MAX_SEND_COUNT = 3;
 /** For the worker's start and its reply, apart from any search. */
@@ -133,12 +141,12 @@ export async function requestLookup(
 }
 
 /** Whether the worker confirms that it has accepted no later version or key epoch. Uses no network. */
-export async function requestRevalidation({ keyEpoch, version }: AnswerVersion): Promise<boolean> {
-  return (await sendRequest<boolean>({ type: 'revalidate', keyEpoch, version })) ?? false;
+export async function requestRevalidation(revalidation: Revalidation): Promise<boolean> {
+  return (await sendRequest<boolean>({ type: 'revalidate', ...revalidation })) ?? false;
 }
 
 /** For the worker. Only a tab itself knows whether it is visible: in a split view, an inactive one is. */
-export async function broadcastAnswer(notification: AnswerNotification): Promise<void> {
+export async function broadcastNotification(notification: WorkerNotification): Promise<void> {
   const tabs = (await chrome.tabs.query({ discarded: false })).filter(({ frozen }) => !frozen);
   // A call rejects if its destination has no view.
   await Promise.allSettled([
@@ -147,13 +155,13 @@ export async function broadcastAnswer(notification: AnswerNotification): Promise
   ]);
 }
 
-export function addAnswerListener(
-  listener: (notification: AnswerNotification) => void,
+export function addNotificationListener(
+  listener: (notification: WorkerNotification) => void,
   signal: AbortSignal,
 ): void {
   const { onMessage } = chrome.runtime;
-  const handleMessage = (message: AnswerNotification | WorkerRequest) => {
-    if (message.type === 'answer') listener(message);
+  const handleMessage = (message: WorkerNotification | WorkerRequest) => {
+    if (message.type === 'answer' || message.type === 'trust-change') listener(message);
   };
   onMessage.addListener(handleMessage);
   signal.addEventListener('abort', () => onMessage.removeListener(handleMessage));

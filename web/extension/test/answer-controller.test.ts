@@ -1,7 +1,13 @@
 import assert from 'node:assert/strict';
 import { afterEach, beforeEach, it, mock } from 'node:test';
 import { setImmediate } from 'node:timers/promises';
-import type { AnswerNotification, PageCursor, SiteAnswer, SiteFailure } from '../src/messages.js';
+import type {
+  AnswerNotification,
+  PageCursor,
+  SiteAnswer,
+  SiteFailure,
+  WorkerNotification,
+} from '../src/messages.js';
 import { AnswerController, type ViewState } from '../src/ui/answer-controller.js';
 
 const ANSWER: SiteAnswer = {
@@ -28,9 +34,12 @@ class TestView {
     {
       requestLookup: (_host, page) =>
         new Promise((resolve) => this.requests.push({ page, resolve })),
-      requestRevalidation: ({ keyEpoch, version }) =>
-        Promise.resolve(keyEpoch === this.workerKeyEpoch && Number(version) >= this.floorVersion),
-      addAnswerListener: (listener) => (this.#answerListener = listener),
+      requestRevalidation: ({ keyEpoch, version, host }) =>
+        Promise.resolve(
+          keyEpoch === this.workerKeyEpoch &&
+            Number(version) >= (host ? this.domainVersion : this.floorVersion),
+        ),
+      addNotificationListener: (listener) => (this.#notificationListener = listener),
       startInterval: (callback, intervalMs) => setInterval(callback, intervalMs),
       clock: () => ({ wallMs: Date.now(), monotonicMs: Date.now() }),
       document: this.document,
@@ -38,8 +47,9 @@ class TestView {
   );
   isPaused = false;
   floorVersion = 1;
+  domainVersion = 1;
   workerKeyEpoch = '1';
-  #answerListener: ((notification: AnswerNotification) => void) | undefined;
+  #notificationListener: ((notification: WorkerNotification) => void) | undefined;
   #state: ViewState | undefined;
 
   /** The version on screen, or else the kind of state. */
@@ -53,13 +63,18 @@ class TestView {
   }
 
   notifyAnswer(changes: Partial<AnswerNotification>): void {
-    this.#answerListener?.({
+    this.#notificationListener?.({
       ...ANSWER,
       type: 'answer',
       viewId: 'other',
       candidateHosts: ['shop.example'],
       ...changes,
     });
+  }
+
+  adoptKeyEpoch(keyEpoch: string): void {
+    this.workerKeyEpoch = keyEpoch;
+    this.#notificationListener?.({ type: 'trust-change' });
   }
 
   async sendResponse(index: number, response: SiteAnswer | SiteFailure): Promise<void> {
@@ -201,6 +216,26 @@ for (const [floorVersion, expected] of [
     assert.deepEqual([view.readDisplay(), view.requests.length], expected);
   });
 
+  it(`an unobserved period compares version 1 with its domain's version ${floorVersion}`, async () => {
+    const view = await showAnswer();
+    view.floorVersion = 3;
+    view.domainVersion = floorVersion;
+    view.controller.recordUnobservedPeriod();
+    assert.equal(view.readDisplay(), 'loading');
+    await setImmediate();
+    assert.deepEqual([view.readDisplay(), view.requests.length], expected);
+  });
+
+  it(`an unobserved period in a hidden tab compares version 1 with floor ${floorVersion}`, async () => {
+    const view = await showAnswer();
+    view.setHidden(true);
+    view.floorVersion = floorVersion;
+    view.document.hidden = false;
+    view.controller.recordUnobservedPeriod();
+    await setImmediate();
+    assert.deepEqual([view.readDisplay(), view.requests.length], expected);
+  });
+
   it(`a recorded interruption compares version 1 with floor ${floorVersion}`, async () => {
     const view = await showAnswer();
     view.floorVersion = floorVersion;
@@ -245,14 +280,18 @@ it('a tab that returns withdraws its answer if the worker has adopted a key reco
   assert.equal(view.readDisplay(), 'loading');
 });
 
-it(
-  'a visible tab withdraws its answer within 15 s after the worker has adopted a key recovery',
-  { todo: 'the worker broadcasts only answers, and a visible view does not revalidate' },
-  async () => {
-    const view = await showAnswer();
-    view.workerKeyEpoch = '2';
-    advanceTime(15_000);
-    await setImmediate();
-    assert.notEqual(view.readDisplay(), '1');
-  },
-);
+it('a visible tab withdraws its answer as soon as the worker has adopted a key recovery', async () => {
+  const view = await showAnswer();
+  view.adoptKeyEpoch('2');
+  assert.equal(view.readDisplay(), 'loading');
+  await setImmediate();
+  assert.deepEqual([view.readDisplay(), view.requests.length], ['loading', 2]);
+});
+
+it('an answer that the notification of a key recovery overtakes is not shown', async () => {
+  const view = new TestView();
+  view.controller.start();
+  view.adoptKeyEpoch('2');
+  await view.sendResponse(0, ANSWER);
+  assert.deepEqual([view.readDisplay(), view.requests.length], ['loading', 2]);
+});

@@ -33,7 +33,7 @@ it("a host gets a parent's records only if its nearest parent with records cover
   const fleet = new FakeFleet(1);
   const records = [
     createRecord('bigcartel.com', 'score', '{"rating": 4.8}'),
-    createRecord('text.example', 'score', '{"rating": 4, "covers_subdomains": "true"}'),
+    createRecord('text.example', 'score', '{"rating": 4, "covers_subdomains": "false"}'),
     createRecord('unscored.example', 'review/1', COVERING_SCORE),
     createRecord('chain.example', 'score', COVERING_SCORE),
     createRecord('tenants.chain.example', 'score', '{"rating": 2}'),

@@ -20,6 +20,8 @@ export class TrustStore {
   #mergedText: string | undefined;
   /** The newest recovery whose chain has verified. `#verifier` has it only once it is durable. */
   #verifiedRecoveryEpoch = 0n;
+  /** Called whenever `isEpochCurrent` may have become false for some key epoch. */
+  onTrustChange: (() => void) | undefined;
 
   private constructor(
     private readonly store: StateStore,
@@ -62,6 +64,13 @@ export class TrustStore {
     return keyEpoch < this.#verifiedRecoveryEpoch || keyEpoch < this.#verifier.recoveryEpoch;
   }
 
+  /** Whether `keyEpoch` is that of the trust root, and no known successor or recovery has retired it. */
+  isEpochCurrent(keyEpoch: bigint): boolean {
+    const { trustRoot, requiredRoot } = this.#verifier;
+    if (this.isEpochVoided(keyEpoch)) return false;
+    return keyEpoch === trustRoot.keyEpoch && keyEpoch >= (requiredRoot?.keyEpoch ?? 0n);
+  }
+
   checkEpochNotVoided(keyEpoch: bigint): void {
     if (this.isEpochVoided(keyEpoch)) {
       throw new VerificationError('old_epoch', `a recovery has retired key epoch ${keyEpoch}`);
@@ -95,7 +104,10 @@ export class TrustStore {
   async adoptChain(chain: readonly TrustRoot[]): Promise<void> {
     if (chain.length === 0) return;
     const { recoveryEpoch } = await followChain(this.#verifier, chain);
-    if (recoveryEpoch > this.#verifiedRecoveryEpoch) this.#verifiedRecoveryEpoch = recoveryEpoch;
+    if (recoveryEpoch > this.#verifiedRecoveryEpoch) {
+      this.#verifiedRecoveryEpoch = recoveryEpoch;
+      this.onTrustChange?.(); // Before the write, which may fail.
+    }
     // Verifies the stored floor, whose signature the new trust root cannot check.
     await this.loadState();
     await this.#updateState((verifier) => followChain(verifier, chain), { inheritsFloor: true });
@@ -156,16 +168,26 @@ export class TrustStore {
       await this.loadState();
       return false;
     }
-    this.#verifier = this.#selectNewer(outcome.verifier, this.#verifier);
     this.#mergedText = outcome.text;
+    this.#setVerifier(this.#selectNewer(outcome.verifier, this.#verifier));
     return true;
+  }
+
+  #setVerifier(verifier: Verifier): void {
+    const { trustRoot, requiredRoot } = this.#verifier;
+    this.#verifier = verifier;
+    if (
+      verifier.trustRoot.keyEpoch !== trustRoot.keyEpoch ||
+      verifier.requiredRoot?.keyEpoch !== requiredRoot?.keyEpoch
+    )
+      this.onTrustChange?.();
   }
 
   async #readState(merge: (stored: Verifier) => Verifier): Promise<void> {
     try {
       const text = await this.store.readValue(STATE_KEY);
       if (text === undefined || text === this.#mergedText) return;
-      this.#verifier = merge(await this.#createVerifier(this.#parseState(text)));
+      this.#setVerifier(merge(await this.#createVerifier(this.#parseState(text))));
       this.#mergedText = text;
     } catch (error) {
       throw this.#createError('read', error);

@@ -10,10 +10,10 @@ import {
 } from '@finchpost/client';
 import { createFrameFetch } from '../frame-fetch.js';
 import {
-  type AnswerVersion,
-  broadcastAnswer,
+  broadcastNotification,
   type Diagnostics,
   type LookupRequest,
+  type Revalidation,
   serializeRecords,
   type SiteAnswer,
   type SiteFailure,
@@ -22,6 +22,7 @@ import {
 import { getSiteHiddenSetting, lookupMode } from '../settings.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
+import { DomainVersions } from './domain-versions.js';
 import { openClockDocument, readExternalClocks } from './external-clocks.js';
 import { LookupRegistry } from './lookup-registry.js';
 import { createPrivateFetch, type HeaderListener } from './private-fetch.js';
@@ -57,6 +58,7 @@ function addHeaderListener(listener: HeaderListener): void {
 }
 
 const answerCache = new AnswerCache();
+const domainVersions = new DomainVersions();
 const lookups = new LookupRegistry(isLookupAllowed);
 const log = new DiagnosticsLog();
 let currentMode = lookupMode.readValue();
@@ -73,11 +75,11 @@ async function isLookupAllowed({ host, badgeMode }: LookupRequest): Promise<bool
   return !(await getSiteHiddenSetting(host).readValue()) && badgeMode === (await currentMode);
 }
 
-function openClient(): Promise<FinchpostClient> {
+async function openClient(): Promise<FinchpostClient> {
   const config = JSON.parse(CLIENT_CONFIG_JSON) as ClientConfig;
   const store = new IndexedDbStateStore(STATE_DATABASE_NAME);
   const originUrls = config.origins.map(({ url }) => url);
-  return FinchpostClient.openValidated(config, {
+  const client = await FinchpostClient.openValidated(config, {
     store,
     sessionStore,
     readExternalClocks,
@@ -93,7 +95,10 @@ function openClient(): Promise<FinchpostClient> {
       if (failure.reason === 'clock') lastClockFailureMs = performance.now();
       log.recordFailure(failure);
     },
+    onTrustChange: () => void broadcastNotification({ type: 'trust-change' }),
   });
+  domainVersions.defaultVersion = client.getStatus().floorVersion ?? 0n;
+  return client;
 }
 
 function getClient(): Promise<FinchpostClient> {
@@ -117,10 +122,11 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
     if (!result) return { kind: 'unavailable', cause: 'consent' };
     const { answer, metadata } = result;
     log.recordAnswer(metadata);
+    domainVersions.recordVersion(host, metadata.version);
     if (request.supersededRecords !== serializeRecords(answer)) {
       const { keyEpoch, version } = answer;
       const candidateHosts = listCandidateHosts(host);
-      void broadcastAnswer({ type: 'answer', viewId, candidateHosts, keyEpoch, version });
+      void broadcastNotification({ type: 'answer', viewId, candidateHosts, keyEpoch, version });
     }
     return answer;
   } catch (error) {
@@ -129,9 +135,11 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
   }
 }
 
-async function handleRevalidation({ keyEpoch, version }: AnswerVersion): Promise<boolean> {
-  const status = (await getClient().catch(() => undefined))?.getStatus();
-  return BigInt(keyEpoch) === status?.keyEpoch && BigInt(version) >= (status.floorVersion ?? 0n);
+async function handleRevalidation({ keyEpoch, version, host }: Revalidation): Promise<boolean> {
+  const client = await getClient().catch(() => undefined);
+  if (!client?.isKeyEpochCurrent(BigInt(keyEpoch))) return false;
+  if (BigInt(version) >= (client.getStatus().floorVersion ?? 0n)) return true;
+  return host !== undefined && BigInt(version) >= domainVersions.getVersion(host);
 }
 
 async function getFailureCause(error: unknown, startMs: number): Promise<SiteFailure['cause']> {

@@ -93,11 +93,13 @@ export class Badge {
     const parent = await attachHost(signal, () => this.#replaceOverlay());
     signal.throwIfAborted();
     this.#controller.addVisibilityListener();
-    // The page cannot stop the events of the frame's document.
-    if (TARGET_BROWSER === 'firefox')
+    if (TARGET_BROWSER === 'firefox') {
+      // The page cannot stop the events of the frame's document, but there were none without a frame.
       parent.ownerDocument?.addEventListener('visibilitychange', this.#controller.updateView, {
         signal,
       });
+      this.#controller.recordUnobservedPeriod();
+    }
     this.#overlay = new BadgeOverlay(this.host, this.#controller, this.corner);
     this.#overlay.showInParent(parent, signal);
     this.#controller.updateView();

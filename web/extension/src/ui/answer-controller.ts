@@ -7,7 +7,7 @@ import {
   readSystemClock,
 } from '@finchpost/client';
 import {
-  addAnswerListener,
+  addNotificationListener,
   type AnswerNotification,
   type PageCursor,
   requestLookup,
@@ -52,7 +52,7 @@ export interface AnswerView {
 export interface ControllerEnvironment {
   readonly requestLookup: typeof requestLookup;
   readonly requestRevalidation: typeof requestRevalidation;
-  readonly addAnswerListener: typeof addAnswerListener;
+  readonly addNotificationListener: typeof addNotificationListener;
   readonly startInterval: typeof startInterval;
   readonly clock: DeviceClock;
   readonly document: EventTarget & { readonly hidden: boolean };
@@ -84,8 +84,10 @@ export class AnswerController {
   #pages: readonly PageCursor[] = [];
   /** The one request whose response counts. */
   #pendingRequest: (RequestStart & { readonly trigger: Trigger }) | undefined;
-  /** Counts the updates that found the view hidden or suspended, where it misses notifications. */
+  /** Counts the events after which the worker must confirm an answer that was requested earlier. */
   #interruptionCount = 0;
+  /** `#interruptionCount` after the last such event that requires a comparison with the floor. */
+  #floorInterruptionCount = 0;
   #lastUpdateMs = Infinity;
   #isRevalidating = false;
   /** Set from another view's newer answer until the next request. */
@@ -99,7 +101,7 @@ export class AnswerController {
     private readonly environment: ControllerEnvironment = {
       requestLookup,
       requestRevalidation,
-      addAnswerListener,
+      addNotificationListener,
       startInterval,
       clock: readSystemClock,
       document,
@@ -109,7 +111,11 @@ export class AnswerController {
   start(): void {
     const { signal } = this.#stopController;
     this.environment.startInterval(this.updateView, TICK_MS, signal);
-    this.environment.addAnswerListener((notification) => this.#handleAnswer(notification), signal);
+    this.environment.addNotificationListener((notification) => {
+      // Unlike a comparison of key epochs, this also covers an answer that is still on its way.
+      if (notification.type === 'trust-change') this.recordInterruption();
+      else this.#handleAnswer(notification);
+    }, signal);
     this.addVisibilityListener();
     this.updateView();
   }
@@ -123,6 +129,15 @@ export class AnswerController {
 
   /** Reports a hidden period that no update may have observed. The answer is then revalidated. */
   recordInterruption(): void {
+    this.#floorInterruptionCount = ++this.#interruptionCount;
+    this.updateView();
+  }
+
+  /**
+   * Reports a period in which the view could not observe its visibility. The answer is then compared
+   * with the newest one for its domain only, so that a page causes no lookup by rendering again.
+   */
+  recordUnobservedPeriod(): void {
     this.#interruptionCount++;
     this.updateView();
   }
@@ -156,7 +171,7 @@ export class AnswerController {
     const now = this.environment.clock();
     const { hidden } = this.environment.document;
     if (hidden || now.monotonicMs - this.#lastUpdateMs > MAX_UPDATE_INTERVAL_MS)
-      this.#interruptionCount++;
+      this.#floorInterruptionCount = ++this.#interruptionCount;
     this.#lastUpdateMs = now.monotonicMs;
 
     const current = this.#current;
@@ -215,7 +230,9 @@ export class AnswerController {
     if (!current || this.#isRevalidating) return;
     const interruptionCount = this.#interruptionCount;
     this.#isRevalidating = true;
-    const isValid = await this.environment.requestRevalidation(current.answer);
+    const { keyEpoch, version } = current.answer;
+    const host = current.interruptionCount < this.#floorInterruptionCount ? undefined : this.host;
+    const isValid = await this.environment.requestRevalidation({ keyEpoch, version, host });
     this.#isRevalidating = false;
     if (current === this.#current) {
       if (isValid) this.#current = { ...current, interruptionCount };

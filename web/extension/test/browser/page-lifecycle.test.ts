@@ -261,6 +261,19 @@ describe('the badge', () => {
         assert.equal(proxy.countLookups('rendered.localhost'), expectedCount);
       });
 
+      it('returns without a lookup after the page has rendered again below the floor', async () => {
+        await setRating('unrelated', 4.5);
+        const { page } = await session.openVerifiedShop('below', SHOP_PATH);
+        await setRating('unrelated', 1.2);
+        const consentPage = await session.waitForConsentPage();
+        await consentPage.evaluate(
+          `chrome.runtime.sendMessage({ type: 'lookup', host: 'unrelated.localhost' })`,
+        );
+        const expectedCount = proxy.countLookups('below.localhost');
+        await (await renderPage(page, REWRITE_DOCUMENT_SCRIPT)).waitUntilVerified();
+        assert.equal(proxy.countLookups('below.localhost'), expectedCount);
+      });
+
       const assertLatestRatingAfterBack = async (page: Page, name: string) => {
         await setRating(name, 1.2);
         await followLink(page, session.getShopUrl(`outlet.${name}`, SHOP_PATH));
@@ -282,7 +295,6 @@ describe('the badge', () => {
         testSession: ExtensionSession,
         name: string,
         listenerScript = '',
-        timeoutMs?: number,
       ) => {
         await setRating(name, 4.5);
         const { page } = await testSession.openVerifiedShop(name, SHOP_PATH);
@@ -301,7 +313,6 @@ describe('the badge', () => {
         await restoreCachedPage(page);
         await waitUntil(
           async () => (await page.screenshot({ encoding: 'base64' })) === expectedImage,
-          timeoutMs,
         );
       };
 
@@ -309,21 +320,16 @@ describe('the badge', () => {
         assertLatestRatingWithStoppedEvents(session, 'intercepted'));
 
       if (target === 'firefox')
-        it(
-          'shows no older version after Back to a rewritten page that also removes the host on pagehide',
-          { todo: "The frame's events end when the page removes the host" },
-          async (context) => {
-            // After the previous test, Puppeteer can open no further tab in that browser.
-            const ownSession = await ExtensionSession.start(target, cluster.config);
-            context.after(() => ownSession.close());
-            await assertLatestRatingWithStoppedEvents(
-              ownSession,
-              'detached',
-              `if (type === 'pagehide') document.querySelector('${SHADOW_HOST_SELECTOR}').remove()`,
-              2 * QUIET_PERIOD_MS,
-            );
-          },
-        );
+        it('shows no older version after Back to a rewritten page that also removes the host on pagehide', async (context) => {
+          // After the previous test, Puppeteer can open no further tab in that browser.
+          const ownSession = await ExtensionSession.start(target, cluster.config);
+          context.after(() => ownSession.close());
+          await assertLatestRatingWithStoppedEvents(
+            ownSession,
+            'detached',
+            `if (type === 'pagehide') document.querySelector('${SHADOW_HOST_SELECTOR}').remove()`,
+          );
+        });
 
       it('returns without a lookup in click mode', async (context) => {
         const clickSession = await ExtensionSession.start(target, cluster.config, {
