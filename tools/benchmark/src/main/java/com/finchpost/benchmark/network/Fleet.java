@@ -87,12 +87,14 @@ final class Fleet implements Closeable {
 
     /** Sets the loss rate of all links. The offline mirrors and {@code unreachableNodes} lose every packet. */
     void setLinks(double lossPercent, List<ClusterNode> unreachableNodes) throws IOException {
-        EmulatedNetwork.setConditions(LinkConditions.REFERENCE
-                .withLossPercent(lossPercent)
-                .withUnreachableHosts(cluster.getNodes().stream()
-                        .filter(node -> node.behavior() == Behavior.OFFLINE || unreachableNodes.contains(node))
-                        .map(ClusterNode::getHost)
-                        .collect(Collectors.toSet())));
+        setLinks(LinkConditions.REFERENCE.withLossPercent(lossPercent), unreachableNodes);
+    }
+
+    void setLinks(LinkConditions conditions, List<ClusterNode> unreachableNodes) throws IOException {
+        EmulatedNetwork.setConditions(conditions.withUnreachableHosts(cluster.getNodes().stream()
+                .filter(node -> node.behavior() == Behavior.OFFLINE || unreachableNodes.contains(node))
+                .map(ClusterNode::getHost)
+                .collect(Collectors.toSet())));
     }
 
     List<ClusterNode> listMirrorsIn(String region) {
@@ -126,6 +128,11 @@ final class Fleet implements Closeable {
         LoadResult reads =
                 ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, eventLoops, editCount);
         writeResults.add(writes.get());
+        return checkReads(reads);
+    }
+
+    /** Checks {@code reads}, which ran beside {@link #runLoad}, against every edit written so far. */
+    LoadReport checkReads(LoadResult reads) throws IOException {
         return createValidReport(
                 Stream.concat(Stream.of(reads), writeResults.stream()).toList());
     }
@@ -162,7 +169,7 @@ final class Fleet implements Closeable {
         return WriteLoad.run(dataset, cluster.getAdminConfig(), schedule, editsPerSecond, countWrittenEdits());
     }
 
-    private long countWrittenEdits() {
+    long countWrittenEdits() {
         return writeResults.stream().mapToLong(result -> result.edits().size()).sum();
     }
 

@@ -67,6 +67,10 @@ public final class EmulatedAddresses {
         });
     }
 
+    static boolean isClientAddress(int address) {
+        return (address >>> 8 & 0xff) >= FIRST_CLIENT_OCTET;
+    }
+
     static boolean isSameRegion(int sourceAddress, int destinationAddress) {
         return sourceAddress >>> 16 == destinationAddress >>> 16;
     }

@@ -41,6 +41,8 @@ final class PacketRelay {
     private final MemorySegment packet = Arena.global().allocate(MTU, Integer.BYTES);
     private final DelayLine regionalLine = new DelayLine();
     private final DelayLine remoteLine = new DelayLine();
+    private final DelayLine regionalAccessLine = new DelayLine();
+    private final DelayLine remoteAccessLine = new DelayLine();
     private final SplittableRandom random = new SplittableRandom();
     private volatile LinkConditions conditions = LinkConditions.REFERENCE;
     private volatile int[] unreachableAddresses = {};
@@ -62,7 +64,9 @@ final class PacketRelay {
     void relayPackets() throws Throwable {
         TunQueue.raiseThreadPriority();
         while (true) {
-            long timeoutNanos = Math.min(regionalLine.deliverDuePackets(), remoteLine.deliverDuePackets());
+            long timeoutNanos = Math.min(
+                    Math.min(regionalLine.deliverDuePackets(), remoteLine.deliverDuePackets()),
+                    Math.min(regionalAccessLine.deliverDuePackets(), remoteAccessLine.deliverDuePackets()));
             if (!readPackets()) {
                 device.waitForPacket(timeoutNanos);
             }
@@ -91,10 +95,14 @@ final class PacketRelay {
                 || random.nextDouble(100) < current.lossPercent()) {
             return;
         }
+        boolean hasClient = EmulatedAddresses.isClientAddress(source) || EmulatedAddresses.isClientAddress(destination);
+        int accessMillis = hasClient ? current.accessMillis() : 0;
         if (EmulatedAddresses.isSameRegion(source, destination)) {
-            regionalLine.addPacket(length, current.roundTrips().regionalMillis());
+            (hasClient ? regionalAccessLine : regionalLine)
+                    .addPacket(length, current.roundTrips().regionalMillis() + accessMillis);
         } else {
-            remoteLine.addPacket(length, current.roundTrips().remoteMillis());
+            (hasClient ? remoteAccessLine : remoteLine)
+                    .addPacket(length, current.roundTrips().remoteMillis() + accessMillis);
         }
     }
 

@@ -47,6 +47,9 @@ public final class RelayProcess {
     private static final List<String> KERNEL_SETTINGS = List.of(
             "net.ipv4.conf.all.accept_local=1",
             "net.ipv4.conf.all.rp_filter=0",
+            // For the namespaces of EmulatedHost.
+            "net.ipv4.conf.default.rp_filter=0",
+            "net.ipv4.ip_forward=1",
             "net.ipv4.conf." + DEVICE_NAME + ".rp_filter=0",
             // The emulated hosts share one kernel, but must not share its cached TCP metrics.
             "net.ipv4.tcp_no_metrics_save=1",

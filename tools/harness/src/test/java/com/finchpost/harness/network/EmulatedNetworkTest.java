@@ -54,6 +54,8 @@ class EmulatedNetworkTest {
             assertThat(measureTransferMillis(server, FAR_HOST, 50_000))
                     .as("more than the initial congestion window")
                     .isGreaterThanOrEqualTo(3 * 150);
+            EmulatedNetwork.setConditions(LinkConditions.REFERENCE.withAccessMillis(80));
+            assertThat(measureTransferMillis(server, NEAR_HOST, 1)).isGreaterThanOrEqualTo(2 * (30 + 80));
             for (LinkConditions conditions : List.of(
                     LinkConditions.REFERENCE.withLossPercent(100),
                     LinkConditions.REFERENCE.withUnreachableHosts(Set.of(NEAR_HOST)))) {

@@ -75,7 +75,7 @@ public final class BrowserBenchCommand implements Callable<Integer> {
             command.add("--json");
         }
         LinkConditions reference = LinkConditions.REFERENCE;
-        var conditions = new LinkConditions(reference.roundTrips(), 0, blockUdp, reference.unreachableHosts());
+        var conditions = new LinkConditions(reference.roundTrips(), 0, 0, blockUdp, reference.unreachableHosts());
         return EmulatedNetwork.runCommand(command, conditions, BROWSER_REGION_INDEX);
     }
 }

@@ -41,7 +41,7 @@ public final class EmulateNetworkCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         return EmulatedNetwork.runCommand(
                 command,
-                new LinkConditions(new RoundTrips(regionalMillis, remoteMillis), lossPercent, blockUdp, Set.of()),
+                new LinkConditions(new RoundTrips(regionalMillis, remoteMillis), 0, lossPercent, blockUdp, Set.of()),
                 defaultRegionIndex);
     }
 }
