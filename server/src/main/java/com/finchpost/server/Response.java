@@ -122,6 +122,21 @@ public final class Response {
         return Bytes.concat(parts);
     }
 
+    /** Returns a copy of {@code length} bytes of the body, which must have them, from {@code offset} on. */
+    public byte[] copyRange(int offset, int length) {
+        byte[] range = new byte[length];
+        int partOffset = 0;
+        for (byte[] part : parts) {
+            int start = Math.max(offset, partOffset);
+            int end = Math.min(offset + length, partOffset + part.length);
+            if (start < end) {
+                System.arraycopy(part, start - partOffset, range, start - offset, end - start);
+            }
+            partOffset += part.length;
+        }
+        return range;
+    }
+
     public @Nullable BodyStream getBodyStream() {
         return stream;
     }

@@ -17,6 +17,16 @@ final class Call {
     /** Headers whose repeated lines form one list. Joining others, such as a repeated Date, would corrupt them. */
     private static final Set<String> LIST_HEADER_NAMES = Set.of("alt-svc", "link");
 
+    /** Sees the response as it arrives. */
+    interface Observer {
+        Observer NONE = new Observer() {};
+
+        /** {@code declaredLength} is -1 if the length of the body is unknown. */
+        default void onHeaders(Map<String, String> headers, long declaredLength) {}
+
+        default void onData(int byteCount) {}
+    }
+
     final HttpRequest request;
     final CompletableFuture<HttpResponse> result = new CompletableFuture<>();
 
@@ -25,11 +35,17 @@ final class Call {
 
     private final Map<String, String> headers = new HashMap<>();
     private final BodyBuffer body;
+    private final Observer observer;
     private int status;
     private boolean retried;
     private @Nullable Runnable abortAction;
 
     Call(HttpRequest request, String target) {
+        this(request, target, Observer.NONE);
+    }
+
+    Call(HttpRequest request, String target, Observer observer) {
+        this.observer = observer;
         this.request = request;
         this.target = target;
         MemoryAccount memory = request.memory().fork();
@@ -77,12 +93,16 @@ final class Call {
         if (declaredLength != null) {
             updateBody(() -> body.tryPreallocate(declaredLength));
         }
+        if (!result.isDone()) {
+            observer.onHeaders(headers, declaredLength == null ? -1 : declaredLength);
+        }
     }
 
     void receiveData(ByteBuf data) {
         if (status == 0) {
             fail(Reason.CONNECTION_LOST, "response has data before its status");
         } else if (!result.isDone()) {
+            observer.onData(data.readableBytes());
             updateBody(() -> body.tryAppend(data));
         }
     }

@@ -55,6 +55,18 @@ final class ConnectionPool implements Connector.Listener {
         });
     }
 
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    /** Starts to open a connection, unless an attempt is in progress. */
+    void openConnection() {
+        if (!connecting && connections.size() < MAX_CONNECTIONS) {
+            connecting = true;
+            connector.connect(this);
+        }
+    }
+
     /** Thread-safe. */
     boolean isConnected() {
         return connected;
@@ -134,10 +146,7 @@ final class ConnectionPool implements Connector.Listener {
             } else if (connection != null) {
                 connection.send(waitingCalls.removeFirst());
             } else {
-                if (!connecting && connections.size() < MAX_CONNECTIONS) {
-                    connecting = true;
-                    connector.connect(this);
-                }
+                openConnection();
                 return;
             }
         }

@@ -1,5 +1,6 @@
 package com.finchpost.transport;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param timeout for everything from name resolution to the last byte of the response; 10 s by default
  * @param maxResponseBytes limit of the response body; 1 MiB by default
  * @param memory a fork of it is charged for the response body while that arrives
+ * @param stallTimeout not null for a {@linkplain #asBulk bulk} request
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record HttpRequest(
@@ -23,7 +25,8 @@ public record HttpRequest(
         Duration timeout,
         int maxResponseBytes,
         MemoryAccount memory,
-        ProgressListener progress) {
+        ProgressListener progress,
+ @Nullable Duration stallTimeout) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int DEFAULT_MAX_RESPONSE_BYTES = 1 << 20;
     private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
@@ -52,28 +55,37 @@ public record HttpRequest(
                 DEFAULT_TIMEOUT,
                 DEFAULT_MAX_RESPONSE_BYTES,
                 MemoryAccount.UNLIMITED,
-                ProgressListener.NONE);
+                ProgressListener.NONE, null);
     }
 
     public HttpRequest withHeader(String name, String value) {
         return new HttpRequest(
-                method, url, Headers.copyWith(headers, name, value), body, timeout, maxResponseBytes, memory, progress);
+                method, url, Headers.copyWith(headers, name, value), body, timeout, maxResponseBytes, memory, progress, stallTimeout);
     }
 
     public HttpRequest withTimeout(Duration timeout) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
     }
 
     public HttpRequest withMaxResponseBytes(int maxResponseBytes) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
     }
 
     public HttpRequest withMemory(MemoryAccount memory) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
     }
 
     public HttpRequest withProgress(ProgressListener progress) {
-        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress);
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+    }
+
+    /**
+     * Marks a request whose response may be large. On a link where one connection is slow, the response then arrives in
+     * parts over several. The request also fails if the server sends none of the awaited data for {@code stallTimeout}, so
+     * {@link #timeout} can be generous.
+     */
+    public HttpRequest asBulk(Duration stallTimeout) {
+        return new HttpRequest(method, url, headers, body, timeout, maxResponseBytes, memory, progress, stallTimeout);
     }
 
     /** Omits the path and headers, which hold queries and credentials. */

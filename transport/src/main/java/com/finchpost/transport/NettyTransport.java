@@ -12,7 +12,8 @@ import java.util.concurrent.RejectedExecutionException;
 
 /**
  * An {@link HttpTransport} with one multiplexed HTTP/2 connection per host, or several HTTP/1.1 connections if ALPN
- * does not select HTTP/2. Plain {@code http} URLs use HTTP/2 with prior knowledge.
+ * does not select HTTP/2. Plain {@code http} URLs use HTTP/2 with prior knowledge. Bulk requests add connections
+ * while those raise their throughput.
  *
  * <p>An instance owns no threads and no TLS context, so a process can have tens of thousands. Instances share neither
  * connections nor TLS sessions.
@@ -25,6 +26,7 @@ public final class NettyTransport implements HttpTransport {
     private final AddressPolicy addressPolicy;
     private final ChannelCustomizer customizer;
     private final Map<String, ConnectionPool> poolsByPrefix = new ConcurrentHashMap<>();
+    private final Map<String, BulkPool> bulkPoolsByPrefix = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
     public NettyTransport(
@@ -38,22 +40,29 @@ public final class NettyTransport implements HttpTransport {
     @Override
     public CompletableFuture<HttpResponse> send(HttpRequest request) {
         String prefix = Endpoint.extractPrefix(request.url());
-        String target = request.url().substring(prefix.length());
-        Call call = new Call(request, target.startsWith("/") ? target : "/" + target);
+        String suffix = request.url().substring(prefix.length());
+        String target = suffix.startsWith("/") ? suffix : "/" + suffix;
         try {
             checkArgument(TARGET_CHARACTERS.matchesAllOf(target), "URL has a character that must be percent-encoded");
-            ConnectionPool pool = poolsByPrefix.computeIfAbsent(prefix, this::createPool);
+            ConnectionPool pool =
+                    poolsByPrefix.computeIfAbsent(prefix, _ -> createPool(prefix, eventLoops.getGroup().next()));
             // Checked after the insertion, because a concurrent close() may not have seen the new pool.
             if (closed) {
                 pool.close();
             }
+            if (request.stallTimeout() != null) {
+                return bulkPoolsByPrefix
+                        .computeIfAbsent(prefix, _ -> new BulkPool(pool, () -> createPool(prefix, pool.getLoop())))
+                        .submit(request, target);
+            }
+            Call call = new Call(request, target);
             pool.submit(call);
+            return call.result;
         } catch (IllegalArgumentException e) {
-            call.fail(Reason.ADDRESS_REFUSED, String.valueOf(e.getMessage()));
+            return createFailure(request, Reason.ADDRESS_REFUSED, String.valueOf(e.getMessage()));
         } catch (RejectedExecutionException e) {
-            call.fail(Reason.CLOSED, "event loops are shut down");
+            return createFailure(request, Reason.CLOSED, "event loops are shut down");
         }
-        return call.result;
     }
 
     @Override
@@ -66,16 +75,21 @@ public final class NettyTransport implements HttpTransport {
     public void close() {
         closed = true;
         poolsByPrefix.values().forEach(ConnectionPool::close);
+bulkPoolsByPrefix.values().forEach(pool -> pool.disconnect(Reason.CLOSED, "transport is closed"));
     }
 
     @Override
     public void closeConnections() {
         poolsByPrefix.values().forEach(ConnectionPool::closeConnections);
+bulkPoolsByPrefix.values().forEach(pool -> pool.disconnect(Reason.CONNECTION_LOST, "connections were closed"));
     }
 
-    private ConnectionPool createPool(String prefix) {
+    private static CompletableFuture<HttpResponse> createFailure(HttpRequest request, Reason reason, String detail) {
+        return CompletableFuture.failedFuture(new TransportException(reason, request + ": " + detail));
+    }
+
+    private ConnectionPool createPool(String prefix, EventLoop loop) {
         Endpoint endpoint = Endpoint.parse(prefix);
-        EventLoop loop = eventLoops.getGroup().next();
         return new ConnectionPool(
                 endpoint, loop, new Connector(endpoint, loop, eventLoops, tls, addressPolicy, customizer));
     }

@@ -49,6 +49,7 @@ public final class Dispatcher {
     final TrafficMeter trafficMeter;
     final DateHeader dateHeader;
     final LongAdder shedConnectionCount;
+    final SplitResponses splitResponses = new SplitResponses();
     volatile @Nullable String nodeId;
     private final Map<TrafficClass, Counters> counters = new EnumMap<>(TrafficClass.class);
     private final AtomicLong nextErrorLogNanos = new AtomicLong(System.nanoTime());

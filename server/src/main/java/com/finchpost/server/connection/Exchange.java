@@ -1,5 +1,6 @@
 package com.finchpost.server.connection;
 
+import com.finchpost.transport.SplitHeader;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.write.WriteResponse;
@@ -63,6 +64,10 @@ final class Exchange {
     private boolean forwarded;
     private boolean headOnly;
     private boolean handlerRunning;
+    private boolean requestsPart;
+
+    /** Not null if the client accepts a split response. */
+    private @Nullable CharSequence partBytesValue;
 
     /** A refusal promises that nothing happened, so the response to such a request is always sent. */
     private boolean hasSideEffects;
@@ -111,11 +116,13 @@ final class Exchange {
         headOnly = method.equals("HEAD");
         int separator = target.indexOf('?');
         String path = separator < 0 ? target : target.substring(0, separator);
-        Router.Match match = dispatcher.router.findRoute(headOnly ? "GET" : method, path);
+        requestsPart = method.equals("GET") && headers.get(SplitHeader.NAME) != null;
+        partBytesValue = headOnly || requestsPart ? null : headers.get(SplitHeader.PART_BYTES_NAME);
+        Router.Match match = requestsPart ? dispatcher.splitResponses.partRoute : dispatcher.router.findRoute(headOnly ? "GET" : method, path);
         if (match != null) {
             trafficClass = match.route().trafficClass();
         }
-        hasSideEffects = !method.equals("GET") && !headOnly && trafficClass.canHaveSideEffects();
+        hasSideEffects = requestsPart || (!method.equals("GET") && !headOnly && trafficClass.canHaveSideEffects());
         // The target is held again as the path and query.
         headBytes = BASE_BYTES + fieldBytes + 2L * target.length();
         InetAddress clientAddress = identifyClient(forwardedValues);
@@ -413,7 +420,17 @@ final class Exchange {
             dispatcher.admission.chargeResponse(
                     trafficClass, clientSlot, connection.demand, response.getContentLength(), transferStartNanos);
         }
-        startWrite(includeBody ? response.getContentLength() : 0);
+        // The parts of a split response are charged with its first part.
+        int chargedBytes = !includeBody || (requestsPart && response.getStatus() == 200) ? 0 : response.getContentLength();
+        if (partBytesValue != null && memory != null) {
+            response = dispatcher.splitResponses.splitResponse(
+                    response,
+                    partBytesValue.toString(),
+                    memory,
+                    connection.channel.eventLoop(),
+                    dispatcher.computeTransferTimeoutNanos(chargedBytes));
+        }
+        startWrite(includeBody ? response.getContentLength() : 0, chargedBytes);
         if (bodyStream != null && includeBody) {
             writer.writeStreamHead(response).addListener(written -> continueStream(written.isSuccess()));
         } else {
@@ -421,13 +438,13 @@ final class Exchange {
         }
     }
 
-    private void startWrite(int byteCount) {
+    private void startWrite(int byteCount, int chargedBytes) {
         state = State.WRITING;
         transferBytes = byteCount;
-        dispatcher.getCounters(trafficClass).responseBytes().add(byteCount);
+        dispatcher.getCounters(trafficClass).responseBytes().add(chargedBytes);
         if (memory != null) {
             dispatcher.admission.chargeResponse(
-                    trafficClass, clientSlot, connection.demand, byteCount, transferStartNanos);
+                    trafficClass, clientSlot, connection.demand, chargedBytes, transferStartNanos);
             connection.meter.addPrepaidBytes(byteCount);
         }
     }
@@ -463,7 +480,7 @@ final class Exchange {
 
     private void sendChunk(byte[] chunk) {
         transferStartNanos = System.nanoTime();
-        startWrite(chunk.length);
+        startWrite(chunk.length, chunk.length);
         writer.writeChunk(chunk).addListener(written -> {
             if (chunk.length == 0) {
                 completeWrite(written.isSuccess());

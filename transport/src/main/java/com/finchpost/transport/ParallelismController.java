@@ -1,0 +1,118 @@
+package com.finchpost.transport;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Chooses the connection limit and part size for bulk transfers from one endpoint, by hill climbing on their throughput.
+ * It tries the next higher and lower limit in turn, and keeps the higher of two only if that is clearly faster and the
+ * lower is not fast enough. Time passes only while a body is in transfer. Not thread-safe. See journal/bulk-transfers.md.
+ */
+final class ParallelismController {
+    /** Far enough apart that the noise of one sample does not hide the gain. One connection carries 1 Mbit/s at 150 ms and 1% loss. */
+    private static final int[] CONNECTION_LIMITS = {1, 4, 16, 48};
+
+    /** A small mirror's uplink. */
+    private static final int SUFFICIENT_BYTES_PER_SECOND = 5_000_000;
+
+    private static final double MIN_GAIN = 1.25;
+    private static final double SAMPLE_SECONDS = 1;
+
+    /** Not measured after a change of the limit: handshakes, slow start, and the parts that are already in transfer. */
+    private static final double WARMUP_SECONDS = 0.5;
+
+    private static final int MIN_PROBE_INTERVAL_SAMPLES = 2;
+    private static final int MAX_PROBE_INTERVAL_SAMPLES = 32;
+
+    /** A part has what one connection carries in this time, so that two pipelined parts cover a long round trip. */
+    private static final double PART_SECONDS = 0.2;
+
+    private static final int INITIAL_PART_BYTES = 128 * 1024;
+    private static final int MAX_PART_BYTES = 2 * 1024 * 1024;
+
+    private int limitIndex;
+
+    /** Differs from {@link #limitIndex} during a probe. */
+    private int baselineIndex;
+
+    private double baselineBytesPerSecond;
+    private double connectionBytesPerSecond = INITIAL_PART_BYTES / PART_SECONDS;
+    private int probeDirection = 1;
+    private int probeIntervalSamples = MIN_PROBE_INTERVAL_SAMPLES;
+    private int samplesUntilProbe;
+    private boolean warmingUp = true;
+    private double sampleBytes;
+    private double sampleSeconds;
+
+    int getConnectionLimit() {
+        return CONNECTION_LIMITS[limitIndex];
+    }
+
+    int getPartBytes() {
+        double bytesPerSecond = (connectionBytesPerSecond * PART_SECONDS + sampleBytes / getConnectionLimit())
+                / (PART_SECONDS + sampleSeconds);
+        return Math.clamp((long) (bytesPerSecond * PART_SECONDS), SplitHeader.MIN_PART_BYTES, MAX_PART_BYTES);
+    }
+
+    /** Records that {@code byteCount} bytes have arrived after a wait of {@code elapsedNanos}. */
+    void recordProgress(int byteCount, long elapsedNanos) {
+        sampleBytes += byteCount;
+        sampleSeconds += (double) elapsedNanos / TimeUnit.SECONDS.toNanos(1);
+        if (sampleSeconds < (warmingUp ? WARMUP_SECONDS : SAMPLE_SECONDS)) {
+            return;
+        }
+        double bytesPerSecond = sampleBytes / sampleSeconds;
+        connectionBytesPerSecond = bytesPerSecond / getConnectionLimit();
+        sampleBytes = 0;
+        sampleSeconds = 0;
+        if (warmingUp) {
+            warmingUp = false;
+        } else if (limitIndex != baselineIndex) {
+            finishProbe(bytesPerSecond);
+        } else if (--samplesUntilProbe <= 0) {
+            startProbe(bytesPerSecond);
+        }
+    }
+
+    private void startProbe(double bytesPerSecond) {
+        int nextIndex = limitIndex + probeDirection;
+        if (nextIndex < 0
+                || nextIndex == CONNECTION_LIMITS.length
+                || (probeDirection > 0 && bytesPerSecond >= SUFFICIENT_BYTES_PER_SECOND)) {
+            reverseDirection();
+        } else {
+            baselineBytesPerSecond = bytesPerSecond;
+            setLimitIndex(nextIndex);
+        }
+    }
+
+    private void finishProbe(double bytesPerSecond) {
+        boolean accepted = probeDirection > 0
+                ? isHigherLimitNeeded(baselineBytesPerSecond, bytesPerSecond)
+                : !isHigherLimitNeeded(bytesPerSecond, baselineBytesPerSecond);
+        if (accepted) {
+            baselineIndex = limitIndex;
+            probeIntervalSamples = MIN_PROBE_INTERVAL_SAMPLES;
+            startProbe(bytesPerSecond);
+        } else {
+            setLimitIndex(baselineIndex);
+            probeIntervalSamples = Math.min(2 * probeIntervalSamples, MAX_PROBE_INTERVAL_SAMPLES);
+            reverseDirection();
+        }
+    }
+
+    private static boolean isHigherLimitNeeded(double lowerBytesPerSecond, double higherBytesPerSecond) {
+        return lowerBytesPerSecond < SUFFICIENT_BYTES_PER_SECOND
+                && higherBytesPerSecond >= MIN_GAIN * lowerBytesPerSecond;
+    }
+
+    /** A lower limit is tried rarely, because trying it costs throughput and saves only connections. */
+    private void reverseDirection() {
+        probeDirection = -probeDirection;
+        samplesUntilProbe = probeDirection < 0 && limitIndex > 0 ? MAX_PROBE_INTERVAL_SAMPLES : probeIntervalSamples;
+    }
+
+    private void setLimitIndex(int index) {
+        limitIndex = index;
+        warmingUp = true;
+    }
+}
