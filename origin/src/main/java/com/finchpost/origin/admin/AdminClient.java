@@ -1,5 +1,6 @@
 package com.finchpost.origin.admin;
 
+import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.consensus.Member;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.control.ClusterSecret;
@@ -51,8 +52,12 @@ public final class AdminClient implements AutoCloseable {
     record Reply(String baseUrl, Bytes body) {}
 
     public AdminClient(AdminConfig config) {
+        this(config, ChannelCustomizer.NONE);
+    }
+
+    public AdminClient(AdminConfig config, ChannelCustomizer customizer) {
         this.config = config;
-        transport = runtime.createTransport(config.caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+        transport = runtime.withClientCustomizer(customizer).createTransport(config.caCertificate(), AddressPolicy.ALLOW_PRIVATE);
     }
 
     public OriginStatus fetchStatus(String baseUrl) throws IOException, InterruptedException {

@@ -25,31 +25,6 @@ import java.util.concurrent.ScheduledExecutorService;
 final class SyncMonitor implements AutoCloseable {
     private static final String REPAIR_SERVED_METRIC = "finchpost_repair_served_bytes_total";
 
-    /** How much each sample of one or several nodes grew in the measured interval. */
-    private record Growth(Map<String, Double> samples) {
-        static Growth subtractSamples(Map<String, Double> end, Map<String, Double> start) {
-            Map<String, Double> growth = new HashMap<>(end);
-            start.forEach((name, value) -> growth.merge(name, -value, Double::sum));
-            return new Growth(growth);
-        }
-
-        static Growth sumNodes(List<Growth> nodes) {
-            Map<String, Double> total = new HashMap<>();
-            nodes.forEach(node -> node.samples.forEach((name, value) -> total.merge(name, value, Double::sum)));
-            return new Growth(total);
-        }
-
-        double sumSamples(String namePrefix) {
-            return Maps.filterKeys(samples, name -> name.startsWith(namePrefix)).values().stream()
-                    .mapToDouble(Double::doubleValue)
-                    .sum();
-        }
-
-        double countStreamCopies(String namePrefix) {
-            return sumSamples(namePrefix) / sumSamples(FeedServer.STREAM_BYTES_METRIC);
-        }
-    }
-
     private final LocalCluster cluster;
     private final int durationSeconds;
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
@@ -65,10 +40,10 @@ final class SyncMonitor implements AutoCloseable {
     }
 
     void putFigures(Figures figures) throws InterruptedException, ExecutionException {
-        List<Growth> origins = listGrowth(cluster.getOrigins());
-        List<Growth> mirrors = listGrowth(cluster.getMirrors());
-        Growth origin = Growth.sumNodes(origins);
-        Growth fleet = Growth.sumNodes(mirrors);
+        List<MetricGrowth> origins = listGrowth(cluster.getOrigins());
+        List<MetricGrowth> mirrors = listGrowth(cluster.getMirrors());
+        MetricGrowth origin = MetricGrowth.sumNodes(origins);
+        MetricGrowth fleet = MetricGrowth.sumNodes(mirrors);
         double mirrorSeconds = (double) mirrors.size() * durationSeconds;
         double versionCount = fleet.sumSamples(Synchronizer.DELAY_METRIC + "_count");
         figures.putCount("measured_origins", origins.size())
@@ -116,12 +91,12 @@ final class SyncMonitor implements AutoCloseable {
     }
 
     /** Omits a node that missed either scrape. */
-    private List<Growth> listGrowth(List<ClusterNode> nodes) throws InterruptedException, ExecutionException {
+    private List<MetricGrowth> listGrowth(List<ClusterNode> nodes) throws InterruptedException, ExecutionException {
         Map<ClusterNode, Map<String, Double>> start = before.get();
         Map<ClusterNode, Map<String, Double>> end = after.get();
         return nodes.stream()
                 .filter(node -> start.containsKey(node) && end.containsKey(node))
-                .map(node -> Growth.subtractSamples(requireNonNull(end.get(node)), requireNonNull(start.get(node))))
+                .map(node -> MetricGrowth.subtractSamples(requireNonNull(end.get(node)), requireNonNull(start.get(node))))
                 .toList();
     }
 

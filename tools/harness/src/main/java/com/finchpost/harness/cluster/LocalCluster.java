@@ -260,7 +260,8 @@ public final class LocalCluster implements Closeable {
         }
     }
 
-    private boolean isReady(ClusterNode node) throws IOException {
+    /** Returns whether {@link #awaitReady} would return at once for {@code node}. */
+    public boolean isReady(ClusterNode node) throws IOException {
         if (processes.findProcess(node).isEmpty()) {
             throw new IOException(
                     node.id() + " exited; see " + processes.getFiles(node).getLogFile());

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             RepairBenchCommand.class,
             StoreBenchCommand.class,
             ShardBenchCommand.class,
+            TransferBenchCommand.class,
             WriteBenchCommand.class,
         })
 public final class BenchCommand {}
