@@ -1,6 +1,5 @@
 package com.finchpost.server;
 
-import org.junit.jupiter.api.Tag;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,8 +40,7 @@ class BulkTransferTest extends ServerFixture {
         server = startServer(createTlsConfig());
         server.getRouter().post("/bulk", TrafficClass.REPAIR, 16, Handler.ofImmediate(_ -> {
             handlerCallCount.incrementAndGet();
-            return Response.ofBinary(
-                            Arrays.copyOf(body, 7), new byte[0], Arrays.copyOfRange(body, 7, body.length))
+            return Response.ofBinary(Arrays.copyOf(body, 7), new byte[0], Arrays.copyOfRange(body, 7, body.length))
                     .withHeader("x-test", "kept");
         }));
         transport = createTransport();
@@ -56,7 +55,8 @@ class BulkTransferTest extends ServerFixture {
                 .containsEntry("content-length", "1000000")
                 .doesNotContainKey(SplitHeader.NAME);
         assertThat(handlerCallCount).hasValue(1);
-        assertThat(server.getMetrics().getTotal("finchpost_http_requests_total")).isGreaterThan(1);
+        assertThat(server.getMetrics().getTotal("finchpost_http_requests_total"))
+                .isGreaterThan(1);
         awaitMetric(server, "finchpost_http_response_bytes_total", body.length);
         awaitRelease();
     }
@@ -170,6 +170,7 @@ class BulkTransferTest extends ServerFixture {
     }
 
     private void awaitRelease() {
-        await().atMost(TIMEOUT).until(() -> server.getMetrics().getTotal("finchpost_http_memory_bytes") < body.length / 2.0);
+        await().atMost(TIMEOUT)
+                .until(() -> server.getMetrics().getTotal("finchpost_http_memory_bytes") < body.length / 2.0);
     }
 }

@@ -141,7 +141,7 @@ final class BulkPool {
                 subflows.add(new Subflow(poolFactory.get()));
             }
             Subflow subflow = subflows.get(index);
- long now = System.nanoTime();
+            long now = System.nanoTime();
             if (!subflow.pool.isConnected() && now - subflow.nextConnectNanos >= 0) {
                 subflow.nextConnectNanos = now + RECONNECT_INTERVAL_NANOS;
                 subflow.pool.openConnection();

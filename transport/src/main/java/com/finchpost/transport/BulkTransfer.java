@@ -119,7 +119,9 @@ final class BulkTransfer {
         long now = System.nanoTime();
         Duration stallTimeout = requireNonNull(request.stallTimeout());
         if (now - startNanos >= request.timeout().toNanos()) {
-            fail(Reason.TIMEOUT, "no complete response within " + request.timeout().toMillis() + " ms");
+            fail(
+                    Reason.TIMEOUT,
+                    "no complete response within " + request.timeout().toMillis() + " ms");
         } else if (!calls.isEmpty() && now - lastProgressNanos >= stallTimeout.toNanos()) {
             // A transfer without calls waits for earlier ones, whose own timeouts apply.
             fail(Reason.TIMEOUT, "no response data for " + stallTimeout.toMillis() + " ms");

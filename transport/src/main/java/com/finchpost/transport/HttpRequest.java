@@ -1,10 +1,10 @@
 package com.finchpost.transport;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An outgoing request. The {@code body} array is not copied and must not change.
@@ -26,7 +26,7 @@ public record HttpRequest(
         int maxResponseBytes,
         MemoryAccount memory,
         ProgressListener progress,
- @Nullable Duration stallTimeout) {
+        @Nullable Duration stallTimeout) {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int DEFAULT_MAX_RESPONSE_BYTES = 1 << 20;
     private static final int MAX_GET_PARAMETER_LENGTH = 6_000;
@@ -55,12 +55,21 @@ public record HttpRequest(
                 DEFAULT_TIMEOUT,
                 DEFAULT_MAX_RESPONSE_BYTES,
                 MemoryAccount.UNLIMITED,
-                ProgressListener.NONE, null);
+                ProgressListener.NONE,
+                null);
     }
 
     public HttpRequest withHeader(String name, String value) {
         return new HttpRequest(
-                method, url, Headers.copyWith(headers, name, value), body, timeout, maxResponseBytes, memory, progress, stallTimeout);
+                method,
+                url,
+                Headers.copyWith(headers, name, value),
+                body,
+                timeout,
+                maxResponseBytes,
+                memory,
+                progress,
+                stallTimeout);
     }
 
     public HttpRequest withTimeout(Duration timeout) {

@@ -44,8 +44,8 @@ public final class NettyTransport implements HttpTransport {
         String target = suffix.startsWith("/") ? suffix : "/" + suffix;
         try {
             checkArgument(TARGET_CHARACTERS.matchesAllOf(target), "URL has a character that must be percent-encoded");
-            ConnectionPool pool =
-                    poolsByPrefix.computeIfAbsent(prefix, _ -> createPool(prefix, eventLoops.getGroup().next()));
+            ConnectionPool pool = poolsByPrefix.computeIfAbsent(
+                    prefix, _ -> createPool(prefix, eventLoops.getGroup().next()));
             // Checked after the insertion, because a concurrent close() may not have seen the new pool.
             if (closed) {
                 pool.close();
@@ -75,13 +75,13 @@ public final class NettyTransport implements HttpTransport {
     public void close() {
         closed = true;
         poolsByPrefix.values().forEach(ConnectionPool::close);
-bulkPoolsByPrefix.values().forEach(pool -> pool.disconnect(Reason.CLOSED, "transport is closed"));
+        bulkPoolsByPrefix.values().forEach(pool -> pool.disconnect(Reason.CLOSED, "transport is closed"));
     }
 
     @Override
     public void closeConnections() {
         poolsByPrefix.values().forEach(ConnectionPool::closeConnections);
-bulkPoolsByPrefix.values().forEach(pool -> pool.disconnect(Reason.CONNECTION_LOST, "connections were closed"));
+        bulkPoolsByPrefix.values().forEach(pool -> pool.disconnect(Reason.CONNECTION_LOST, "connections were closed"));
     }
 
     private static CompletableFuture<HttpResponse> createFailure(HttpRequest request, Reason reason, String detail) {

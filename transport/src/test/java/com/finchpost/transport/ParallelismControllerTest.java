@@ -37,7 +37,8 @@ class ParallelismControllerTest {
 
     @Test
     void growthEndsWhereTheLinkIsFull() {
-        assertThat(simulateTransfer(300, count -> Math.min(count, 12)).count(16)).isGreaterThan(2_400);
+        assertThat(simulateTransfer(300, count -> Math.min(count, 12)).count(16))
+                .isGreaterThan(2_400);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package com.finchpost.origin.admin;
 
-import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.consensus.Member;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.control.ClusterSecret;
@@ -16,6 +15,7 @@ import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.replica.enrolment.Invitation;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
@@ -34,6 +34,10 @@ import java.util.function.Function;
 /** Calls the admin API. A refused request throws {@link IllegalArgumentException} with the node's reason. */
 public final class AdminClient implements AutoCloseable {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+    /** A bulk request also fails after {@link #REQUEST_TIMEOUT} without progress. */
+    private static final Duration BULK_TIMEOUT = Duration.ofMinutes(10);
+
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
 
     /** Outlasts a leader election. */
@@ -57,7 +61,8 @@ public final class AdminClient implements AutoCloseable {
 
     public AdminClient(AdminConfig config, ChannelCustomizer customizer) {
         this.config = config;
-        transport = runtime.withClientCustomizer(customizer).createTransport(config.caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+        transport = runtime.withClientCustomizer(customizer)
+                .createTransport(config.caCertificate(), AddressPolicy.ALLOW_PRIVATE);
     }
 
     public OriginStatus fetchStatus(String baseUrl) throws IOException, InterruptedException {
@@ -196,10 +201,19 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Fetches {@code url} from its one node, with retries. */
     Bytes fetchFromNode(String url) throws IOException, InterruptedException {
-        return sendWithFailover(List.of(url), HttpRequest::get, FAILOVER_TIMEOUT)
-                .body();
+        return fetchFromNode(url, FAILOVER_TIMEOUT);
+    }
+
+    /** Fetches a large response from the one node of {@code url}. Retries until {@code retryTimeout} after the first failure. */
+    Bytes fetchFromNode(String url, Duration retryTimeout) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.get(url).asBulk(REQUEST_TIMEOUT);
+        try {
+            return Bytes.wrap(sendRequest(request, BULK_TIMEOUT));
+        } catch (IOException _) {
+            return sendWithFailover(List.of(url), _ -> request, retryTimeout, BULK_TIMEOUT)
+                    .body();
+        }
     }
 
     private Reply postJson(String path, Object body, Duration timeout) throws IOException, InterruptedException {

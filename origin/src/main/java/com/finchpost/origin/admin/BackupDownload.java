@@ -1,6 +1,8 @@
 package com.finchpost.origin.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.StagingDirectory;
@@ -15,17 +17,26 @@ import com.finchpost.store.engine.ManifestCheck;
 import com.finchpost.transport.HttpRequest;
 import com.google.common.base.Throwables;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Downloads a backup from the first origin node whose copy passes a verification. */
 public final class BackupDownload {
+    /** Keeps the link busy while a chunk waits for its slowest part, and the next for its node. */
+    private static final int MAX_PARALLEL_CHUNKS = 4;
+
     private final AdminClient client;
     private final Listener listener;
 
@@ -93,38 +104,68 @@ public final class BackupDownload {
         }
     }
 
-    private void downloadFiles(AdminClient.Reply reply, Path directory) throws IOException, InterruptedException {
+    void downloadFiles(AdminClient.Reply reply, Path directory) throws IOException, InterruptedException {
         AdminApi.Backup backup = Json.decode(reply.body().array(), AdminApi.Backup.class);
         long totalBytes =
                 backup.fileSizes().values().stream().mapToLong(Long::longValue).sum();
-        AtomicLong completedBytes = new AtomicLong();
         String backupUrl = reply.baseUrl() + AdminApi.BACKUPS_PATH + "/" + backup.id();
+        ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         try {
-            for (Map.Entry<String, Long> file : backup.fileSizes().entrySet()) {
-                downloadFile(
-                        backupUrl + "/" + file.getKey(),
-                        file.getValue(),
-                        directory.resolve(file.getKey()),
-                        chunkBytes ->
-                                listener.handleDownloadProgress(completedBytes.addAndGet(chunkBytes), totalBytes));
+            Iterator<Chunk> chunks = backup.fileSizes().entrySet().stream()
+                    .flatMap(file -> Chunk.splitFile(file.getKey(), file.getValue()))
+                    .iterator();
+            Deque<Map.Entry<Chunk, Future<Bytes>>> requests = new ArrayDeque<>();
+            long completedBytes = 0;
+            while (chunks.hasNext() || !requests.isEmpty()) {
+                if (chunks.hasNext() && requests.size() < MAX_PARALLEL_CHUNKS) {
+                    Chunk chunk = chunks.next();
+                    requests.addLast(Map.entry(chunk, threads.submit(() -> fetchChunk(backupUrl, chunk))));
+                } else {
+                    Map.Entry<Chunk, Future<Bytes>> oldest = requests.removeFirst();
+                    Chunk chunk = oldest.getKey();
+                    Files.write(
+                            directory.resolve(chunk.fileName()),
+                            awaitChunk(oldest.getValue()).array(),
+                            CREATE,
+                            APPEND);
+                    completedBytes += chunk.length();
+                    listener.handleDownloadProgress(completedBytes, totalBytes);
+                }
             }
         } finally {
+            threads.shutdownNow();
             client.notifyNode(HttpRequest.post(backupUrl + "/release", new byte[0]));
         }
     }
 
-    private void downloadFile(String fileUrl, long size, Path file, LongConsumer chunkListener)
-            throws IOException, InterruptedException {
-        try (OutputStream output = Files.newOutputStream(file)) {
-            for (long offset = 0; offset < size; offset += AdminApi.BACKUP_CHUNK_BYTES) {
-                Bytes chunk = client.fetchFromNode(fileUrl + "?offset=" + offset);
-                if (chunk.length() != Math.min(size - offset, AdminApi.BACKUP_CHUNK_BYTES)) {
-                    throw new IOException(
-                            fileUrl + " returned " + chunk.length() + " bytes at offset " + offset + " of " + size);
-                }
-                output.write(chunk.array());
-                chunkListener.accept(chunk.length());
-            }
+    /** Outlasts a cut link for as long as the node keeps the checkpoint. */
+    private Bytes fetchChunk(String backupUrl, Chunk chunk) throws IOException, InterruptedException {
+        String url = backupUrl + "/" + chunk.fileName() + "?offset=" + chunk.offset();
+        Bytes content = client.fetchFromNode(url, BackupEndpoints.IDLE_TIMEOUT);
+        if (content.length() != chunk.length()) {
+            throw new IOException(url + " returned " + content.length() + " bytes; expected " + chunk.length());
+        }
+        return content;
+    }
+
+    private static Bytes awaitChunk(Future<Bytes> request) throws IOException, InterruptedException {
+        try {
+            return request.get();
+        } catch (ExecutionException e) {
+            Throwable cause = requireNonNull(e.getCause());
+            Throwables.throwIfInstanceOf(cause, IOException.class);
+            Throwables.throwIfUnchecked(cause);
+            throw new IllegalStateException(cause);
+        }
+    }
+
+    private record Chunk(String fileName, long offset, long length) {
+        /** An empty file has one empty chunk. */
+        static Stream<Chunk> splitFile(String fileName, long size) {
+            return LongStream.iterate(
+                            0, offset -> offset < Math.max(1, size), offset -> offset + AdminApi.BACKUP_CHUNK_BYTES)
+                    .mapToObj(offset ->
+                            new Chunk(fileName, offset, Math.min(size - offset, AdminApi.BACKUP_CHUNK_BYTES)));
         }
     }
 }

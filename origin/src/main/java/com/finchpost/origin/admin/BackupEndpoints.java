@@ -27,7 +27,7 @@ import java.util.concurrent.Executor;
 /** Lets an operator download a checkpoint. It has hard links to the store's files, so creating one copies nothing. */
 public final class BackupEndpoints {
     /** An abandoned checkpoint would keep deleted records on disk. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+    static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     /** Outlasts the longest version interval. */
     private static final Duration SEAL_TIMEOUT = Duration.ofSeconds(12);

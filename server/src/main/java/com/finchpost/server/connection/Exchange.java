@@ -1,6 +1,5 @@
 package com.finchpost.server.connection;
 
-import com.finchpost.transport.SplitHeader;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.protocol.write.WriteResponse;
@@ -15,6 +14,7 @@ import com.finchpost.server.admission.MemoryBudget;
 import com.finchpost.server.admission.Rejection;
 import com.finchpost.transport.BodyBuffer;
 import com.finchpost.transport.MemoryAccount;
+import com.finchpost.transport.SplitHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
@@ -118,7 +118,9 @@ final class Exchange {
         String path = separator < 0 ? target : target.substring(0, separator);
         requestsPart = method.equals("GET") && headers.get(SplitHeader.NAME) != null;
         partBytesValue = headOnly || requestsPart ? null : headers.get(SplitHeader.PART_BYTES_NAME);
-        Router.Match match = requestsPart ? dispatcher.splitResponses.partRoute : dispatcher.router.findRoute(headOnly ? "GET" : method, path);
+        Router.Match match = requestsPart
+                ? dispatcher.splitResponses.partRoute
+                : dispatcher.router.findRoute(headOnly ? "GET" : method, path);
         if (match != null) {
             trafficClass = match.route().trafficClass();
         }
@@ -421,7 +423,8 @@ final class Exchange {
                     trafficClass, clientSlot, connection.demand, response.getContentLength(), transferStartNanos);
         }
         // The parts of a split response are charged with its first part.
-        int chargedBytes = !includeBody || (requestsPart && response.getStatus() == 200) ? 0 : response.getContentLength();
+        int chargedBytes =
+                !includeBody || (requestsPart && response.getStatus() == 200) ? 0 : response.getContentLength();
         if (partBytesValue != null && memory != null) {
             response = dispatcher.splitResponses.splitResponse(
                     response,

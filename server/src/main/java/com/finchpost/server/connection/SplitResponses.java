@@ -79,10 +79,12 @@ final class SplitResponses {
         }
         var remainder = new SplitHeader(UUID.randomUUID().toString(), partBytes, length - partBytes);
         synchronized (this) {
-            Future<?> expiry = scheduler.schedule(() -> removeEntry(remainder.id()), timeoutNanos, TimeUnit.NANOSECONDS);
+            Future<?> expiry =
+                    scheduler.schedule(() -> removeEntry(remainder.id()), timeoutNanos, TimeUnit.NANOSECONDS);
             entriesById.put(remainder.id(), new Entry(response, memory, expiry, remainder.length()));
         }
-        return response.withBody(response.copyRange(0, partBytes)).withHeader(SplitHeader.NAME, remainder.formatValue());
+        return response.withBody(response.copyRange(0, partBytes))
+                .withHeader(SplitHeader.NAME, remainder.formatValue());
     }
 
     private Response servePart(Request request) {

@@ -12,7 +12,6 @@ import com.finchpost.mirror.sync.Synchronizer;
 import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.replica.feed.FeedServer;
 import com.google.common.collect.Maps;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -96,7 +95,8 @@ final class SyncMonitor implements AutoCloseable {
         Map<ClusterNode, Map<String, Double>> end = after.get();
         return nodes.stream()
                 .filter(node -> start.containsKey(node) && end.containsKey(node))
-                .map(node -> MetricGrowth.subtractSamples(requireNonNull(end.get(node)), requireNonNull(start.get(node))))
+                .map(node ->
+                        MetricGrowth.subtractSamples(requireNonNull(end.get(node)), requireNonNull(start.get(node))))
                 .toList();
     }
 

@@ -203,10 +203,13 @@ public final class TransferBenchmark {
         double storedCount = receiverGrowth.sumSamples(Synchronizer.DELAY_METRIC + "_count");
         figures.putRounded("feed_mbps", streamBytes * 8e-6 / FEED_SECONDS)
                 .putRounded("feed_root_lag_p50_s", Quantiles.median().compute(lags))
-                .putRounded("feed_root_lag_max_s", Quantiles.percentiles().index(100).compute(lags))
+                .putRounded(
+                        "feed_root_lag_max_s",
+                        Quantiles.percentiles().index(100).compute(lags))
                 .putRounded("feed_stored_versions", storedCount)
                 .putRounded(
-                        "feed_stored_mean_s", receiverGrowth.sumSamples(Synchronizer.DELAY_METRIC + "_sum") / storedCount)
+                        "feed_stored_mean_s",
+                        receiverGrowth.sumSamples(Synchronizer.DELAY_METRIC + "_sum") / storedCount)
                 .putRounded(
                         "feed_stored_within_5_s",
                         receiverGrowth.sumSamples(Synchronizer.DELAY_METRIC + "_bucket{le=\"5\"}") / storedCount)

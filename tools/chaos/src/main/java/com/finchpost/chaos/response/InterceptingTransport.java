@@ -30,7 +30,7 @@ public record InterceptingTransport(HttpTransport delegate, ResponseFault fault,
                 request.timeout(),
                 request.maxResponseBytes(),
                 request.memory(),
-                request.progress());
+                request.progress(), request.stallTimeout());
     }
 
     @Override

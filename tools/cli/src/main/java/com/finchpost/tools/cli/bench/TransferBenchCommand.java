@@ -1,7 +1,7 @@
 package com.finchpost.tools.cli.bench;
 
 import com.finchpost.benchmark.network.TransferBenchmark;
-import com.finchpost.cli.PrintingCommand;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
 import java.time.Duration;
