@@ -30,7 +30,8 @@ public record InterceptingTransport(HttpTransport delegate, ResponseFault fault,
                 request.timeout(),
                 request.maxResponseBytes(),
                 request.memory(),
-                request.progress(), request.stallTimeout());
+                request.progress(),
+                request.stallTimeout());
     }
 
     @Override
