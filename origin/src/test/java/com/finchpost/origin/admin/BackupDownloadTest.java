@@ -24,9 +24,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class BackupDownloadTest {
     private static final int CHUNK_BYTES = AdminApi.BACKUP_CHUNK_BYTES;
 
@@ -58,8 +60,9 @@ class BackupDownloadTest {
                         // The fifth chunk is requested only after the first is stored.
                         if (requestedOffsets.add(offset, 1) == 0 && offset == 4 * CHUNK_BYTES) {
                             remainingRefusals.set(3);
-                            channels.forEach(channel -> {
-                                var _ = channel.close();
+                            // Below the HTTP/2 codec, which would first complete the open streams.
+                            channels.stream().filter(Channel::isActive).forEach(channel -> {
+                                var _ = channel.pipeline().firstContext().close();
                             });
                         }
                         return Response.ofBinary(
