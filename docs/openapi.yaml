@@ -101,7 +101,7 @@ paths:
       summary: Apply transactions in order, each atomically and at most once (origin.md)
       security: [token: [moderator]]
       parameters:
-        - {name: Finchpost-Guards, in: header, description: "Any of takedowns and empty_companies, separated by commas (origin.md)", schema: {type: string}}
+        - {name: Finchpost-Guards, in: header, description: "Any of takedowns and empty_companies, separated by commas; empty for none (origin.md)", schema: {type: string, default: takedowns}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/WriteRequest'}}}
@@ -222,7 +222,7 @@ paths:
     post:
       operationId: selectRemovedKeys
       tags: [origin]
-      summary: Find keys whose put would undo a takedown, or that were deleted and are stored again
+      summary: Find keys whose put would undo a takedown
       security: [token: [moderator]]
       requestBody:
         required: true

@@ -97,6 +97,7 @@ export class TestCluster {
   async writeTransaction(...operations: Operation[]): Promise<bigint> {
     const output = await runFinchpost(
       'write',
+      '--yes',
       '--config',
       join(this.directory, 'admin.json'),
       await writeJsonLines([{ operations }]),

@@ -27,6 +27,7 @@ import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustState;
 import com.finchpost.protocol.trust.VerifiedAnswer;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
@@ -148,15 +149,21 @@ public final class OriginCluster implements AutoCloseable {
     }
 
     HttpResponse sendPost(String id, String path, String token, byte[] body) {
+        return transport.send(createPost(id, path, token, body)).join();
+    }
+
+    /** Sends no guards, because tests put deleted keys again. */
+    HttpResponse sendWrite(String id, String token, Transaction... transactions) {
+        byte[] body = Json.encode(new WriteRequest(List.of(transactions)));
         return transport
-                .send(HttpRequest.post(nodes.get(id).getUrl() + path, body)
-                        .withHeader("authorization", "Bearer " + token)
-                        .withTimeout(TIMEOUT))
+                .send(createPost(id, WriteRequest.PATH, token, body).withHeader(Guard.HEADER, ""))
                 .join();
     }
 
-    HttpResponse sendWrite(String id, String token, Transaction... transactions) {
-        return sendPost(id, WriteRequest.PATH, token, Json.encode(new WriteRequest(List.of(transactions))));
+    private HttpRequest createPost(String id, String path, String token, byte[] body) {
+        return HttpRequest.post(nodes.get(id).getUrl() + path, body)
+                .withHeader("authorization", "Bearer " + token)
+                .withTimeout(TIMEOUT);
     }
 
     /** Retries until every outcome is final, as the API requires of its callers. */

@@ -11,11 +11,13 @@ import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.Limits;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
+import com.finchpost.protocol.write.WriteResponse;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.transport.HttpResponse;
 import com.google.common.collect.Lists;
@@ -62,6 +64,32 @@ class WriteApiTest {
                 assertThat(cluster.readCompany(reader, version)).isEqualTo(Map.of("score", writer));
             }
         }
+    }
+
+    @Test
+    void putUndoesATakedownOnlyIfTheHeaderOptsOut() throws Exception {
+        cluster.writeOperation(follower, Operation.ofPut(COMPANY, "review/kept", "text"));
+        cluster.writeOperation(follower, Operation.ofDelete(COMPANY, "review/removed"));
+        Transaction latePut = Transaction.of(
+                Operation.ofDelete(COMPANY, "review/kept"), Operation.ofPut(COMPANY, "review/removed", "again"));
+
+        HttpResponse response = cluster.sendPost(
+                follower,
+                WriteRequest.PATH,
+                cluster.adminConfig.token(),
+                Json.encode(new WriteRequest(List.of(latePut.withId("late")))));
+
+        WriteResult refusal =
+                Json.decode(response.body(), WriteResponse.class).results().getFirst();
+        assertThat(refusal.outcome()).isEqualTo(REFUSED);
+        assertThat(refusal.reason())
+                .contains("operations[1] would undo a takedown", "including its deletes", "its id stays refused");
+        assertThat(cluster.writeTransactions(follower, latePut.withId("late"))).containsExactly(refusal);
+        long version = cluster.writeOperation(follower, Operation.ofPut(COMPANY, "score", "4"));
+        assertThat(cluster.readCompany(follower, version)).containsOnlyKeys("score", "review/kept");
+
+        version = cluster.writeOperation(follower, latePut.operations().getLast());
+        assertThat(cluster.readCompany(follower, version)).containsEntry("review/removed", "again");
     }
 
     @Test

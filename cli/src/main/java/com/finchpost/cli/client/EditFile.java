@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.cli.terminal.IdOrderMarker;
 import com.finchpost.cli.terminal.ReasonOption;
+import com.finchpost.cli.terminal.TakedownOptions;
 import com.finchpost.cli.terminal.TemporaryDirectory;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.files.JsonLines;
@@ -49,9 +50,7 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,23 +66,17 @@ final class EditFile implements Closeable {
     private final boolean allowMissing;
     private final boolean allowReusedId;
     private final Set<CompanyId> deletedCompanies = new LinkedHashSet<>();
-    private final Set<RecordKey> removedKeys = new HashSet<>();
-    private boolean hasReviewPut;
-
-    /** False until all origin nodes are upgraded. Preconditions then replace the takedown guard. */
-    private boolean originAppliesGuards;
-
     private long transactionCount;
     private long deleteCount;
     private boolean hasAlias;
     private long integerIdCount;
     private boolean hasPutAfterDelete;
 
-    /**
-     * @param otherForms what a run with other flags, or before the origin had guards, sends for this line
-     * @param hasUnlistedForms whether such a run may have sent yet another form
-     */
-    record Edit(long lineNumber, Transaction transaction, List<Transaction> otherForms, boolean hasUnlistedForms) {}
+    /** @param otherForm what a run with the opposite {@code --allow-missing} sends for this line, if that differs */
+    record Edit(
+            long lineNumber,
+            Transaction transaction,
+            @Nullable Transaction otherForm) {}
 
     private record ReviewPut(
             long lineNumber,
@@ -128,7 +121,7 @@ final class EditFile implements Closeable {
             checkCompanies(ReusedIdDetector::listRecords, () -> List.of(new ReusedIdDetector(errors)));
         }
         try {
-            if (hasReviewPut) {
+            if (integerIdCount > 0 && !rules.allowUnorderedIds()) {
                 compareWithOrigin(config, errors);
             }
         } finally {
@@ -137,22 +130,23 @@ final class EditFile implements Closeable {
         }
     }
 
-    /** Returns whether {@code precondition} requires a review that was taken down. */
-    boolean requiresRemovedReview(Precondition precondition) {
-        return Boolean.TRUE.equals(precondition.exists()) && removedKeys.contains(precondition.toRecordKey());
-    }
-
     long getTransactionCount() {
         return transactionCount;
     }
 
-    long getDeleteCount() {
-        return deleteCount;
-    }
-
-    /** Returns the companies of the {@code delete_company} operations. */
-    Set<CompanyId> getDeletedCompanies() {
-        return deletedCompanies;
+    /** Passes the number of records that the lines remove to {@code options}. The origin counts those of whole companies. */
+    void confirmRemovals(TakedownOptions options, AdminConfig config) throws IOException, InterruptedException {
+        long recordCount = deleteCount;
+        String companies = "";
+        if (!deletedCompanies.isEmpty()) {
+            try (RecordClient client = new RecordClient(config)) {
+                for (CompanyId company : deletedCompanies) {
+                    recordCount += client.fetchCompany(company).recordCount();
+                }
+            }
+            companies = ", including all of " + deletedCompanies.size() + " company(ies)";
+        }
+        options.confirmTakedown(recordCount, recordCount + " records" + companies);
     }
 
     /** Starts again at the first line, which invalidates earlier iterators. */
@@ -183,23 +177,15 @@ final class EditFile implements Closeable {
         }
     }
 
-    /** Finds the puts that would undo a takedown, to make them conditional, and reports those that would sort wrongly. */
+    /** Reports the new reviews that would sort wrongly beside stored ones. */
     private void compareWithOrigin(AdminConfig config, LineErrors errors) throws IOException, InterruptedException {
         Iterator<List<ReviewPut>> batches = Iterators.partition(
                 Iterators.concat(Iterators.transform(iterateEdits(), this::iterateReviewPuts)), KEYS_PER_REQUEST);
         try (RecordClient client = new RecordClient(config)) {
-            originAppliesGuards = !allowReusedId && client.fetchGuardSupport();
             while (batches.hasNext()) {
                 List<ReviewPut> puts = batches.next();
-                List<RecordApi.CompanyKey> keys = Lists.transform(puts, ReviewPut::key);
-                if (!allowReusedId) {
-                    client.selectRemovedKeys(keys)
-                            .forEach(key -> removedKeys.add(CompanyKeys.parseKey(key.company(), key.key())));
-                }
-                if (integerIdCount > 0 && !rules.allowUnorderedIds()) {
-                    client.selectNewReviews(keys)
-                            .forEach(review -> checkOrder(puts.get(review.index()), review.stored(), errors));
-                }
+                client.selectNewReviews(Lists.transform(puts, ReviewPut::key))
+                        .forEach(review -> checkOrder(puts.get(review.index()), review.stored(), errors));
             }
         }
     }
@@ -236,40 +222,11 @@ final class EditFile implements Closeable {
 
     private Edit parseEdit(JsonLines.Line line) {
         return line.parse(Transaction.class, input -> {
-            Transaction unguarded = guardDeletes(input, allowMissing);
+            Transaction sent = guardDeletes(input, allowMissing);
             Transaction opposite = guardDeletes(input, !allowMissing);
-            Transaction guarded = guardPuts(unguarded, this::requiresRemovedReview);
-            Transaction sent = originAppliesGuards ? unguarded : omitRedundantGuards(guarded, unguarded);
             return new Edit(
-                    line.number(),
-                    sent,
-                    Stream.of(
-                                    unguarded,
-                                    guarded,
-                                    opposite,
-                                    guardPuts(opposite, this::requiresRemovedReview),
-                                    // A restore forgets the takedowns since its backup.
-                                    guardPuts(unguarded, _ -> true))
-                            .filter(EditFile::isWithinStepLimit)
-                            .filter(form -> !form.equals(sent))
-                            .distinct()
-                            .toList(),
-                    guarded.listPreconditions().size()
-                            > unguarded.listPreconditions().size() + 1);
+                    line.number(), sent, opposite.equals(sent) || !isWithinStepLimit(opposite) ? null : opposite);
         });
-    }
-
-    /** Within the limit the form stays that of release 0.5.0, so that either release can repeat the other's run. */
-    private Transaction omitRedundantGuards(Transaction guarded, Transaction unguarded) {
-        if (isWithinStepLimit(guarded)) {
-            return guarded;
-        }
-        Set<RecordKey> requiredKeys = unguarded.listPreconditions().stream()
-                .filter(precondition -> !Boolean.FALSE.equals(precondition.exists()))
-                .map(Precondition::toRecordKey)
-                .collect(Collectors.toSet());
-        return guardPuts(
-                unguarded, guard -> requiresRemovedReview(guard) && !requiredKeys.contains(guard.toRecordKey()));
     }
 
     private static boolean isWithinStepLimit(Transaction transaction) {
@@ -292,15 +249,6 @@ final class EditFile implements Closeable {
     private static boolean isReviewPut(Operation operation) {
         return operation.op() == Operation.Kind.PUT
                 && requireNonNull(operation.key()).startsWith(CompanyKeys.REVIEW_PREFIX);
-    }
-
-    private Transaction guardPuts(Transaction input, Predicate<Precondition> isNeeded) {
-        Stream<Precondition> guards = input.operations().stream()
-                .filter(EditFile::isReviewPut)
-                .map(put -> new Precondition(put.company(), requireNonNull(put.key()), true, null))
-                .filter(isNeeded);
-        return input.withSteps(
-                Stream.concat(input.listPreconditions().stream(), guards).toList(), input.operations());
     }
 
     private static List<ImportRecord> listPuts(JsonLines.Line line) {
@@ -343,7 +291,6 @@ final class EditFile implements Closeable {
         }
         if (given.op() == Operation.Kind.PUT) {
             rules.checkPut(company, given.key());
-            hasReviewPut |= isReviewPut(given);
             hasPutAfterDelete |= isReviewPut(given) && (deleteCount > 0 || !deletedCompanies.isEmpty());
             integerIdCount += ReviewOrder.hasIntegerId(given.key()) ? 1 : 0;
             hasAlias |= !ImportRecord.deriveAlias(given.company(), company).isEmpty();

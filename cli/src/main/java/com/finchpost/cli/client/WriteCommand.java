@@ -30,7 +30,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
@@ -55,12 +54,9 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
     private static final int MIN_ANNOUNCED_TRANSACTION_COUNT = 1000;
 
     private static final Duration INTERRUPT_TIMEOUT = Duration.ofSeconds(3);
-    private static final String TAKEDOWN_ADVICE =
-            " since a takedown, so the line changed nothing (--allow-reused-id puts it back, under a new transaction id)";
 
     private final String randomPrefix = UUID.randomUUID().toString();
     private final Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
-    private boolean deletedEmptyCompany;
     private @Nullable String previousReason;
 
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The network's admin.json.")
@@ -107,21 +103,20 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
             try (InputStream input = InputFiles.openInput(editsFile)) {
                 edits.readInput(input, idPrefix, reasonOption, config);
             }
-            CompanyDeletions deletions = new CompanyDeletions(config, edits);
-            deletions.confirmTakedown(takedownOptions, edits.getDeleteCount());
+            edits.confirmRemovals(takedownOptions, config);
             long transactionCount = edits.getTransactionCount();
             if (transactionCount == 0) {
                 printNotice(editsFile + " holds no transactions");
             } else if (idPrefix == null && transactionCount >= MIN_ANNOUNCED_TRANSACTION_COUNT) {
                 printNotice("sending " + transactionCount + " transactions with --id-prefix " + randomPrefix);
             }
-            sendUntilSignal(config, edits, deletions);
-            return outcomes.count(Outcome.ACKNOWLEDGED) == transactionCount && !deletedEmptyCompany ? 0 : 1;
+            sendUntilSignal(config, edits);
+            return outcomes.count(Outcome.ACKNOWLEDGED) == transactionCount ? 0 : 1;
         }
     }
 
     /** However the run ends, the outcomes that have arrived are printed, and then how to resolve the others. */
-    private void sendUntilSignal(AdminConfig config, EditFile edits, CompanyDeletions deletions) throws IOException {
+    private void sendUntilSignal(AdminConfig config, EditFile edits) throws IOException {
         Thread sender = Thread.currentThread();
         CountDownLatch stopped = new CountDownLatch(1);
         Thread hook = ShutdownHooks.closeOnExit(() -> {
@@ -130,7 +125,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
             printUnknownCount(edits);
         });
         try {
-            sendTransactions(config, edits, deletions);
+            sendTransactions(config, edits);
         } catch (InterruptedException _) {
             // A thrown exception would be printed concurrently with the hook's line, which must be the last.
             printNotice("interrupted");
@@ -142,8 +137,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
         }
     }
 
-    private void sendTransactions(AdminConfig config, EditFile edits, CompanyDeletions deletions)
-            throws IOException, InterruptedException {
+    private void sendTransactions(AdminConfig config, EditFile edits) throws IOException, InterruptedException {
         Queue<EditFile.Edit> pendingEdits = new ConcurrentLinkedQueue<>();
         Iterator<Transaction> transactions = Iterators.transform(edits.iterateEdits(), edit -> {
             pendingEdits.add(edit);
@@ -154,7 +148,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
                         WriteClient.create(config, eventLoops, Duration.ofSeconds(retrySeconds), selectGuards())) {
             client.streamTransactions(transactions, randomPrefix, result -> {
                 EditFile.Edit edit = pendingEdits.remove();
-                printResult(edits, edit, findEarlierOutcome(client, edit, result), deletions);
+                printResult(edit, findEarlierOutcome(client, edit, result));
             });
         }
     }
@@ -172,40 +166,36 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
 
     /** An earlier run may have applied the same line with other preconditions, which must not look like a refusal. */
     private static WriteResult findEarlierOutcome(WriteClient client, EditFile.Edit edit, WriteResult result) {
-        if (!result.equals(WriteResult.ofReusedId(result.id()))) {
+        Transaction form = edit.otherForm();
+        if (form == null || !result.equals(WriteResult.ofReusedId(result.id()))) {
             return result;
         }
-        for (Transaction form : edit.otherForms()) {
-            List<WriteResult> earlier = new ArrayList<>();
-            try {
-                client.streamTransactions(List.of(form.withId(result.id())).iterator(), "", earlier::add);
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                return WriteResult.ofUnknown(result.id(), "interrupted");
-            }
-            WriteResult outcome = earlier.getFirst();
-            // A refusal is reported only if its index names the same precondition in this run.
-            Optional<Precondition> failed = form.findFailedPrecondition(outcome);
-            if (outcome.outcome() != Outcome.REFUSED
-                    || (failed.isPresent() && failed.equals(edit.transaction().findFailedPrecondition(outcome)))) {
-                return outcome;
-            }
+        WriteResult earlier;
+        try {
+            earlier =
+                    client.writeTransactions(List.of(form.withId(result.id()))).getFirst();
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return WriteResult.ofUnknown(result.id(), "interrupted");
         }
-        return edit.hasUnlistedForms()
-                ? WriteResult.ofUnknown(
-                        result.id(),
-                        "the id was already used, possibly by this line; 'finchpost audit' shows whether it applied")
+        // A refusal is reported only if its index names the same precondition in this run.
+        Optional<Precondition> failed = form.findFailedPrecondition(earlier);
+        return earlier.outcome() != Outcome.REFUSED
+                        || (failed.isPresent()
+                                && failed.equals(edit.transaction().findFailedPrecondition(earlier)))
+                ? earlier
                 : result;
     }
 
-    private void printResult(EditFile edits, EditFile.Edit edit, WriteResult result, CompanyDeletions deletions) {
+    private void printResult(EditFile.Edit edit, WriteResult result) {
         String reason = edit.transaction()
                 .findFailedPrecondition(result)
-                .map(failed -> result.reason() + ": " + failed.describeFailure() + describeGuard(edits, edit, failed))
+                .map(failed -> result.reason() + ": " + failed.describeFailure() + describeMissedDelete(edit, failed))
                 .or(() -> Guard.TAKEDOWNS
                         .findRefusedOperation(edit.transaction(), result)
-                        .map(put -> result.reason() + ": " + CompanyId.parse(put.company()) + " has no '" + put.key()
-                                + "'" + TAKEDOWN_ADVICE))
+                        .map(put -> CompanyId.parse(put.company()) + " has no '" + put.key()
+                                + "' since a takedown, so the line changed nothing, and none of its deletes applied"
+                                + " (--allow-reused-id puts it back, under a new transaction id)"))
                 .or(() -> Guard.EMPTY_COMPANIES
                         .findRefusedOperation(edit.transaction(), result)
                         .map(delete -> CompanyId.parse(delete.company())
@@ -218,19 +208,9 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
             previousReason = reason;
             printNotice("line " + edit.lineNumber() + ": " + reason);
         }
-        if (result.version() != null && !allowMissing) {
-            deletions.findEmptyCompany(edit.lineNumber(), result.version()).ifPresent(company -> {
-                deletedEmptyCompany = true;
-                printNotice("line %d: %s had no records (--allow-missing accepts that)"
-                        .formatted(edit.lineNumber(), company));
-            });
-        }
     }
 
-    private static String describeGuard(EditFile edits, EditFile.Edit edit, Precondition failed) {
-        if (edits.requiresRemovedReview(failed)) {
-            return TAKEDOWN_ADVICE;
-        }
+    private static String describeMissedDelete(EditFile.Edit edit, Precondition failed) {
         if (!Boolean.TRUE.equals(failed.exists())
                 || !edit.transaction().operations().contains(Operation.ofDelete(failed.company(), failed.key()))) {
             return "";

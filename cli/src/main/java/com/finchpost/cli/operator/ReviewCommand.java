@@ -7,7 +7,6 @@ import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.cli.terminal.TakedownOptions;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.origin.admin.RecordApi;
-import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Guard;
@@ -31,7 +30,6 @@ import picocli.CommandLine.Parameters;
 public final class ReviewCommand extends PrintingCommand {
     private static final String ID_DESCRIPTION =
             "The review's key as 'finchpost lookup' shows it; 'review/' is optional.";
-    private static final String TAKEDOWN_MESSAGE = "'%s' of %s was taken down (--allow-reused-id accepts it)";
 
     @Command(name = "add", description = "Add a review, by default as the company's newest.")
     void addReview(
@@ -45,14 +43,11 @@ public final class ReviewCommand extends PrintingCommand {
             throws IOException, InterruptedException {
         String review = edit.checkReview(value.readValue());
         String key = id != null ? edit.parseKey(id) : edit.createNewestKey();
-        if (!allowReusedId) {
-            checkNeverRemoved(edit, key);
-        }
         commitTransaction(
                 edit.admin,
                 edit.createTransaction(edit.createPut(key, review), false),
                 "Added " + key + " to " + edit.getCompany(),
-                allowReusedId ? Set.of() : Set.of(Guard.TAKEDOWNS),
+                allowReusedId ? Set.of() : Guard.DEFAULTS,
                 id != null
                         ? "repeat it, which adds no second copy"
                         : "to add no second copy, repeat it with --id "
@@ -106,24 +101,9 @@ public final class ReviewCommand extends PrintingCommand {
                 admin, reason.addReason(Transaction.of(Operation.ofDeleteCompany(input))), "Removed " + records);
     }
 
-    /** A repeated takedown or correction of the removed review would otherwise hit the new one. */
-    private static void checkNeverRemoved(ReviewEditOptions edit, String key) throws IOException, InterruptedException {
-        try (RecordClient client = edit.admin.openRecordClient()) {
-            // Unlike this check, the guard distinguishes a reinstated review from a removed one.
-            checkArgument(
-                    client.fetchGuardSupport()
-                            || client.selectRemovedKeys(List.of(new RecordApi.CompanyKey(
-                                            edit.getCompany().toString(), key)))
-                                    .isEmpty(),
-                    TAKEDOWN_MESSAGE + "; nothing was changed",
-                    key,
-                    edit.getCompany());
-        }
-    }
-
     private void commitTransaction(AdminOptions admin, Transaction transaction, String confirmation)
             throws IOException, InterruptedException {
-        commitTransaction(admin, transaction, confirmation, Set.of(), "look the company up before you repeat it");
+        commitTransaction(admin, transaction, confirmation, Guard.DEFAULTS, "look the company up before you repeat it");
     }
 
     private void commitTransaction(
@@ -140,7 +120,7 @@ public final class ReviewCommand extends PrintingCommand {
                 .map(Precondition::describeFailure)
                 .or(() -> Guard.TAKEDOWNS
                         .findRefusedOperation(transaction, result)
-                        .map(put -> TAKEDOWN_MESSAGE.formatted(put.key(), CompanyId.parse(put.company()))))
+                        .map(put -> "'%s' of %s was taken down (--allow-reused-id accepts it)".formatted(put.key(), CompanyId.parse(put.company()))))
                 .orElse(result.reason());
         switch (result.outcome()) {
             case ACKNOWLEDGED ->

@@ -25,12 +25,7 @@ public final class TakedownOptions {
 
     /** Asks on the terminal if {@code recordCount} is large, and throws unless the user agrees. */
     public void confirmTakedown(long recordCount, String description) throws IOException {
-        confirmTakedown(recordCount, 0, description);
-    }
-
-    /** Also counts {@code listedCount} records that the input lists one by one. A script needs no flag for those. */
-    public void confirmTakedown(long companyRecordCount, long listedCount, String description) throws IOException {
-        if (confirmed || companyRecordCount + listedCount <= MAX_UNCONFIRMED_RECORD_COUNT) {
+        if (confirmed || recordCount <= MAX_UNCONFIRMED_RECORD_COUNT) {
             return;
         }
         // System.console() is null as soon as standard input or output is redirected.
@@ -42,10 +37,8 @@ public final class TakedownOptions {
             checkState(answer != null && answer.strip().matches("(?i)y|yes"), "not confirmed; nothing was changed");
         } catch (FileSystemException _) {
             // The process has no controlling terminal.
-            checkState(
-                    companyRecordCount <= MAX_UNCONFIRMED_RECORD_COUNT,
-                    "this removes %s; repeat it with --yes to confirm; nothing was changed",
-                    description);
+            throw new IllegalStateException(
+                    "this removes " + description + "; repeat it with --yes to confirm; nothing was changed");
         }
     }
 }

@@ -75,7 +75,7 @@ public final class WriteClient implements AutoCloseable {
 
     /** Creates a client that owns {@code transport}, and retries each batch for {@code retryDuration}. */
     public WriteClient(AdminConfig config, HttpTransport transport, Duration retryDuration) {
-        this(config, transport, retryDuration, Set.of());
+        this(config, transport, retryDuration, Guard.DEFAULTS);
     }
 
     private WriteClient(AdminConfig config, HttpTransport transport, Duration retryDuration, Set<Guard> guards) {
@@ -85,11 +85,12 @@ public final class WriteClient implements AutoCloseable {
         this.retryDuration = retryDuration;
     }
 
+    /** Creates a client with {@link Guard#DEFAULTS}, which cannot undo a takedown. */
     public static WriteClient create(AdminConfig config, EventLoops eventLoops, Duration retryDuration) {
-        return create(config, eventLoops, retryDuration, Set.of());
+        return create(config, eventLoops, retryDuration, Guard.DEFAULTS);
     }
 
-    /** Creates a client whose transactions all have {@code guards}. */
+    /** Creates a client whose transactions all have exactly {@code guards}. */
     public static WriteClient create(
             AdminConfig config, EventLoops eventLoops, Duration retryDuration, Set<Guard> guards) {
         ClientTls tls = ClientTls.create(config.caCertificate());
@@ -184,11 +185,9 @@ public final class WriteClient implements AutoCloseable {
         HttpRequest request = HttpRequest.post(origin + WriteRequest.PATH, body)
                 .withHeader("authorization", "Bearer " + config.token())
                 .withHeader("content-type", "application/json")
+                .withHeader(Guard.HEADER, Guard.formatHeader(guards))
                 .withMaxResponseBytes(MAX_RESPONSE_BYTES)
                 .withTimeout(Duration.ofSeconds((long) timeoutSeconds + body.length / BYTES_PER_TIMEOUT_SECOND));
-        if (!guards.isEmpty()) {
-            request = request.withHeader(Guard.HEADER, Guard.formatHeader(guards));
-        }
         try {
             HttpResponse response = transport.send(request).get();
             recordResponse(batch, origin, response);

@@ -1,7 +1,6 @@
 package com.finchpost.origin.admin;
 
 import com.finchpost.origin.state.AuditTrail;
-import com.finchpost.origin.state.LogFormat;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.AdminConfig;
@@ -38,19 +37,7 @@ public final class RecordClient implements AutoCloseable {
         return client.fetchJson(RecordApi.COMPANIES_PATH + "/" + company.formatHash(), RecordApi.CompanySummary.class);
     }
 
-    /** Returns whether every origin node applies the guards of a write. */
-    public boolean fetchGuardSupport() throws IOException, InterruptedException {
-        try {
-            return client.fetchJson(RecordApi.LOG_FORMAT_PATH, RecordApi.LogFormatReply.class)
-                            .logFormat()
-                    >= LogFormat.GUARDS;
-        } catch (IllegalArgumentException _) {
-            // Release 0.5.0 lacks the route. Any other refusal recurs in the caller's next request.
-            return false;
-        }
-    }
-
-    /** Returns those of {@code keys} whose put would undo a takedown, or that were deleted and are stored again. */
+    /** Returns those of {@code keys} whose put would undo a takedown. */
     public List<RecordApi.CompanyKey> selectRemovedKeys(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
         return client.queryJson(RecordApi.REMOVED_KEYS_PATH, new RecordApi.KeyList(keys), RecordApi.KeyList.class)

@@ -7,7 +7,6 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
 import java.util.Arrays;
@@ -28,13 +27,9 @@ public final class RemovedKeys {
 
     private RemovedKeys() {}
 
-    /**
-     * Returns whether the {@link TakedownGuard} refuses {@code key}, or it was deleted and is stored again. Without guards,
-     * {@code write} adds a precondition for both, and a repeat needs the same ones to get the first outcome.
-     */
+    /** Returns whether the {@link TakedownGuard} refuses a put of {@code key}. */
     public static boolean wasRemoved(StoreReader store, RecordKey key) {
-        return new TakedownGuard(() -> store, () -> store, Set.of()).isTakenDown(key)
-                || (containsAny(store, key.partitionHash(), List.of(key)) && store.findLeaf(TreeId.DATA, key) != null);
+        return new TakedownGuard(() -> store, () -> store, Set.of()).isTakenDown(key);
     }
 
     /** Returns whether any of {@code keys}, which all belong to {@code company}, was ever deleted. */

@@ -23,8 +23,15 @@ public enum Guard {
     /** Refuses a {@code delete_company} that matches nothing. */
     EMPTY_COMPANIES("deletes a company that has no records");
 
-    /** Lists the guards of all transactions of a {@link WriteRequest}. */
+    /** Lists all guards of the transactions of a {@link WriteRequest}, so an empty value disables them. */
     public static final String HEADER = "finchpost-guards";
+
+    /** The guards of a request without {@link #HEADER}. */
+    public static final Set<Guard> DEFAULTS = Set.of(TAKEDOWNS);
+
+    private static final String REFUSAL_ADVICE =
+            "; none of this transaction's operations applied, including its deletes,"
+                    + " and its id stays refused; send the others under a new id, or all with a Finchpost-Guards header that omits ";
 
     private final String violation;
 
@@ -33,16 +40,16 @@ public enum Guard {
     }
 
     public static String formatHeader(Set<Guard> guards) {
-        return guards.stream()
-                .sorted()
-                .map(guard -> guard.name().toLowerCase(Locale.ROOT))
-                .collect(Collectors.joining(","));
+        return guards.stream().sorted().map(Guard::formatName).collect(Collectors.joining(","));
     }
 
     /** Throws {@link IllegalArgumentException} if {@code header} names an unknown guard. */
     public static Set<Guard> parseHeader(@Nullable String header) {
+        if (header == null) {
+            return DEFAULTS;
+        }
         Set<Guard> guards = EnumSet.noneOf(Guard.class);
-        for (String name : Splitter.on(',').trimResults().omitEmptyStrings().split(Strings.nullToEmpty(header))) {
+        for (String name : Splitter.on(',').trimResults().omitEmptyStrings().split(header)) {
             Guard guard = Enums.getIfPresent(Guard.class, name.toUpperCase(Locale.ROOT))
                     .orNull();
             checkArgument(
@@ -53,16 +60,24 @@ public enum Guard {
     }
 
     public WriteResult createRefusal(String id, long operationIndex) {
-        return WriteResult.ofRefused(id, "operations[" + operationIndex + "] " + violation);
+        return WriteResult.ofRefused(id, describeViolation(operationIndex) + REFUSAL_ADVICE + formatName());
     }
 
     /** Returns the operation of {@code transaction} that this guard refused, if {@code result} reports that. */
     public Optional<Operation> findRefusedOperation(Transaction transaction, WriteResult result) {
+        String reason = Strings.nullToEmpty(result.reason());
         return IntStream.range(
-                        0,
-                        result.reason() == null ? 0 : transaction.operations().size())
-                .filter(index -> createRefusal(result.id(), index).equals(result))
+                        0, reason.isEmpty() ? 0 : transaction.operations().size())
+                .filter(index -> reason.startsWith(describeViolation(index)))
                 .mapToObj(transaction.operations()::get)
                 .findFirst();
+    }
+
+    private String describeViolation(long operationIndex) {
+        return "operations[" + operationIndex + "] " + violation;
+    }
+
+    private String formatName() {
+        return name().toLowerCase(Locale.ROOT);
     }
 }

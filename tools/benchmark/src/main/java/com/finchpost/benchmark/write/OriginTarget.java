@@ -1,5 +1,6 @@
 package com.finchpost.benchmark.write;
 
+import com.finchpost.harness.data.Dataset;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -50,7 +51,7 @@ final class OriginTarget implements WriteTarget {
         writers = Stream.generate(() -> WriteClient.create(
                         new AdminConfig(config.format(), leaderUrl, config.token(), config.caCertificate()),
                         eventLoops,
-                        Duration.ofMinutes(1)))
+                        Duration.ofMinutes(1), Dataset.EDIT_GUARDS))
                 .limit(CONNECTION_COUNT)
                 .toList();
         reader = FinchpostClient.builder(cluster.getClientConfig())

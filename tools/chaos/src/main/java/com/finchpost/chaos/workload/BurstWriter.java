@@ -1,5 +1,6 @@
 package com.finchpost.chaos.workload;
 
+import java.util.Set;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.config.AdminConfig;
@@ -48,7 +49,8 @@ public final class BurstWriter implements AutoCloseable {
 
     /** Pauses with all of {@code writers}. */
     public BurstWriter(AdminConfig admin, Writers writers, RandomGenerator random) {
-        client = WriteClient.create(admin, eventLoops, Duration.ZERO);
+        // The takedown guard would refuse every put after the first deletion of its company.
+        client = WriteClient.create(admin, eventLoops, Duration.ZERO, Set.of());
         Callable<List<WriteResult>> request = () -> client.writeTransactions(List.of(REFUSED_TRANSACTION));
         var _ = executor.submit(() -> {
             while (true) {

@@ -1,5 +1,6 @@
 package com.finchpost.chaos.workload;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -169,6 +170,7 @@ final class RecordingWriter implements AutoCloseable {
 
     private WriteClient createClient(AdminConfig admin, List<String> origins) {
         var config = new AdminConfig(admin.format(), origins, admin.token(), admin.caCertificate());
-        return WriteClient.create(config, context.eventLoops(), Duration.ZERO);
+        // The workload puts deleted keys again, which the takedown guard would refuse.
+        return WriteClient.create(config, context.eventLoops(), Duration.ZERO, Set.of());
     }
 }

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The commands against a stub with the routes of release 0.5.0, which reports every key as removed. */
+/** The commands against a stub of the origin. */
 class OriginStubTest {
     private final NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
     private final List<Transaction> receivedTransactions = new CopyOnWriteArrayList<>();
@@ -56,11 +56,6 @@ class OriginStubTest {
                 TrafficClass.OPERATIONS,
                 _ -> JsonBodies.createResponse(new RecordApi.CompanySummary(1, 0, 0, null, null))
                         .toFuture());
-        router.post(
-                "/v1/admin/removed-keys",
-                TrafficClass.OPERATIONS,
-                4096,
-                request -> Response.ofJson(200, request.body()).toFuture());
         router.post(WriteRequest.PATH, TrafficClass.OPERATIONS, 4096, request -> {
             receivedTransactions.addAll(
                     Json.decode(request.body(), WriteRequest.class).transactions());
@@ -93,19 +88,4 @@ class OriginStubTest {
         assertFails(result, "may or may not apply", key.replace("review/", "--id "));
     }
 
-    @Test
-    void writeUsesPreconditionsAndReportsNoAmbiguousIdAsRefused() throws IOException {
-        responseById = id -> JsonBodies.createResponse(new WriteResponse(List.of(WriteResult.ofReusedId(id))));
-        Path edits = Files.writeString(
-                directory.resolve("edits.jsonl"),
-                formatEdit(
-                        Operation.ofPut("shop.test", "review/a", "a"), Operation.ofPut("shop.test", "review/b", "b")));
-
-        assertFails(
-                CommandResult.runCommand("write", "--id-prefix=repeat", edits, configOption),
-                "1 of 1 outcomes are unknown");
-        assertThat(receivedTransactions.getFirst().listPreconditions())
-                .map(Precondition::exists)
-                .containsExactly(true, true);
-    }
 }

@@ -93,7 +93,7 @@ class ReadBackTest {
         Map<String, String> expected = new HashMap<>();
         dump.forEach(line -> expected.put(line.substring(0, line.indexOf("\"value\"")), line.strip()));
 
-        origin.runSuccessfully("write", origin.writeFile(origin.runSuccessfully("diff", dumpFile)));
+        origin.runSuccessfully("write", "--yes", origin.writeFile(origin.runSuccessfully("diff", dumpFile)));
 
         assertThat(origin.runSuccessfully("export").lines().sorted())
                 .containsExactlyElementsOf(expected.values().stream().sorted().toList());

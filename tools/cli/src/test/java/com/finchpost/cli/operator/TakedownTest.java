@@ -151,24 +151,23 @@ class TakedownTest {
         assertThat(origin.runSuccessfully("write", "--id-prefix=repeat", edits)).isEqualTo(outcome);
     }
 
-    /** Release 0.5.0 adds the precondition {@code exists} for each review that was ever deleted. */
     @Test
-    void repeatOfALineThatThePreviousReleaseAppliedIsNeverRefused() throws Exception {
-        origin.startNetwork(formatReviews(1, 4));
-        origin.runSuccessfully("review", "takedown", COMPANY, 1);
-        origin.runSuccessfully("review", "add", COMPANY, "--id=1", "--value=Fine.", "--allow-reused-id");
-        assertThat(origin.runCommand("review", "add", COMPANY, "--id=1", "--value=Fine.")
-                        .errors())
-                .contains("already");
-        Operation[] puts = {Operation.ofPut(COMPANY, "review/1", "a"), Operation.ofPut(COMPANY, "review/2", "b")};
-        String outcome = origin.runSuccessfully(
-                "write", "--id-prefix=repeat", origin.writeFile(formatConditionalEdit("review/1", true, puts)));
-        Path edits = origin.writeFile(formatEdit(puts));
+    void cutOffDumpRemovesNothingWithoutConfirmation() throws Exception {
+        String dump = IntStream.range(0, 103)
+                .mapToObj(index -> formatRecord("shop-" + index + ".test", "review/a", "text"))
+                .collect(Collectors.joining());
+        origin.startNetwork(dump);
+        List<String> deletes = origin.runSuccessfully("diff", origin.writeFile(dump.lines().findFirst().orElseThrow()))
+                .lines()
+                .toList();
 
-        assertThat(origin.runSuccessfully("write", "--id-prefix=repeat", edits)).isEqualTo(outcome);
+        assertFails(
+                origin.runCommand("write", origin.writeFile(String.join("\n", deletes.subList(0, 101)))),
+                "removes 101 records",
+                "--yes");
 
-        origin.runSuccessfully("review", "takedown", COMPANY, 2);
-        assertFails(origin.runCommand("write", "--id-prefix=repeat", edits), "1 of 1 outcomes are unknown");
+        assertThat(origin.runSuccessfully("export")).hasLineCount(103);
+        origin.runSuccessfully("write", origin.writeFile(String.join("\n", deletes.subList(0, 100))));
     }
 
     @Test
@@ -278,7 +277,7 @@ class TakedownTest {
 
         CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
         assertFails(difference, "left out 1 records");
-        origin.runSuccessfully("write", origin.writeFile(difference.output()));
+        origin.runSuccessfully("write", "--yes", origin.writeFile(difference.output()));
 
         assertFails(
                 origin.runCommand(
@@ -331,7 +330,7 @@ class TakedownTest {
 
         assertThat(transactions.size()).isGreaterThan(1);
         for (String transaction : transactions) {
-            origin.runSuccessfully("write", "--allow-reused-id", origin.writeFile(transaction));
+            origin.runSuccessfully("write", "--yes", "--allow-reused-id", origin.writeFile(transaction));
             assertThat(origin.runSuccessfully("export")
                             .lines()
                             .filter(line -> line.contains("review/"))
@@ -541,7 +540,7 @@ class TakedownTest {
     private void writeDifference(String dump, Object... flags) throws IOException {
         String edits = origin.runSuccessfully(
                 ObjectArrays.concat(new Object[] {"diff", origin.writeFile(dump)}, flags, Object.class));
-        origin.runSuccessfully("write", origin.writeFile(edits));
+        origin.runSuccessfully("write", "--yes", origin.writeFile(edits));
     }
 
     private void convertIdsAndRevert(String dump) throws IOException {

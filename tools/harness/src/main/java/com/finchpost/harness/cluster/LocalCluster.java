@@ -204,11 +204,11 @@ public final class LocalCluster implements Closeable {
         return getNodeDirectory(id).readControl().running() && findProcess(id).isPresent();
     }
 
-    /** Writes {@code transactions} in order, and fails unless all are acknowledged. */
+    /** Writes {@code transactions} in order and without guards, and fails unless all are acknowledged. */
     public List<WriteResult> writeTransactions(List<Transaction> transactions)
             throws IOException, InterruptedException {
         try (EventLoops eventLoops = EventLoops.create(1);
-                WriteClient client = WriteClient.create(getAdminConfig(), eventLoops, CONTROL_TIMEOUT)) {
+                WriteClient client = WriteClient.create(getAdminConfig(), eventLoops, CONTROL_TIMEOUT, Set.of())) {
             List<WriteResult> results = client.writeTransactions(transactions);
             results.forEach(result ->
                     checkState(result.outcome() == WriteResult.Outcome.ACKNOWLEDGED, "write failed: %s", result));

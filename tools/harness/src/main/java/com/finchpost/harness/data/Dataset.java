@@ -4,8 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import java.time.LocalDate;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +19,9 @@ import java.util.random.RandomGenerator;
  * power law of the rank, and their sizes are log-normal, for a mean of 1.3 KB per record.
  */
 public record Dataset(long seed, long recordCount) {
+    /** None, because {@link #getEdit} may correct a review that an earlier edit took down. */
+    public static final Set<Guard> EDIT_GUARDS = Set.of();
+
     private static final int RECORDS_PER_COMPANY = 10;
 
     /** Review counts fall as rank^-0.85: at 60M records, the first company has about a million reviews. */

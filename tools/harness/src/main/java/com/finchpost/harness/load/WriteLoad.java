@@ -38,7 +38,7 @@ public final class WriteLoad {
             throws InterruptedException {
         List<Future<List<WrittenEdit>>> requests = new ArrayList<>();
         try (EventLoops eventLoops = EventLoops.create(1);
-                WriteClient client = WriteClient.create(config, eventLoops, RETRY_DURATION);
+                WriteClient client = WriteClient.create(config, eventLoops, RETRY_DURATION, Dataset.EDIT_GUARDS);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (long index = 0; index < (long) schedule.getTotalSeconds() * REQUESTS_PER_SECOND; index++) {
                 long scheduledNanos = schedule.startNanos() + TimeUnit.SECONDS.toNanos(index) / REQUESTS_PER_SECOND;
