@@ -237,7 +237,7 @@ paths:
     post:
       operationId: selectNewReviews
       tags: [origin]
-      summary: Find keys that are not stored, of companies whose median review has an integer id
+      summary: Find keys that are not stored, of companies that have reviews
       security: [token: [moderator]]
       requestBody:
         required: true

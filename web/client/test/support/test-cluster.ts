@@ -42,6 +42,9 @@ export async function runCommand(
   return (await promisify(execFile)(command, args, { cwd, maxBuffer: 1 << 26 })).stdout;
 }
 
+/** The clients must also handle the records that the commands refuse by default. */
+const ANY_RECORD_OPTIONS = ['--allow-any-value', '--allow-unordered-ids'];
+
 function runFinchpost(...args: string[]): Promise<string> {
   return runCommand(FINCHPOST_COMMAND, args);
 }
@@ -73,6 +76,7 @@ export class TestCluster {
       '--detach',
       '--import',
       await writeJsonLines(records),
+      ...ANY_RECORD_OPTIONS,
       ...options,
     );
     runningDirectories.add(directory);
@@ -98,6 +102,7 @@ export class TestCluster {
     const output = await runFinchpost(
       'write',
       '--yes',
+      ...ANY_RECORD_OPTIONS,
       '--config',
       join(this.directory, 'admin.json'),
       await writeJsonLines([{ operations }]),

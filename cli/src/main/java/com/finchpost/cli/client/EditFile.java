@@ -69,7 +69,7 @@ final class EditFile implements Closeable {
     private long transactionCount;
     private long deleteCount;
     private boolean hasAlias;
-    private long integerIdCount;
+    private long reviewPutCount;
     private boolean hasPutAfterDelete;
 
     /** @param otherForm what a run with the opposite {@code --allow-missing} sends for this line, if that differs */
@@ -114,14 +114,14 @@ final class EditFile implements Closeable {
             }
         }
         writer.flush();
-        if (hasAlias || integerIdCount > 1) {
+        if (hasAlias || reviewPutCount > 1) {
             checkCompanies(EditFile::listPuts, () -> rules.createChecks(errors));
         }
         if (hasPutAfterDelete && !allowReusedId) {
             checkCompanies(ReusedIdDetector::listRecords, () -> List.of(new ReusedIdDetector(errors)));
         }
         try {
-            if (integerIdCount > 0 && !rules.allowUnorderedIds()) {
+            if (reviewPutCount > 0 && !rules.allowUnorderedIds()) {
                 compareWithOrigin(config, errors);
             }
         } finally {
@@ -209,7 +209,7 @@ final class EditFile implements Closeable {
             return;
         }
         boolean followsOlderReview = added.key().compareTo(stored.key()) > 0 && added.compareDates(stored) > 0;
-        if (added.differsInLength(stored) || (followsOlderReview && !rules.ascendingIds())) {
+        if (added.differsInForm(stored) || (followsOlderReview && !rules.ascendingIds())) {
             errors.addError(
                     put.lineNumber(),
                     "line " + put.lineNumber() + ": " + added.describeConflict(stored, "in the network"));
@@ -252,7 +252,7 @@ final class EditFile implements Closeable {
     }
 
     private static List<ImportRecord> listPuts(JsonLines.Line line) {
-        InputRules noRules = new InputRules(true, true, true, true, false);
+        InputRules noRules = new InputRules(true, true, true, true, true, false);
         return line.parse(Transaction.class, EditFile::reducePuts)
                 .map(put -> ImportRecord.of(
                         new CompanyRecord(put.company(), requireNonNull(put.key()), requireNonNull(put.value())),
@@ -291,8 +291,9 @@ final class EditFile implements Closeable {
         }
         if (given.op() == Operation.Kind.PUT) {
             rules.checkPut(company, given.key());
+            rules.checkValue(given.key(), requireNonNull(given.value()));
             hasPutAfterDelete |= isReviewPut(given) && (deleteCount > 0 || !deletedCompanies.isEmpty());
-            integerIdCount += ReviewOrder.hasIntegerId(given.key()) ? 1 : 0;
+            reviewPutCount += isReviewPut(given) ? 1 : 0;
             hasAlias |= !ImportRecord.deriveAlias(given.company(), company).isEmpty();
         } else {
             deleteCount++;

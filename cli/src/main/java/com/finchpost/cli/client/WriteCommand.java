@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.cli.ShutdownHooks;
+import com.finchpost.cli.terminal.CredentialFiles;
 import com.finchpost.cli.terminal.InputOptions;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.cli.terminal.TakedownOptions;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.files.InputFiles;
-import com.finchpost.files.JsonFiles;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.AdminConfig;
@@ -98,7 +98,7 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        AdminConfig config = JsonFiles.readFile(configFile, AdminConfig.class);
+        AdminConfig config = CredentialFiles.readCredential(configFile);
         try (EditFile edits = new EditFile(inputOptions.toRules(), allowMissing, allowReusedId)) {
             try (InputStream input = InputFiles.openInput(editsFile)) {
                 edits.readInput(input, idPrefix, reasonOption, config);

@@ -1,6 +1,6 @@
 package com.finchpost.cli.operator;
 
-import com.finchpost.files.JsonFiles;
+import com.finchpost.cli.terminal.CredentialFiles;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.admin.RecordApi;
@@ -21,7 +21,7 @@ final class AdminOptions {
     Path file;
 
     AdminConfig readConfig() throws IOException {
-        return JsonFiles.readFile(file, AdminConfig.class);
+        return CredentialFiles.readCredential(file);
     }
 
     AdminApi.Overview fetchOverview() throws IOException, InterruptedException {

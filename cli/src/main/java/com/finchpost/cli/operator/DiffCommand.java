@@ -11,9 +11,9 @@ import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.admin.RecordClient;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.AscendingIds;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
-import com.finchpost.store.bulk.ReviewOrder;
 import com.finchpost.store.bulk.SortedInput;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -198,8 +198,8 @@ public final class DiffCommand extends PrintingCommand implements Callable<Integ
             if (!input.toRules().allowUnorderedIds()
                     && !recordTakedowns
                     && differences.stream()
-                            .anyMatch(difference ->
-                                    difference.dumpValue() != null && ReviewOrder.hasIntegerId(difference.key()))) {
+                            .anyMatch(difference -> difference.dumpValue() != null
+                                    && difference.key().startsWith(CompanyKeys.REVIEW_PREFIX))) {
                 preconditions.add(IdOrderMarker.createPrecondition(
                         differences.getFirst().company().toString()));
             }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the differences that convert a stored review's id: the deletes of its old keys, such as those of 7 and 007, and
- * the put of its new one. Apart, they would count as a takedown and its reversal. It holds the added and deleted integer
+ * the put of its new one. Apart, they would count as a takedown and its reversal. It holds the added and deleted review
  * keys of one company. Not thread-safe.
  */
 final class IdConversionMatcher implements AutoCloseable {

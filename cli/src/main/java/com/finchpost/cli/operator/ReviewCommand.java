@@ -120,7 +120,8 @@ public final class ReviewCommand extends PrintingCommand {
                 .map(Precondition::describeFailure)
                 .or(() -> Guard.TAKEDOWNS
                         .findRefusedOperation(transaction, result)
-                        .map(put -> "'%s' of %s was taken down (--allow-reused-id accepts it)".formatted(put.key(), CompanyId.parse(put.company()))))
+                        .map(put -> "'%s' of %s was taken down (--allow-reused-id accepts it)"
+                                .formatted(put.key(), CompanyId.parse(put.company()))))
                 .orElse(result.reason());
         switch (result.outcome()) {
             case ACKNOWLEDGED ->

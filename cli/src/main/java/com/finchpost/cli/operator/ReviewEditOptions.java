@@ -13,6 +13,7 @@ import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
+import com.finchpost.store.bulk.ValueForms;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,9 +50,6 @@ final class ReviewEditOptions {
 
     @Option(names = "--overwrite-score", description = "Set --score whatever the current score and review count are.")
     private boolean overwriteScore;
-
-    @Option(names = "--allow-any-value", description = "Accept a review or score of any form.")
-    private boolean allowAnyValue;
 
     CompanyId getCompany() {
         return input.toRules().parseCompany(company);
@@ -111,7 +109,7 @@ final class ReviewEditOptions {
     private void checkValue(String name, String value, Consumer<String> formCheck) {
         checkArgument(!value.isBlank(), "%s is empty; nothing was changed", name);
         try {
-            if (!allowAnyValue) {
+            if (!input.toRules().allowAnyValue()) {
                 formCheck.accept(value);
             }
         } catch (IllegalArgumentException e) {

@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.store.bulk.ReviewOrder;
 import com.google.common.base.Strings;
@@ -40,8 +41,12 @@ final class ReviewKeys {
                         "no id can be derived that sorts before '" + newestKey + "'; give one with --id"));
     }
 
-    /** Returns the integer before {@code id} with the same length, or {@code id} if there is none. */
+    /** Returns the integer or converted id before {@code id} with the same length, or {@code id} if there is none. */
     private static String decrementId(String id) {
+        if (AscendingIds.isConvertedText(CompanyKeys.REVIEW_PREFIX + id)) {
+            return AscendingIds.decrementConvertedText(CompanyKeys.REVIEW_PREFIX + id)
+                    .substring(CompanyKeys.REVIEW_PREFIX.length());
+        }
         return id.matches("0*[1-9][0-9]*")
                 ? Strings.padStart(new BigInteger(id).subtract(BigInteger.ONE).toString(), id.length(), '0')
                 : id;

@@ -8,6 +8,9 @@ public final class InputOptions {
     @Option(names = "--allow-any-key", description = "Accept keys other than score and review/ID.")
     private boolean allowAnyKey;
 
+    @Option(names = "--allow-any-value", description = "Accept a review or score of any form.")
+    private boolean allowAnyValue;
+
     @Option(names = "--allow-dotless-company", description = "Accept host names without a dot.")
     private boolean allowDotlessCompany;
 
@@ -17,16 +20,17 @@ public final class InputOptions {
     private boolean allowMergedCompanies;
 
     @Option(
-            names = {"--allow-unordered-ids", "--allow-unpadded-ids"},
-            description = "Accept integer review ids that sort oldest first, or as 10, 7, 9.")
+            names = "--allow-unordered-ids",
+            description = "Accept review ids that sort oldest first, at random, or as 10, 7, 9.")
     private boolean allowUnorderedIds;
 
     @Option(
             names = "--ascending-ids",
-            description = "Review ids are integers that grow over time: convert them so that the newest sorts first.")
+            description = "Review ids grow over time: convert them so that the newest sorts first.")
     private boolean ascendingIds;
 
     public InputRules toRules() {
-        return new InputRules(allowAnyKey, allowDotlessCompany, allowMergedCompanies, allowUnorderedIds, ascendingIds);
+        return new InputRules(
+                allowAnyKey, allowAnyValue, allowDotlessCompany, allowMergedCompanies, allowUnorderedIds, ascendingIds);
     }
 }

@@ -44,7 +44,7 @@ public final class RecordClient implements AutoCloseable {
                 .keys();
     }
 
-    /** Returns those of {@code keys} that are not stored, if their company's median review has an integer id. */
+    /** Returns those of {@code keys} that are not stored, each with its company's median review. */
     public List<RecordApi.NewReview> selectNewReviews(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
         return client.queryJson(RecordApi.NEW_REVIEWS_PATH, new RecordApi.KeyList(keys), RecordApi.NewReviewList.class)

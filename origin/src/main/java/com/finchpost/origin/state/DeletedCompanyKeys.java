@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * bytes of heap until the commit. Each company has a main row; a deletion that would overflow it adds a row per range of digests.
  */
 final class DeletedCompanyKeys {
-    private static final byte[] PREFIX = "removed-company-keys/".getBytes(UTF_8);
+    static final byte[] PREFIX = "removed-company-keys/".getBytes(UTF_8);
+
     private static final int MAX_MAIN_ROW_DIGEST_COUNT = 4096;
 
     /** A lookup copies a whole row. This yields 16 kB for {@link DeletionLimits#MAX_JOURNALED_KEY_COUNT} keys. */

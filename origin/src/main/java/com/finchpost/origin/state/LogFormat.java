@@ -28,6 +28,9 @@ public final class LogFormat {
     /** Adds the archiver's credential. */
     public static final int ARCHIVE = 5;
 
+    /** From this format, the takedown of a text id also holds for its converted form, and the reverse. */
+    public static final int TEXT_ID_FORMS = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

@@ -201,7 +201,8 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private synchronized void openStore() throws IOException {
         StateStore opened = StateStore.open(directory);
         try {
-            builder = new VersionBuilder(opened, new VersionCommitter(opened, listener), secret);
+            builder = new VersionBuilder(
+                    opened, RemovalIndex.open(opened.records()), new VersionCommitter(opened, listener), secret);
         } catch (RuntimeException e) {
             opened.close();
             throw e;

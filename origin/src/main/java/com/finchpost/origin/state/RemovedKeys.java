@@ -21,15 +21,15 @@ import java.util.Set;
 public final class RemovedKeys {
     static final int DIGEST_BYTES = 8;
 
-    private static final byte[] PREFIX = "removed/".getBytes(UTF_8);
-    private static final byte[] DIGEST_PREFIX = "removed-digest/".getBytes(UTF_8);
+    static final byte[] PREFIX = "removed/".getBytes(UTF_8);
+    static final byte[] DIGEST_PREFIX = "removed-digest/".getBytes(UTF_8);
     private static final Bytes REINSTATED = Bytes.ofUtf8("reinstated");
 
     private RemovedKeys() {}
 
     /** Returns whether the {@link TakedownGuard} refuses a put of {@code key}. */
     public static boolean wasRemoved(StoreReader store, RecordKey key) {
-        return new TakedownGuard(() -> store, () -> store, Set.of()).isTakenDown(key);
+        return new TakedownGuard(() -> store, () -> store, Set.of(), () -> LogFormat.read(store)).isTakenDown(key);
     }
 
     /** Returns whether any of {@code keys}, which all belong to {@code company}, was ever deleted. */

@@ -9,6 +9,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreReader;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -23,7 +24,11 @@ import java.util.stream.Stream;
  * @param metadata a store with the current {@link RemovedKeys}, apart from {@code unsealedDeletions}
  * @param records a store with the current records, for which deferred mutations must be applied first
  */
-record TakedownGuard(Supplier<StoreReader> metadata, Supplier<StoreReader> records, Set<RecordKey> unsealedDeletions) {
+record TakedownGuard(
+        Supplier<StoreReader> metadata,
+        Supplier<StoreReader> records,
+        Set<RecordKey> unsealedDeletions,
+        IntSupplier logFormat) {
     boolean isTakenDown(RecordKey key) {
         Hash company = key.partitionHash();
         if (RemovedKeys.containsCompany(metadata.get(), company)
@@ -34,9 +39,11 @@ record TakedownGuard(Supplier<StoreReader> metadata, Supplier<StoreReader> recor
         if (!sortKey.startsWith(CompanyKeys.REVIEW_PREFIX)) {
             return false;
         }
-        List<RecordKey> forms = AscendingIds.listForms(sortKey).stream()
-                .map(form -> new RecordKey(company, Bytes.ofUtf8(form)))
-                .toList();
+        boolean hasForms = AscendingIds.isInteger(sortKey) || logFormat.getAsInt() >= LogFormat.TEXT_ID_FORMS;
+        List<RecordKey> forms = (hasForms ? AscendingIds.listForms(sortKey) : List.of(sortKey))
+                .stream()
+                        .map(form -> new RecordKey(company, Bytes.ofUtf8(form)))
+                        .toList();
         if (!containsDeletedKey(
                         company,
                         Stream.concat(forms.stream(), Stream.of(RemovedKeys.createWildcardKey(company)))

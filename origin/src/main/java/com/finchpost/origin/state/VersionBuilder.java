@@ -50,6 +50,7 @@ final class VersionBuilder {
     private final ClusterSecret secret;
     private final CommandLedger commandLedger;
     private final TakedownGuard takedownGuard;
+    private final RemovalIndex removalIndex;
 
     /** The {@link OutcomeTable} entries of the next version, by transaction id. */
     private final Map<Bytes, Bytes> pendingOutcomes = new LinkedHashMap<>();
@@ -82,12 +83,14 @@ final class VersionBuilder {
     private int logFormat;
     private @Nullable LogPosition pendingPurge;
 
-    VersionBuilder(StateStore store, VersionCommitter committer, ClusterSecret secret) {
+    VersionBuilder(StateStore store, RemovalIndex removalIndex, VersionCommitter committer, ClusterSecret secret) {
         this.committer = committer;
         this.store = store;
+        this.removalIndex = removalIndex;
         this.secret = secret;
         commandLedger = new CommandLedger(committer);
-        takedownGuard = new TakedownGuard(committer::getTransaction, this::readCurrentRecords, unsealedDeletions);
+        takedownGuard = new TakedownGuard(
+                committer::getTransaction, this::readCurrentRecords, unsealedDeletions, this::getLogFormat);
         sealedControl = store.readControlState();
         control = sealedControl;
         layout = control.sharding().getLayout(store.initialLayout());
@@ -234,6 +237,7 @@ final class VersionBuilder {
         head.write(transaction);
         LogIndexTable.recordSeal(transaction, position.index(), head.version());
         LogFormat.write(transaction, logFormat);
+        RemovalIndex.recordVersion(transaction, head.version());
         SignedRoot root = SignedRoot.sign(header, signer.key());
         StoredVersion.write(transaction, root, manifest, encodedSummary);
 
@@ -282,9 +286,12 @@ final class VersionBuilder {
             pendingBytes += heapBytes;
         }
         for (Mutation mutation : candidate.mutations()) {
-            if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
-                RemovedKeys.findRemovedKey(mutation).ifPresent(this::journalRemoval);
-            }
+            RemovedKeys.findRemovedKey(mutation).ifPresent(removed -> {
+                RemovalIndex.recordRemoval(committer.getTransaction(), removed);
+                if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
+                    journalRemoval(removed);
+                }
+            });
             addMutation(mutation);
         }
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
@@ -301,6 +308,7 @@ final class VersionBuilder {
             Mutation mutation = candidate.mutations().get(index);
             if (guards.contains(Guard.TAKEDOWNS)
                     && mutation instanceof Mutation.Put put
+                    && removalIndex.mightBeTakenDown(committer.getTransaction(), put.key())
                     && takedownGuard.isTakenDown(put.key())) {
                 return new Outcome(Outcome.Kind.TAKEN_DOWN, index);
             }

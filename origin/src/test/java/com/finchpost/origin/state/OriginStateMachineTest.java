@@ -52,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +204,49 @@ class OriginStateMachineTest {
 
         assertThat(applyLog("node", log).getLast().manifest().computeHash())
                 .hasToString("f4848f236b9139f79120315d0114e22e4fd95a84deb7497ee5661ec05e213bfa");
+    }
+
+    /** Release 0.6.0 leaves a store without the index, and a restore from mirrors adds only digests. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalIndexRulesOutOnlyKeysThatWereNeverTakenDown(boolean isIndexLost) throws IOException {
+        List<LogEntry> log = new ArrayList<>(List.of(new LogEntry.FormatUpgrade(LogFormat.LATEST)));
+        log.add(createEntry("put", Operation.ofPut("unannotated.example", "review/1", "text")));
+        log.add(createEntry("unannotated", Operation.ofDeleteCompany("unannotated.example")));
+        log.add(createAnnotatedEntry("company", Operation.ofDeleteCompany("gone.example")));
+        for (String key : List.of("review/007", "review/R1", AscendingIds.complementKey("review/8"))) {
+            log.add(createAnnotatedEntry(key, Operation.ofDelete("shop.example", key)));
+        }
+        log.add(createSeal(0));
+        applyLog("node", log);
+        List<RecordKey> keys = Stream.of("shop.example", "gone.example", "unannotated.example", "restored.example")
+                .flatMap(company -> Stream.of(
+                                "score", "review/007", "review/8", "review/09", "review/10", "review/R1", "review/R2")
+                        .flatMap(key -> AscendingIds.listForms(key).stream())
+                        .map(key -> RecordKey.of(company, key)))
+                .toList();
+
+        try (StateStore store = StateStore.open(directory.resolve("node"))) {
+            try (WriteTransaction transaction = store.records().beginTransaction()) {
+                if (isIndexLost) {
+                    transaction.deleteMetadataPrefix(Bytes.ofUtf8("removal-index/"));
+                    RemovalIndex.recordVersion(transaction, 0);
+                }
+                RemovedKeys.recordDigest(transaction, RemovedKeys.digestKey(RecordKey.of("shop.example", "review/09")));
+                RemovedKeys.recordDigest(transaction, RemovedKeys.digestKey(RecordKey.of("restored.example", "")));
+                transaction.commit(Durability.BUFFERED);
+            }
+            RemovalIndex index = RemovalIndex.open(store.records());
+            try (StoreSnapshot snapshot = store.records().openSnapshot()) {
+                assertThat(keys)
+                        .filteredOn(key -> !RemovedKeys.wasRemoved(snapshot, key))
+                        .hasSize(5)
+                        .noneMatch(key -> index.mightBeTakenDown(snapshot, key));
+                assertThat(keys)
+                        .filteredOn(key -> RemovedKeys.wasRemoved(snapshot, key))
+                        .allMatch(key -> index.mightBeTakenDown(snapshot, key));
+            }
+        }
     }
 
     @Test

@@ -31,6 +31,7 @@ public record ImportRecord(RecordKey key, long lineNumber, String name, String a
                 CompanyKeys.parseKey(company, rules.convertKey(record.key())),
                 CompanyKeys.encodeText("value", record.value()));
         rules.checkPut(company, record.key());
+        rules.checkValue(record.key(), record.value());
         return new ImportRecord(
                 put.key(),
                 lineNumber,

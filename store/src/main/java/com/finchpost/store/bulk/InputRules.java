@@ -15,17 +15,18 @@ import java.util.regex.Pattern;
 
 /**
  * How the commands read records. The write API stores any key under any host name; these rules refuse what no lookup
- * would find, or what would be found under another company. Each component is a command-line flag.
+ * would find, what would be found under another company, or what the extension cannot display. Each component is a command-line flag.
  *
- * @param ascendingIds whether review ids are integers that ascend from oldest to newest, as in a database
+ * @param ascendingIds whether review ids ascend from oldest to newest, as in a database
  */
 public record InputRules(
         boolean allowAnyKey,
+        boolean allowAnyValue,
         boolean allowDotlessCompany,
         boolean allowMergedCompanies,
         boolean allowUnorderedIds,
         boolean ascendingIds) {
-    public static final InputRules DEFAULT = new InputRules(false, false, false, false, false);
+    public static final InputRules DEFAULT = new InputRules(false, false, false, false, false, false);
 
     /** White space of any script, controls, and format characters such as the zero-width space. */
     private static final Pattern INVISIBLE = Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}]");
@@ -71,6 +72,18 @@ public record InputRules(
                 key);
     }
 
+    /** Throws {@link IllegalArgumentException} if {@code value} is JSON, but not of the form that {@code key} has. */
+    public void checkValue(String key, String value) {
+        try {
+            if (!allowAnyValue) {
+                ValueForms.checkRecordValue(key, value);
+            }
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(
+                    "value of '" + key + "': " + e.getMessage() + " (--allow-any-value accepts it)", e);
+        }
+    }
+
     private void checkDot(CompanyId company) {
         checkArgument(
                 allowDotlessCompany || company.name() == null || company.name().contains("."),
@@ -80,26 +93,26 @@ public record InputRules(
 
     /** Returns the checks that compare the records of one company. */
     public List<CompanyCheck> createChecks(LineErrors errors) {
-        return createChecks(errors, _ -> !ascendingIds);
+        return createChecks(errors, _ -> ascendingIds);
     }
 
-    /** The same for a dump. It can be an export, whose converted ids have their database's order, whatever their dates. */
+    /** The same for a dump. It can be an export, which has converted ids. */
     List<CompanyCheck> createDumpChecks(LineErrors errors) {
-        return createChecks(errors, key -> !ascendingIds && !AscendingIds.isConverted(key));
+        return createChecks(errors, key -> ascendingIds || AscendingIds.isConverted(key));
     }
 
-    private List<CompanyCheck> createChecks(LineErrors errors, Predicate<String> comparesDates) {
+    private List<CompanyCheck> createChecks(LineErrors errors, Predicate<String> isConverted) {
         List<CompanyCheck> checks = new ArrayList<>();
         if (!allowMergedCompanies) {
             checks.add(new MergeDetector(errors));
         }
         if (!allowUnorderedIds) {
-            checks.add(new IdOrderDetector(errors, comparesDates));
+            checks.add(new IdOrderDetector(errors, isConverted));
         }
         return checks;
     }
 
-    /** Returns the stored key. An ascending id becomes its nines' complement, which sorts from newest to oldest. */
+    /** Returns the stored key. An ascending id becomes its {@linkplain AscendingIds complement}, which sorts from newest to oldest. */
     public String convertKey(String key) {
         if (!ascendingIds || !key.startsWith(CompanyKeys.REVIEW_PREFIX)) {
             return key;
@@ -108,9 +121,8 @@ public record InputRules(
         checkArgument(!AscendingIds.isConverted(key), "review id '%s' is already converted; omit --ascending-ids", id);
         checkArgument(
                 AscendingIds.isConvertible(key),
-                "review id '%s' is not an integer of 1 to %s digits, as --ascending-ids requires",
-                id,
-                AscendingIds.DIGIT_COUNT);
+                "review id '%s' is not 1 to 99 letters, digits and characters of '-.:_', as --ascending-ids requires",
+                id);
         return AscendingIds.complementKey(key);
     }
 

@@ -40,7 +40,6 @@ final class SpillFile {
     private final Path path;
     private final List<Run> runs = new ArrayList<>();
     private long sizeBytes;
-    private volatile boolean hasIntegerId;
     private volatile boolean hasAlias;
 
     SpillFile(Path path) {
@@ -53,19 +52,13 @@ final class SpillFile {
 
     /** Returns whether a check of {@code rules} can fail on these records. */
     boolean needsChecks(InputRules rules) {
-        return (hasAlias && !rules.allowMergedCompanies()) || (hasIntegerId && !rules.allowUnorderedIds());
+        return (hasAlias && !rules.allowMergedCompanies()) || !rules.allowUnorderedIds();
     }
 
     /** Thread-safe. */
     void appendRun(List<ImportRecord> sortedRecords) throws IOException {
         if (sortedRecords.stream().anyMatch(record -> !record.alias().isEmpty())) {
             hasAlias = true;
-        }
-        if (!hasIntegerId
-                && sortedRecords.stream()
-                        .anyMatch(record ->
-                                ReviewOrder.hasIntegerId(record.key().sortKey().toUtf8()))) {
-            hasIntegerId = true;
         }
         ByteWriter run = new ByteWriter();
         ByteWriter content = new ByteWriter();

@@ -209,7 +209,7 @@ class BulkImportTest {
     private ImportResult importText(String text, int bucketBits) throws IOException {
         return new BulkImport(
                         new WorkerGroup(3, 1 << 20),
-                        new InputRules(false, false, false, /* allowUnorderedIds= */ true, false))
+                        new InputRules(false, false, false, false, /* allowUnorderedIds= */ true, false))
                 .createStore(
                         new ByteArrayInputStream(text.getBytes(UTF_8)),
                         getStoreDirectory(),

@@ -1,6 +1,5 @@
 package com.finchpost.benchmark.write;
 
-import com.finchpost.harness.data.Dataset;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +9,7 @@ import com.finchpost.client.write.WriteClient;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.cluster.Polling;
+import com.finchpost.harness.data.Dataset;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
@@ -51,7 +51,8 @@ final class OriginTarget implements WriteTarget {
         writers = Stream.generate(() -> WriteClient.create(
                         new AdminConfig(config.format(), leaderUrl, config.token(), config.caCertificate()),
                         eventLoops,
-                        Duration.ofMinutes(1), Dataset.EDIT_GUARDS))
+                        Duration.ofMinutes(1),
+                        Dataset.EDIT_GUARDS))
                 .limit(CONNECTION_COUNT)
                 .toList();
         reader = FinchpostClient.builder(cluster.getClientConfig())

@@ -1,6 +1,5 @@
 package com.finchpost.chaos.workload;
 
-import java.util.Set;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.config.AdminConfig;
@@ -12,6 +11,7 @@ import com.finchpost.transport.EventLoops;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;

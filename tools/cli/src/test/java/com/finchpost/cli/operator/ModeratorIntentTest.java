@@ -6,6 +6,7 @@ import static com.finchpost.cli.operator.OriginFixture.formatRecord;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.cli.CommandResult;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.write.Operation;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -147,7 +149,7 @@ class ModeratorIntentTest {
             };
             assertFails(plain.createNetwork(dump), expectedFragments);
             assertFails(origin.runCommand("diff", dump), expectedFragments);
-            assertThat(plain.createNetwork(dump, "--allow-unpadded-ids").output())
+            assertThat(plain.createNetwork(dump, "--allow-unordered-ids").output())
                     .contains("Imported 4 records");
 
             converted.startNetwork(records, "--ascending-ids");
@@ -372,15 +374,64 @@ class ModeratorIntentTest {
             throws IOException {
         String company = label + "-count.test";
         String scoreFormat = "{\"rating\":4,\"review_count\":%s}";
-        writeEdits(
-                Operation.ofPut(company, "score", scoreFormat.formatted(storedCount)),
-                Operation.ofPut(company, "review/a", "a"));
+        origin.runSuccessfully(
+                "write",
+                "--allow-any-value",
+                origin.writeFile(formatEdit(
+                        Operation.ofPut(company, "score", scoreFormat.formatted(storedCount)),
+                        Operation.ofPut(company, "review/a", "a"))));
 
         assertFails(
                 origin.runCommand("review", "add", company, "--value=Fine.", "--score", scoreFormat.formatted(4)),
                 "leads to " + expectedCount);
         origin.runSuccessfully(
                 "review", "add", company, "--value=Fine.", "--score", scoreFormat.formatted(expectedCount));
+    }
+
+    @Test
+    void bulkCommandsListMalformedValuesAndWriteNothing(@TempDir Path importDirectory) throws IOException {
+        Operation valid = Operation.ofPut("bulk-values.test", "review/a", "Fine.");
+        Operation quoted = Operation.ofPut("bulk-values.test", "score", "{\"rating\":\"4.5\"}");
+        Path edits = origin.writeFile(formatEdit(valid) + formatEdit(quoted));
+        Path dump = origin.writeFile(formatRecord("bulk-values.test", "review/a", "Fine.")
+                + formatRecord("bulk-values.test", "score", requireNonNull(quoted.value())));
+        String[] expectedFragments = {
+            "line 2: value of 'score': rating is \"4.5\"", "--allow-any-value", "1 invalid line"
+        };
+
+        assertFails(origin.runCommand("write", edits), expectedFragments);
+        assertFails(origin.runCommand("diff", dump), expectedFragments);
+        assertThat(origin.lookupCompany("bulk-values.test").get("reviews")).isEmpty();
+        origin.runSuccessfully("write", "--allow-any-value", edits);
+        try (OriginFixture imported = new OriginFixture(importDirectory)) {
+            assertFails(imported.createNetwork(dump), expectedFragments);
+            assertThat(imported.createNetwork(dump, "--allow-any-value").output())
+                    .contains("Imported 2 records");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "gzip, 1f8b0800000000000003",
+        "bzip2, 425a6839314159265359",
+        "xz, fd377a585a000004e6d6",
+        "zstd, 28b52ffd0458"
+    })
+    void compressedFileNamesItsCompression(String compression, String signature) throws IOException {
+        Path file = Files.write(origin.writeFile(""), HexFormat.of().parseHex(signature));
+
+        for (String command : List.of("diff", "write")) {
+            CommandResult result = origin.runCommand(command, file);
+            assertFails(result, "compressed with " + compression);
+            assertThat(result.errors()).hasLineCount(1);
+        }
+    }
+
+    @Test
+    void clientConfigInPlaceOfACredentialIsNamed() {
+        assertFails(
+                CommandResult.runCommand("audit", "--config", directory.resolve("network/client.json")),
+                "needs a credential");
     }
 
     @Test

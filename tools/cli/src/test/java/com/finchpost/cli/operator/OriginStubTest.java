@@ -1,9 +1,7 @@
 package com.finchpost.cli.operator;
 
 import static com.finchpost.cli.operator.OriginFixture.assertFails;
-import static com.finchpost.cli.operator.OriginFixture.formatEdit;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.files.JsonFiles;
@@ -11,12 +9,8 @@ import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;
-import com.finchpost.protocol.write.Operation;
-import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
-import com.finchpost.protocol.write.WriteResponse;
-import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.server.HttpServer;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.server.Response;
@@ -25,7 +19,6 @@ import com.finchpost.server.ServerConfig;
 import com.finchpost.server.TrafficClass;
 import com.finchpost.transport.EventLoops;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -87,5 +80,4 @@ class OriginStubTest {
                 receivedTransactions.getFirst().listPreconditions().getFirst().key();
         assertFails(result, "may or may not apply", key.replace("review/", "--id "));
     }
-
 }

@@ -157,7 +157,8 @@ class TakedownTest {
                 .mapToObj(index -> formatRecord("shop-" + index + ".test", "review/a", "text"))
                 .collect(Collectors.joining());
         origin.startNetwork(dump);
-        List<String> deletes = origin.runSuccessfully("diff", origin.writeFile(dump.lines().findFirst().orElseThrow()))
+        List<String> deletes = origin.runSuccessfully(
+                        "diff", origin.writeFile(dump.lines().findFirst().orElseThrow()))
                 .lines()
                 .toList();
 
@@ -185,7 +186,7 @@ class TakedownTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"review/10", "review/9000000000000000000"})
+    @ValueSource(strings = {"review/10", "review/9000000000000000000", "review/R10", "review/610000000000"})
     void createOnlyPutsThatSortOldestFirstAreRefused(String keyPrefix) throws Exception {
         origin.startNetwork("");
         List<String> lines = IntStream.rangeClosed(1, 3)
@@ -290,9 +291,32 @@ class TakedownTest {
                 .allMatch(line -> line.matches(".*review/9[0-9]{19}\".*text.*"));
     }
 
+    @Test
+    void textIdConversionShowsTheNewestFirstAndKeepsEveryTakedown() throws Exception {
+        String dump = IntStream.rangeClosed(1, 4)
+                .mapToObj(month -> formatRecord(COMPANY, "review/R" + (97 + month), formatDatedValue(month)))
+                .collect(Collectors.joining());
+        origin.startNetwork(dump, "--allow-unordered-ids");
+        origin.runSuccessfully("review", "takedown", COMPANY, "R99");
+        Path addition = origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/R102", "newest")));
+        assertFails(origin.runCommand("write", "--ascending-ids", addition), "in the network would sort as text");
+
+        CommandResult difference = origin.runCommand("diff", "--ascending-ids", origin.writeFile(dump));
+        assertFails(difference, "left out 1 records");
+        origin.runSuccessfully("write", origin.writeFile(difference.output()));
+
+        Path latePut = origin.writeFile(formatEdit(Operation.ofPut(COMPANY, "review/R99", "defamatory")));
+        assertFails(origin.runCommand("write", "--ascending-ids", latePut), "since a takedown");
+        assertFails(origin.runCommand("write", addition), "in the network would sort as text");
+        origin.runSuccessfully("review", "add", COMPANY, "--value=added");
+        origin.runSuccessfully("write", "--ascending-ids", addition);
+        assertThat(origin.lookupCompany(COMPANY).findValuesAsString("value"))
+                .containsExactly("newest", "added", formatDatedValue(4), formatDatedValue(3), formatDatedValue(1));
+    }
+
     /** The longest id sorts after its converted form. */
     @ParameterizedTest
-    @CsvSource({"20, false", "20, true", "020, false", "99999999999, false"})
+    @CsvSource({"R20, false", "20, false", "20, true", "020, false", "99999999999, false"})
     void diffWithoutTheFlagAfterAnIdConversionDeletesNoReview(String id, boolean isImportConverted) throws Exception {
         String dump = formatRecord(COMPANY, "review/" + id, "text");
         origin.startNetwork(dump, "--ascending-ids=" + isImportConverted);
@@ -434,10 +458,8 @@ class TakedownTest {
     void writeAcceptsTheDifferenceAfterDatesChange(boolean ascendingIds) throws Exception {
         String flag = "--ascending-ids=" + ascendingIds;
         String dump = IntStream.rangeClosed(1, 9)
-                .mapToObj(month -> formatRecord(
-                        COMPANY,
-                        "review/" + (ascendingIds ? month : 10 - month),
-                        "{\"date\": \"2026-0" + month + "-01\"}"))
+                .mapToObj(month ->
+                        formatRecord(COMPANY, "review/" + (ascendingIds ? month : 10 - month), formatDatedValue(month)))
                 .collect(Collectors.joining());
         origin.startNetwork(dump, flag);
 
@@ -601,7 +623,7 @@ class TakedownTest {
     }
 
     private static String formatDatedValue(int month) {
-        return "{\"date\": \"2026-%02d-01\"}".formatted(month);
+        return "{\"rating\": 4, \"date\": \"2026-%02d-01\"}".formatted(month);
     }
 
     private static String formatReviews(int startId, int endId) {

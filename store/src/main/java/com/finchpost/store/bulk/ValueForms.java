@@ -1,9 +1,11 @@
-package com.finchpost.cli.operator;
+package com.finchpost.store.bulk;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.ImmutableMap;
 import java.util.Map;
@@ -15,14 +17,20 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Checks values against the forms that the extension displays; see docs/moderator.md. */
-final class ValueForms {
-    static final String COVERS_SUBDOMAINS = "covers_subdomains";
-    static final String REVIEW_COUNT = "review_count";
-    static final String RATING = "rating";
+public final class ValueForms {
+    public static final String COVERS_SUBDOMAINS = "covers_subdomains";
+    public static final String REVIEW_COUNT = "review_count";
+    private static final String RATING = "rating";
 
     private static final int MAX_RATING = 5;
     private static final Pattern DECIMAL = Pattern.compile("[0-9]+(\\.[0-9]+)?");
     private static final Pattern JSON_OR_FENCE = Pattern.compile("\\{|```|^\\s*\\[\\s*[\"\\]]");
+
+    /** The start of an object, also in an array, a string, a fence, or the notation of Python or JavaScript. */
+    private static final Pattern OBJECT_START =
+            Pattern.compile("[\\s\\uFEFF]*+(```\\w*+\\s*+)?[\"\\[]?\\s*+\\{\\s*+(\\\\?[\"'}]|\\w++\\s*+[:=])");
+
+    private static final int MAX_QUOTED_LENGTH = 80;
     private static final Pattern FILE_NAME = Pattern.compile("-|[@~./]\\S*[^.]|\\S+\\.[A-Za-z]{2,5}");
     private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}\\uFFFD&&[^\\t\\r\\n]]");
 
@@ -40,7 +48,7 @@ final class ValueForms {
             REVIEW_COUNT,
             new MemberType(
                     "an integer of at least 0",
-                    node -> node.isIntegralNumber() && node.canConvertToInt() && node.intValue() >= 0),
+                    node -> node.isNumber() && node.canConvertToInt() && node.intValue() >= 0),
             COVERS_SUBDOMAINS,
             new MemberType("true or false", JsonNode::isBoolean));
 
@@ -48,26 +56,34 @@ final class ValueForms {
 
     private ValueForms() {}
 
-    /** Accepts the JSON form, or prose. Throws {@link IllegalArgumentException} naming the cause. */
-    static void checkReview(String value) {
+    /** Accepts the JSON form for {@code key}, or any plain text. Throws {@link IllegalArgumentException} naming the cause. */
+    static void checkRecordValue(String key, String value) {
+        if (!OBJECT_START.matcher(value).lookingAt()) {
+            return;
+        }
+        if (key.equals(CompanyKeys.SCORE)) {
+            checkScoreObject(value);
+        } else if (key.startsWith(CompanyKeys.REVIEW_PREFIX)) {
+            checkReviewObject(value);
+        }
+    }
+
+    /** For a command's argument, whose plain text must also show no sign of a typing or quoting mistake. */
+    public static void checkReview(String value) {
         checkArgument(!CONTROL.matcher(value).find(), "it has control or replacement characters; expected UTF-8 text");
         checkArgument(
                 !FILE_NAME.matcher(value.strip()).matches(),
                 "'%s' looks like a file name; use --file to read it",
                 value);
         if (JSON_OR_FENCE.matcher(value).find()) {
-            JsonNode review = parseObject(value, REVIEW_MEMBERS);
-            checkArgument(
-                    review.hasNonNull(RATING)
-                            || !review.path("text").asString("").isBlank(),
-                    "it has neither rating nor text");
+            checkReviewObject(value);
         }
     }
 
-    /** Accepts the JSON form, or a rating alone. Throws {@link IllegalArgumentException} naming the cause. */
-    static void checkScore(String value) {
+    /** For a command's argument, whose plain text must be a rating. */
+    public static void checkScore(String value) {
         if (JSON_OR_FENCE.matcher(value).find()) {
-            checkArgument(parseObject(value, SCORE_MEMBERS).hasNonNull(RATING), "it has no rating");
+            checkScoreObject(value);
         } else {
             checkArgument(
                     DECIMAL.matcher(value.strip()).matches() && Double.parseDouble(value) <= MAX_RATING,
@@ -78,7 +94,7 @@ final class ValueForms {
     }
 
     /** Returns the members of a score: a rating alone is one member, and other text has none. */
-    static ObjectNode readScoreMembers(@Nullable String score) {
+    public static ObjectNode readScoreMembers(@Nullable String score) {
         ObjectNode members = Json.MAPPER.createObjectNode();
         try {
             JsonNode parsed = Json.MAPPER.readTree(Strings.nullToEmpty(score));
@@ -91,6 +107,17 @@ final class ValueForms {
         }
     }
 
+    private static void checkReviewObject(String value) {
+        JsonNode review = parseObject(value, REVIEW_MEMBERS);
+        checkArgument(
+                review.hasNonNull(RATING) || !review.path("text").asString("").isBlank(),
+                "it has neither rating nor text");
+    }
+
+    private static void checkScoreObject(String value) {
+        checkArgument(parseObject(value, SCORE_MEMBERS).hasNonNull(RATING), "it has no rating");
+    }
+
     private static JsonNode parseObject(String value, Map<String, MemberType> members) {
         // Jackson would skip a byte order mark, which the extension's parser does not.
         checkArgument(
@@ -99,12 +126,11 @@ final class ValueForms {
         object.forEachEntry((name, member) -> {
             MemberType type = members.get(name);
             checkArgument(type != null, "unknown member '%s'; expected one of %s", name, members.keySet());
-            checkArgument(
-                    member.isNull() || type.matcher().test(member),
-                    "%s is %s; expected %s",
-                    name,
-                    member,
-                    type.description());
+            if (!member.isNull() && !type.matcher().test(member)) {
+                throw new IllegalArgumentException("%s is %s; expected %s"
+                        .formatted(
+                                name, Ascii.truncate(member.toString(), MAX_QUOTED_LENGTH, "..."), type.description()));
+            }
         });
         return object;
     }
