@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.consensus.checkpoint.CheckpointDownload;
 import com.finchpost.consensus.gate.LogReport;
 import com.finchpost.consensus.peer.PeerClient;
 import com.finchpost.consensus.peer.PeerMethod;
@@ -15,8 +16,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -114,10 +120,12 @@ class ReplicationTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.formatAndStart();
             group.limitLinks(400_000);
+            byte[] entry = new byte[4 << 20];
+            new Random(1).nextBytes(entry);
             awaitCondition()
                     .ignoreExceptions()
                     .untilAsserted(
-                            () -> assertThatThrownBy(group.awaitLeader().log.append(new byte[4 << 20])::get)
+                            () -> assertThatThrownBy(group.awaitLeader().log.append(entry)::get)
                                     .hasCauseInstanceOf(AppendException.OutcomeUnknown.class));
 
             group.append("after");
@@ -220,7 +228,7 @@ class ReplicationTest {
             group.awaitIdenticalEntries();
             group.refuseConnectionsFrom(group.awaitLeader());
 
-            String entry = "x".repeat(600_000);
+            String entry = createRandomText(600_000);
             group.append(entry);
 
             assertThat(group.awaitIdenticalEntries().contains(entry)).isTrue();
@@ -234,7 +242,7 @@ class ReplicationTest {
             group.awaitIdenticalEntries();
             group.limitPacketsFrom(group.awaitLeader(), 9_000);
 
-            String entry = "x".repeat(600_000);
+            String entry = createRandomText(600_000);
             group.append(entry);
 
             awaitCondition()
@@ -243,39 +251,39 @@ class ReplicationTest {
         }
     }
 
-    /** An expected failure: the path probe waits for a timeout that an earlier packet loss has multiplied. */
+    /** An earlier packet loss must not multiply the timeout after which the path probe starts. */
     @Test
-    void knownIssueRepeatedLossOfLargePacketsStartsThePathProbeWithoutExtraDelay() throws Exception {
+    void repeatedLossOfLargePacketsStartsThePathProbeWithoutExtraDelay() throws Exception {
         try (TestGroup group = new TestGroup(root, 2)) {
             group.formatAndStart();
             Node source = group.awaitLeader();
             String targetId = group.getPeers(source).getFirst().id;
-            byte[] largePing = createPing(source, 600_000);
+            byte[] largeRequest = createRandomText(600_000).getBytes(UTF_8);
             byte[] pathProbe = createPing(source, PeerClient.PATH_PROBE_BYTES);
             Duration timeout = Duration.ofMillis(300);
             try (PeerClient peers = new PeerClient(source.createConfig(), Runnable::run)) {
-                group.limitPacketsFrom(source, 9_000);
-                for (int index = 0; index < 3; index++) {
-                    assertThatThrownBy(peers.call(targetId, PeerMethod.PING, largePing, timeout)::get)
-                            .hasMessageContaining("DEADLINE_EXCEEDED");
+                for (int index = 0; index < 4; index++) {
+                    group.limitPacketsFrom(source, Integer.MAX_VALUE);
+                    awaitCondition().ignoreExceptions().until(() -> {
+                        peers.callInline(targetId, PeerMethod.PING, pathProbe, Duration.ofSeconds(2))
+                                .get();
+                        return !peers.needsPathProbe(targetId);
+                    });
+
+                    group.limitPacketsFrom(source, 9_000);
+                    assertThatThrownBy(peers.call(targetId, PeerMethod.CALL_STATE_MACHINE, largeRequest, timeout)::get)
+                            .hasMessageContaining("no progress for 300 ms");
+                    assertThat(peers.needsPathProbe(targetId)).isTrue();
                 }
-                assertThat(peers.needsPathProbe(targetId)).isTrue();
-
-                group.limitPacketsFrom(source, Integer.MAX_VALUE);
-                awaitCondition().ignoreExceptions().until(() -> {
-                    peers.call(targetId, PeerMethod.PING, pathProbe, Duration.ofSeconds(2))
-                            .get();
-                    return !peers.needsPathProbe(targetId);
-                });
-
-                group.limitPacketsFrom(source, 9_000);
-                var _ = peers.call(targetId, PeerMethod.PING, largePing, timeout);
-                Thread.sleep(timeout.multipliedBy(3));
-                assertThatThrownBy(
-                                () -> assertThat(peers.needsPathProbe(targetId)).isTrue())
-                        .isInstanceOf(AssertionError.class);
             }
         }
+    }
+
+    /** Requests are compressed, which would reduce a repeated character to one packet. */
+    private static String createRandomText(int randomByteCount) {
+        byte[] bytes = new byte[randomByteCount];
+        new Random(1).nextBytes(bytes);
+        return Base64.getEncoder().encodeToString(bytes);
     }
 
     private static byte[] createPing(Node source, int paddingBytes) {
@@ -291,7 +299,7 @@ class ReplicationTest {
             group.limitPacketsFrom(follower, 9_000);
 
             assertThatThrownBy(() -> follower.log
-                            .append("x".repeat(600_000).getBytes(StandardCharsets.UTF_8))
+                            .append(createRandomText(600_000).getBytes(StandardCharsets.UTF_8))
                             .get())
                     .hasCauseInstanceOf(AppendException.class);
             // Longer than the interval between pings.
@@ -300,6 +308,27 @@ class ReplicationTest {
             for (int index = 0; index < 3; index++) {
                 assertThat(follower.log.append(("small-" + index).getBytes(StandardCharsets.UTF_8)))
                         .succeedsWithin(Duration.ofSeconds(30));
+            }
+        }
+    }
+
+    @Test
+    void checkpointCopyResumesAfterAnOutageThatFailsItsCalls() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.formatAndStart();
+            Node source = group.awaitLeader();
+            source.state.checkpointPaddingBytes = 40 << 20;
+            try (PeerClient peers = new PeerClient(source.createConfig(), Thread::startVirtualThread)) {
+                AtomicBoolean wasCut = new AtomicBoolean();
+                new CheckpointDownload(peers, "receiver", source.id).copyFiles(root.resolve("copy"), _ -> {
+                    if (!wasCut.getAndSet(true)) {
+                        group.isolateNode(source);
+                        CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS).execute(group::unblockLinks);
+                    }
+                });
+
+                assertThat(wasCut).isTrue();
+                assertThat(root.resolve("copy/padding")).hasSize(40 << 20);
             }
         }
     }

@@ -18,6 +18,8 @@ final class TcpProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Duration oneWayDelay;
     private volatile boolean blocked;
+    private long linkFreeNanos = System.nanoTime();
+    /** Shared by all connections and both directions. */
     volatile long bytesPerSecond = Long.MAX_VALUE;
     /** A larger packet and all that follow it on its connection are lost, as in a path-MTU black hole. */
     volatile int maxPacketBytes = Integer.MAX_VALUE;
@@ -45,8 +47,8 @@ final class TcpProxy implements AutoCloseable {
             while (true) {
                 Packet packet = packets.take();
                 Thread.sleep(Duration.ofNanos(packet.dueNanos() - System.nanoTime()));
+                Thread.sleep(reserveLink(packet.content().size()));
                 packet.content().writeTo(target.getOutputStream());
-                Thread.sleep(Duration.ofNanos(packet.content().size() * 1_000_000_000L / bytesPerSecond));
             }
         });
         try (source;
@@ -71,6 +73,14 @@ final class TcpProxy implements AutoCloseable {
             writer.interrupt();
         }
         return null;
+    }
+
+    /** Returns the time until the link has sent the bytes that precede these. */
+    private synchronized Duration reserveLink(int byteCount) {
+        long nowNanos = System.nanoTime();
+        long waitNanos = Math.max(linkFreeNanos - nowNanos, 0);
+        linkFreeNanos = nowNanos + waitNanos + byteCount * 1_000_000_000L / bytesPerSecond;
+        return Duration.ofNanos(waitNanos);
     }
 
     private static Thread startThread(Callable<Void> task) {

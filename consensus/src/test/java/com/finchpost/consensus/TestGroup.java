@@ -29,6 +29,7 @@ public final class TestGroup implements AutoCloseable {
         final String id = "n" + nodes.size();
         final Path disk = root.resolve(id);
         final int port;
+        String host = "127.0.0.1";
         PeerTls tls;
         Path runtimeDirectory = runtimeRoot.resolve(id);
         volatile ReplicatedLog log;
@@ -39,12 +40,12 @@ public final class TestGroup implements AutoCloseable {
         }
 
         public Member toMember() {
-            return new Member(id, "127.0.0.1:" + port);
+            return new Member(id, host + ":" + port);
         }
 
         LogConfig createConfig() throws IOException {
             Map<String, String> dialOverrides = new HashMap<>();
-            for (Node peer : members) {
+            for (Node peer : usesProxies ? members : List.<Node>of()) {
                 Link link = new Link(this, peer);
                 if (!proxies.containsKey(link)) {
                     proxies.put(link, new TcpProxy(peer.port, oneWayDelay));
@@ -118,6 +119,7 @@ public final class TestGroup implements AutoCloseable {
     private final List<Throwable> fatalErrors = new ArrayList<>();
     int retainedEntryCount = LogConfig.DEFAULT_RETAINED_ENTRY_COUNT;
     Duration oneWayDelay = Duration.ZERO;
+    boolean usesProxies = true;
     private final Path root;
     private final Path runtimeRoot = Files.createTempDirectory(Path.of("/dev/shm"), "finchpost-consensus");
     private final Map<Link, TcpProxy> proxies = new HashMap<>();

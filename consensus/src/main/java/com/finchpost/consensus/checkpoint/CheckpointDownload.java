@@ -15,28 +15,29 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** Copies one checkpoint from a peer, in bounded memory. Not thread-safe. */
 public final class CheckpointDownload {
     private static final Duration OPEN_TIMEOUT = Duration.ofMinutes(1);
-    private static final Duration CHUNK_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(10);
-    private static final int MAX_RETRY_COUNT = 6;
-    private static final int MAX_CHUNKS_IN_FLIGHT = 32;
+    private static final int MAX_PENDING_BYTES = 16 << 20;
 
-    private record PendingChunk(Path file, CompletableFuture<byte[]> content) {}
+    private record PendingChunk(Path file, ChunkRequest request, CompletableFuture<byte[]> content) {}
 
     private final PeerClient peers;
     private final String sourceId;
     private final Manifest manifest;
-    private final AtomicLong receivedChunkCount = new AtomicLong();
+    /** A source of release 0.6.0 serves only chunks of the maximum length, which take long on a slow link. */
+    private final boolean isLegacySource;
+
+    private final Deque<PendingChunk> pendingChunks = new ArrayDeque<>();
+    private final long startNanos = System.nanoTime();
+    private long lastProgressNanos = startNanos;
     private long nextRenewalNanos = System.nanoTime();
 
     /** Makes {@code sourceId} create a checkpoint. */
@@ -47,6 +48,7 @@ public final class CheckpointDownload {
                 Futures.awaitResult(
                         peers.call(sourceId, PeerMethod.OPEN_CHECKPOINT, Json.encode(nodeId), OPEN_TIMEOUT)),
                 Manifest.class);
+        isLegacySource = !peers.supportsPipelining(sourceId);
     }
 
     public Manifest getManifest() {
@@ -58,22 +60,29 @@ public final class CheckpointDownload {
         DurableFiles.createDirectories(root);
         long totalBytes = manifest.files().stream().mapToLong(FileEntry::size).sum();
         long copiedBytes = 0;
-        Queue<PendingChunk> window = new ArrayDeque<>();
-        for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
-            FileEntry entry = manifest.files().get(fileIndex);
-            Path file = createFile(root, entry.name());
-            for (long offset = 0; offset < entry.size(); offset += CheckpointExports.CHUNK_BYTES) {
-                if (window.size() == MAX_CHUNKS_IN_FLIGHT) {
-                    copiedBytes += appendChunk(window.remove());
-                    progressListener.accept("copied %d of %d MiB of a checkpoint from %s"
-                            .formatted(copiedBytes >> 20, totalBytes >> 20, sourceId));
+        int chunkBytes = isLegacySource ? CheckpointExports.MAX_CHUNK_BYTES : PeerClient.FRAGMENT_BYTES;
+        lastProgressNanos = System.nanoTime();
+        try {
+            for (int fileIndex = 0; fileIndex < manifest.files().size(); fileIndex++) {
+                FileEntry entry = manifest.files().get(fileIndex);
+                Path file = createFile(root, entry.name());
+                for (long offset = 0; offset < entry.size(); offset += chunkBytes) {
+                    if (pendingChunks.size() == MAX_PENDING_BYTES / chunkBytes) {
+                        copiedBytes += appendNextChunk();
+                        progressListener.accept("copied %d of %d MiB of a checkpoint from %s"
+                                .formatted(copiedBytes >> 20, totalBytes >> 20, sourceId));
+                    }
+                    pendingChunks.add(requestChunk(
+                            file,
+                            new ChunkRequest(
+                                    manifest.exportId(), fileIndex, offset, isLegacySource ? null : chunkBytes)));
                 }
-                window.add(new PendingChunk(
-                        file, fetchChunk(new ChunkRequest(manifest.exportId(), fileIndex, offset), MAX_RETRY_COUNT)));
             }
-        }
-        for (PendingChunk chunk : window) {
-            appendChunk(chunk);
+            while (!pendingChunks.isEmpty()) {
+                appendNextChunk();
+            }
+        } finally {
+            pendingChunks.forEach(chunk -> chunk.content().cancel(false));
         }
         DurableFiles.syncTree(root);
     }
@@ -87,53 +96,69 @@ public final class CheckpointDownload {
         return Files.createFile(file);
     }
 
-    /**
-     * Retries after a lost connection or a timeout, so that neither restarts a transfer of many gigabytes. A second timeout
-     * without any other chunk means that the source has stopped.
-     */
-    private CompletableFuture<byte[]> fetchChunk(ChunkRequest request, int retryCount) {
-        long earlierChunkCount = receivedChunkCount.get();
-        return peers.call(sourceId, PeerMethod.READ_CHECKPOINT, Json.encode(request), CHUNK_TIMEOUT)
-                .thenApply(content -> {
-                    receivedChunkCount.incrementAndGet();
-                    return content;
-                })
-                .exceptionallyComposeAsync(
-                        failure -> {
-                            Status.Code code = Status.fromThrowable(failure).getCode();
-                            boolean isSlow = code == Status.Code.DEADLINE_EXCEEDED
-                                    && (retryCount == MAX_RETRY_COUNT || receivedChunkCount.get() > earlierChunkCount);
-                            return retryCount > 0 && (isSlow || code == Status.Code.UNAVAILABLE)
-                                    ? fetchChunk(request, retryCount - 1)
-                                    : CompletableFuture.failedFuture(failure);
-                        },
-                        CompletableFuture.delayedExecutor(RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    private PendingChunk requestChunk(Path file, ChunkRequest request) {
+        Duration timeout = isLegacySource ? OPEN_TIMEOUT : STALL_TIMEOUT;
+        return new PendingChunk(
+                file, request, peers.download(sourceId, PeerMethod.READ_CHECKPOINT, Json.encode(request), timeout));
     }
 
-    private static int appendChunk(PendingChunk chunk) throws IOException {
-        byte[] content = Futures.awaitResult(chunk.content());
-        Files.write(chunk.file(), content, StandardOpenOption.APPEND);
+    private int appendNextChunk() throws IOException {
+        byte[] content = awaitNextChunk();
+        lastProgressNanos = System.nanoTime();
+        Files.write(pendingChunks.remove().file(), content, StandardOpenOption.APPEND);
         return content.length;
+    }
+
+    /**
+     * Resumes after an outage, while the source keeps the export. Once the outage has lasted longer than the copy so far, it
+     * is cheaper to start over from another member, provided that one was reachable at two failures in a row.
+     */
+    private byte[] awaitNextChunk() throws IOException {
+        boolean wasOtherMemberConnected = false;
+        while (true) {
+            try {
+                return Futures.awaitResult(pendingChunks.element().content());
+            } catch (IOException e) {
+                long outageNanos = System.nanoTime() - lastProgressNanos;
+                boolean isOtherMemberConnected = peers.isOtherMemberConnected(sourceId);
+                if (!PeerClient.isLinkFailure(e)
+                        || outageNanos > CheckpointExports.IDLE_TIMEOUT.toNanos()
+                        || (wasOtherMemberConnected
+                                && isOtherMemberConnected
+                                && outageNanos > lastProgressNanos - startNanos)) {
+                    throw e;
+                }
+                wasOtherMemberConnected = isOtherMemberConnected;
+            }
+            for (int count = pendingChunks.size(); count > 0; count--) {
+                PendingChunk chunk = pendingChunks.remove();
+                // Those that are still pending would otherwise precede the one that is needed next.
+                chunk.content().cancel(false);
+                pendingChunks.add(
+                        chunk.content().isCompletedExceptionally()
+                                ? requestChunk(chunk.file(), chunk.request())
+                                : chunk);
+            }
+        }
     }
 
     /** Keeps the export from expiring while the copy is verified, by reading an empty chunk. Best effort. */
     void renewExport() {
         if (System.nanoTime() - nextRenewalNanos >= 0 && !manifest.files().isEmpty()) {
             nextRenewalNanos = System.nanoTime() + RENEWAL_INTERVAL.toNanos();
-            var _ = fetchChunk(
-                    new ChunkRequest(
-                            manifest.exportId(), 0, manifest.files().getFirst().size()),
-                    0);
+            ChunkRequest request = new ChunkRequest(
+                    manifest.exportId(), 0, manifest.files().getFirst().size(), null);
+            var _ = peers.call(sourceId, PeerMethod.READ_CHECKPOINT, Json.encode(request), CALL_TIMEOUT);
         }
     }
 
-    /** Makes the source check its state. Best effort: release 0.5.0 lacks the method. */
+    /** Makes the source check its state. Best effort. */
     void reportRejection() {
-        var _ = peers.call(sourceId, PeerMethod.REJECT_CHECKPOINT, new byte[0], CHUNK_TIMEOUT);
+        var _ = peers.call(sourceId, PeerMethod.REJECT_CHECKPOINT, new byte[0], CALL_TIMEOUT);
     }
 
     /** Lets the source delete its copy and compact its log again. Best effort: an idle export expires. */
     public void releaseSource() {
-        var _ = peers.call(sourceId, PeerMethod.RELEASE_CHECKPOINT, Json.encode(manifest.exportId()), CHUNK_TIMEOUT);
+        var _ = peers.call(sourceId, PeerMethod.RELEASE_CHECKPOINT, Json.encode(manifest.exportId()), CALL_TIMEOUT);
     }
 }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves checkpoints to peers, one per peer at a time, and suspends log compaction meanwhile. Thread-safe. */
 public final class CheckpointExports {
-    static final int CHUNK_BYTES = 1 << 20;
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+    static final int MAX_CHUNK_BYTES = 1 << 20;
+    static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
     /** A file whose {@code name} is relative to the checkpoint directory. */
     public record FileEntry(String name, long size) {}
@@ -33,7 +33,12 @@ public final class CheckpointExports {
     public record Manifest(
             UUID exportId, UUID historyId, @Nullable String membership, List<FileEntry> files) {}
 
-    public record ChunkRequest(UUID exportId, int fileIndex, long offset) {}
+    /** Release 0.6.0 neither sends nor accepts {@code length}, which is then {@link #MAX_CHUNK_BYTES}. */
+    public record ChunkRequest(
+            UUID exportId,
+            int fileIndex,
+            long offset,
+            @Nullable Integer length) {}
 
     private record Export(String peerId, List<FileEntry> files, AtomicLong lastUsedNanos) {}
 
@@ -88,7 +93,8 @@ public final class CheckpointExports {
         }
         export.lastUsedNanos().set(System.nanoTime());
         FileEntry entry = export.files().get(request.fileIndex());
-        byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, entry.size() - request.offset())];
+        int length = Math.min(Objects.requireNonNullElse(request.length(), MAX_CHUNK_BYTES), MAX_CHUNK_BYTES);
+        byte[] chunk = new byte[(int) Math.min(length, entry.size() - request.offset())];
         try (RandomAccessFile file = new RandomAccessFile(
                 getRoot(request.exportId()).resolve(entry.name()).toFile(), "r")) {
             file.seek(request.offset());

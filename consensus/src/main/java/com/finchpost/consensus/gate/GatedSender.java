@@ -48,6 +48,11 @@ public record GatedSender(RaftSender delegate, VoteGate gate) implements RaftSen
     }
 
     @Override
+    public boolean supportsPipelining(String followerId) {
+        return delegate.supportsPipelining(followerId);
+    }
+
+    @Override
     public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
         return delegate.startElection(request);
     }

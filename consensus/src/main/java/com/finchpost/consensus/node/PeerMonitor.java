@@ -94,8 +94,9 @@ final class PeerMonitor {
     }
 
     private void sendPing(String peerId, byte[] request) {
-        var _ = peers.call(peerId, PeerMethod.PING, request, PING_TIMEOUT).whenComplete((reply, failure) -> {
+        var _ = peers.callInline(peerId, PeerMethod.PING, request, PING_TIMEOUT).whenComplete((reply, failure) -> {
             if (failure == null && reply.length > 0) {
+                peers.openSpareConnections(peerId);
                 PingReply decoded = Json.decode(reply, PingReply.class);
                 stallDetector.recordPeer(peerId, decoded.indexes());
                 stallDetector.recordPeerLinks(peerId, decoded.reachableIds());

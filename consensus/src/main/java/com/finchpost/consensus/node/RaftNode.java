@@ -62,7 +62,7 @@ public final class RaftNode implements ReplicatedLog {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration REPORT_FLUSH_TIMEOUT = Duration.ofSeconds(1);
-    /** Each call occupies a thread, for as long as the disk stalls. A leader has at most 33 in flight. */
+    /** Each call occupies a thread, for as long as the disk stalls. A leader has at most 48 in flight. */
     private static final int MAX_LOG_CALL_COUNT = 256;
 
     private static final ImmutableSet<PeerMethod> LOG_METHODS =

@@ -1,10 +1,10 @@
 package com.finchpost.consensus.peer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.consensus.LogConfig;
 import com.finchpost.consensus.Member;
-import com.finchpost.consensus.ReplicatedLog;
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import java.io.IOException;
@@ -13,88 +13,36 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.function.Function;
 import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
-import org.apache.ratis.thirdparty.io.grpc.ConnectivityState;
-import org.apache.ratis.thirdparty.io.grpc.Context;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
-import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
-/** Calls other members. It never retries, so a call is delivered at most once. Thread-safe. */
+/** Calls other members, each through its {@link PeerLink}. Thread-safe. */
 public final class PeerClient implements AutoCloseable {
     /** More than the largest packet of any link. */
     public static final int PATH_PROBE_BYTES = 10_000;
 
-    private static final long RECONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
-    private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
-    private static final int BULK_REQUEST_BYTES = 256 << 10;
+    /** About what CUBIC sends in one round trip at 1% loss. */
+    public static final int FRAGMENT_BYTES = 16 << 10;
 
-    private static final int PADDING_SAMPLE_BYTES = 4096;
-
-    /** Large messages have their own connection, so that heartbeats do not queue behind them. */
-    private record Route(String memberId, boolean bulk) {}
-
-    private static final class Connection {
-        final ManagedChannel channel;
-        final String serviceName;
-        final long createdNanos = System.nanoTime();
-        volatile long lastReplyNanos = createdNanos;
-        volatile boolean silent;
-
-        Connection(ManagedChannel channel, String serviceName) {
-            this.channel = channel;
-            this.serviceName = serviceName;
-        }
-
-        /** Replacing a channel avoids both gRPC's and TCP's exponential backoff, which outlast a healed partition. */
-        boolean needsReplacement() {
-            return silent
-                    || (channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
-                            && System.nanoTime() - createdNanos > RECONNECT_INTERVAL_NANOS);
-        }
-    }
-
-    private record ReplyObserver(Connection connection, CompletableFuture<byte[]> reply)
-            implements StreamObserver<byte[]> {
-        @Override
-        public void onNext(byte[] message) {
-            connection.lastReplyNanos = System.nanoTime();
-            reply.complete(message);
-        }
-
-        @Override
-        public void onError(Throwable failure) {
-            if (Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED
-                    && System.nanoTime() - connection.lastReplyNanos > SILENCE_TIMEOUT_NANOS) {
-                connection.silent = true;
-            }
-            reply.completeExceptionally(failure);
-        }
-
-        @Override
-        public void onCompleted() {}
-    }
+    /** Closes an unused connection before a firewall forgets it. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
 
     private final LogConfig config;
     private final Executor executor;
     private final ChannelCredentials credentials;
-    private final Map<String, String> advertisedAddresses = new HashMap<>();
-    private final Map<Route, Connection> connections = new HashMap<>();
-    /** The members whose last large call failed without an established connection. */
-    private final Set<String> unconnectedBulkIds = ConcurrentHashMap.newKeySet();
-
-    private final Set<String> unverifiedPathIds = ConcurrentHashMap.newKeySet();
-    private final TransferTimeouts transferTimeouts = new TransferTimeouts();
+    private final Map<String, String> advertisedAddresses = new ConcurrentHashMap<>();
+    private final Map<String, PeerLink> links = new HashMap<>();
     private final AtomicLong highestSentIndex = new AtomicLong(-1);
     private boolean closed;
     private volatile boolean appendsSuspended;
@@ -103,77 +51,65 @@ public final class PeerClient implements AutoCloseable {
         this.config = config;
         this.executor = executor;
         credentials = PeerCredentials.loadForClient(config.tls());
-        addMembers(config.members());
+        config.members().forEach(this::addUnknownMember);
     }
 
     /** Learns addresses from the log or from a peer. Addresses in the node's own config take precedence. */
-    public synchronized void addMembers(List<Member> members) {
-        Stream.concat(members.stream(), config.members().stream())
+    public void addMembers(List<Member> members) {
+        members.stream()
+                .filter(member ->
+                        config.members().stream().noneMatch(own -> own.id().equals(member.id())))
                 .forEach(member -> advertisedAddresses.put(member.id(), member.address()));
     }
 
     /** Learns the address of {@code member}, unless it has one already. */
-    public synchronized void addUnknownMember(Member member) {
+    public void addUnknownMember(Member member) {
         advertisedAddresses.putIfAbsent(member.id(), member.address());
     }
 
-    /** On a slow link, a large request or a checkpoint's chunk gets a multiple of {@code timeout}. */
+    /**
+     * Executes a request at most once. The upload of a large one fails only when it makes no progress, and {@code timeout}
+     * starts after it.
+     */
     public CompletableFuture<byte[]> call(String memberId, PeerMethod method, byte[] request, Duration timeout) {
-        Route route = new Route(memberId, method == PeerMethod.READ_CHECKPOINT || request.length > BULK_REQUEST_BYTES);
-        return route.bulk()
-                ? transferTimeouts.startTransfer(
-                        memberId, timeout, scaled -> sendBulkCall(route, method, request, scaled))
-                : sendCall(route, method, request, timeout);
+        return startCall(memberId, method, link -> link.call(method, request, timeout));
     }
 
-    /** Uses the heartbeats' connection while no other can be opened. They would keep a leader that replicates nothing. */
-    private CompletableFuture<byte[]> sendBulkCall(Route route, PeerMethod method, byte[] request, Duration timeout) {
-        String memberId = route.memberId();
-        if (unconnectedBulkIds.contains(memberId) && !isConnected(route) && isConnected(memberId)) {
-            return sendCall(new Route(memberId, false), method, request, timeout);
-        }
-        unconnectedBulkIds.remove(memberId);
-        return sendCall(route, method, request, timeout);
+    /** Like {@link #call}, but a request of any size takes the heartbeats' connection. */
+    public CompletableFuture<byte[]> callInline(String memberId, PeerMethod method, byte[] request, Duration timeout) {
+        return startCall(memberId, method, link -> link.callInline(method, request, timeout));
     }
 
-    /** Whether {@code request} has an entry that ends its log segment with zeros. Other requests are not worth compressing. */
-    private static boolean isPadded(byte[] request) {
-        return request.length > ReplicatedLog.MAX_SEGMENT_BYTES
-                && IntStream.range(0, PADDING_SAMPLE_BYTES)
-                        .allMatch(offset -> request[request.length / 2 + offset] == 0);
+    /**
+     * Executes an idempotent request with a reply of about {@link #FRAGMENT_BYTES}, possibly more than once. Any number may be
+     * pending; {@code timeout} counts only time in which none completes. The future's callbacks must not block.
+     */
+    public CompletableFuture<byte[]> download(String memberId, PeerMethod method, byte[] request, Duration timeout) {
+        return startCall(
+                memberId,
+                method,
+                link -> link.submitCall(
+                        new ConnectionPool.Call(method.name(), request, CallOptions.DEFAULT, timeout, true)));
     }
 
-    private CompletableFuture<byte[]> sendCall(Route route, PeerMethod method, byte[] request, Duration timeout) {
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    private CompletableFuture<byte[]> startCall(
+            String memberId, PeerMethod method, Function<PeerLink, CompletableFuture<byte[]>> call) {
         try {
             checkState(!appendsSuspended || method != PeerMethod.APPEND_ENTRIES, "appends are suspended");
-            Connection connection = getConnection(route);
-            var _ = reply.whenComplete((_, failure) -> {
-                if (failure != null && route.bulk() && connection.channel.getState(false) != ConnectivityState.READY) {
-                    unconnectedBulkIds.add(route.memberId());
-                }
-                if (failure != null && route.bulk()) {
-                    unverifiedPathIds.add(route.memberId());
-                } else if (failure == null && request.length >= PATH_PROBE_BYTES) {
-                    unverifiedPathIds.remove(route.memberId());
-                }
-            });
-            CallOptions options =
-                    CallOptions.DEFAULT.withDeadlineAfter(timeout).withCompression(isPadded(request) ? "gzip" : null);
-            // The root context detaches this call from the deadline of any call that the thread is serving.
-            Context.ROOT.run(() -> ClientCalls.asyncUnaryCall(
-                    connection.channel.newCall(method.createDescriptor(connection.serviceName), options),
-                    request,
-                    new ReplyObserver(connection, reply)));
+            return call.apply(getLink(memberId));
         } catch (IllegalArgumentException | IllegalStateException e) {
-            reply.completeExceptionally(e);
+            return CompletableFuture.failedFuture(e);
         }
-        return reply;
     }
 
-    /** Whether a large call has failed, and no request of {@link #PATH_PROBE_BYTES} has succeeded since. */
+    /** Whether the member's latest reply had {@link PeerServer#PIPELINING_HEADER}. */
+    public boolean supportsPipelining(String memberId) {
+        return findLink(memberId).filter(PeerLink::supportsPipelining).isPresent();
+    }
+
+    /** Whether an upload has failed, and no inline request of {@link #PATH_PROBE_BYTES} has succeeded since. */
     public boolean needsPathProbe(String memberId) {
-        return unverifiedPathIds.contains(memberId);
+        return findLink(memberId).filter(PeerLink::needsPathProbe).isPresent();
     }
 
     /** While {@code suspended}, every append and heartbeat fails without being sent. */
@@ -192,48 +128,53 @@ public final class PeerClient implements AutoCloseable {
 
     /** Starts connecting if the answer is false. */
     public boolean isConnected(String memberId) {
-        return isConnected(new Route(memberId, false));
-    }
-
-    private boolean isConnected(Route route) {
         try {
-            return getConnection(route).channel.getState(true) == ConnectivityState.READY;
+            return getLink(memberId).ensureConnected();
         } catch (IllegalArgumentException | IllegalStateException _) {
             return false;
         }
     }
 
-    private synchronized Connection getConnection(Route route) {
-        checkState(!closed, "the log is closed");
-        Connection connection = connections.get(route);
-        if (connection == null || connection.needsReplacement()) {
-            if (connection != null) {
-                // Also ends the calls that would wait on a dead connection until their own timeouts.
-                connection.channel.shutdownNow();
-            }
-            connection = openConnection(route.memberId());
-            connections.put(route, connection);
-        }
-        return connection;
+    /** Keeps a few connections for large requests open, so that a new leader's first entries wait for no handshake. */
+    public void openSpareConnections(String memberId) {
+        findLink(memberId).ifPresent(PeerLink::openSpareConnections);
     }
 
-    private Connection openConnection(String memberId) {
-        String advertised = advertisedAddresses.get(memberId);
-        if (advertised == null) {
-            throw new IllegalArgumentException("unknown member " + memberId);
-        }
+    public boolean isOtherMemberConnected(String memberId) {
+        return advertisedAddresses.keySet().stream()
+                .anyMatch(id -> !id.equals(memberId) && !id.equals(config.nodeId()) && isConnected(id));
+    }
+
+    private synchronized Optional<PeerLink> findLink(String memberId) {
+        return Optional.ofNullable(links.get(memberId));
+    }
+
+    private synchronized PeerLink getLink(String memberId) {
+        checkState(!closed, "the log is closed");
+        checkArgument(advertisedAddresses.containsKey(memberId), "unknown member %s", memberId);
+        return links.computeIfAbsent(
+                memberId,
+                id -> new PeerLink(PeerMethod.getServiceName(config.clusterId(), id), () -> openChannel(id), executor));
+    }
+
+    /** Runs under the locks of a link, so it must not take this object's. */
+    private ManagedChannel openChannel(String memberId) {
+        String advertised = Objects.requireNonNull(advertisedAddresses.get(memberId));
         String dialed = config.dialOverrides().getOrDefault(memberId, advertised);
         PeerCredentials.checkAddress(config, dialed);
         HostAndPort address = HostAndPort.fromString(dialed);
-        ManagedChannel channel = NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
+        NettyChannelBuilder builder = NettyChannelBuilder.forAddress(address.getHost(), address.getPort(), credentials)
                 .overrideAuthority(advertised)
                 .proxyDetector(_ -> null)
                 .disableRetry()
                 .executor(executor)
                 .maxInboundMessageSize(PeerMethod.MAX_MESSAGE_BYTES)
                 .flowControlWindow(PeerMethod.FLOW_CONTROL_WINDOW_BYTES)
-                .build();
-        return new Connection(channel, PeerMethod.getServiceName(config.clusterId(), memberId));
+                .idleTimeout(IDLE_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        if (BbrOption.ENABLED) {
+            builder.withOption(BbrOption.OPTION, BbrOption.VALUE);
+        }
+        return builder.build();
     }
 
     /** Whether a failed call certainly had no effect: the peer refused it, or no connection was established. */
@@ -242,9 +183,19 @@ public final class PeerClient implements AutoCloseable {
                 || Throwables.getCausalChain(failure).stream().anyMatch(ConnectException.class::isInstance);
     }
 
+    /** Whether a call failed through its connection or its timeout, and not through an error of the member. */
+    public static boolean isLinkFailure(Throwable failure) {
+        Status.Code code = Status.fromThrowable(failure).getCode();
+        return code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED;
+    }
+
     @Override
-    public synchronized void close() {
-        closed = true;
-        connections.values().forEach(connection -> connection.channel.shutdownNow());
+    public void close() {
+        List<PeerLink> openLinks;
+        synchronized (this) {
+            closed = true;
+            openLinks = List.copyOf(links.values());
+        }
+        openLinks.forEach(PeerLink::close);
     }
 }

@@ -11,8 +11,9 @@ import org.apache.ratis.thirdparty.io.grpc.ChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.InsecureChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.InsecureServerCredentials;
 import org.apache.ratis.thirdparty.io.grpc.ServerCredentials;
-import org.apache.ratis.thirdparty.io.grpc.TlsChannelCredentials;
 import org.apache.ratis.thirdparty.io.grpc.TlsServerCredentials;
+import org.apache.ratis.thirdparty.io.grpc.netty.GrpcSslContexts;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettySslContextChannelCredentials;
 import org.jspecify.annotations.Nullable;
 
 /** Mutual TLS, or plaintext on loopback only. */
@@ -53,9 +54,10 @@ public final class PeerCredentials {
         if (tls == null) {
             return InsecureChannelCredentials.create();
         }
-        return TlsChannelCredentials.newBuilder()
+        // TlsChannelCredentials would parse the key and create a context for each connection.
+        return NettySslContextChannelCredentials.create(GrpcSslContexts.forClient()
                 .keyManager(tls.certificate().toFile(), tls.privateKey().toFile())
                 .trustManager(tls.caCertificate().toFile())
-                .build();
+                .build());
     }
 }

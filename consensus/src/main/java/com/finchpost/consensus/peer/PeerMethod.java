@@ -51,10 +51,10 @@ public enum PeerMethod {
                 + receiverId;
     }
 
-    MethodDescriptor<byte[], byte[]> createDescriptor(String serviceName) {
+    static MethodDescriptor<byte[], byte[]> createDescriptor(String serviceName, String methodName) {
         return MethodDescriptor.newBuilder(new ByteArrayMarshaller(), new ByteArrayMarshaller())
                 .setType(MethodDescriptor.MethodType.UNARY)
-                .setFullMethodName(MethodDescriptor.generateFullMethodName(serviceName, name()))
+                .setFullMethodName(MethodDescriptor.generateFullMethodName(serviceName, methodName))
                 .build();
     }
 }

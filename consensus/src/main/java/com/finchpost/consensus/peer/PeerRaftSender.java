@@ -18,6 +18,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 /** Sends Raft's calls through a {@link PeerClient}. */
 public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSender {
     public static final Duration BATCH_TIMEOUT = Duration.ofSeconds(20);
+    /** A batch can wait for the fsyncs of its predecessor, and then for its own. */
+    private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
     /** A vote follows two fsyncs. A later one would have expired; see {@code Acknowledgements}. */
     private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(3);
@@ -39,15 +42,22 @@ public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSen
         }
         byte[] message = request.toByteArray();
         Duration timeout =
-                CALL_TIMEOUT.plus(BATCH_TIMEOUT.multipliedBy(message.length).dividedBy(PeerMethod.MAX_MESSAGE_BYTES));
-        return peers.call(followerId, PeerMethod.APPEND_ENTRIES, message, timeout)
-                .thenApply(reply -> {
-                    try {
-                        return AppendEntriesReplyProto.parseFrom(reply);
-                    } catch (InvalidProtocolBufferException e) {
-                        throw new UncheckedIOException(e);
-                    }
-                });
+                FLUSH_TIMEOUT.plus(BATCH_TIMEOUT.multipliedBy(message.length).dividedBy(PeerMethod.MAX_MESSAGE_BYTES));
+        CompletableFuture<byte[]> call = request.getEntriesCount() == 0
+                ? peers.callInline(followerId, PeerMethod.APPEND_ENTRIES, message, CALL_TIMEOUT)
+                : peers.call(followerId, PeerMethod.APPEND_ENTRIES, message, timeout);
+        return call.thenApply(reply -> {
+            try {
+                return AppendEntriesReplyProto.parseFrom(reply);
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    @Override
+    public boolean supportsPipelining(String followerId) {
+        return peers.supportsPipelining(followerId);
     }
 
     @Override

@@ -17,6 +17,11 @@ public interface RaftSender {
 
     CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request);
 
+    /** Whether the follower restores the order of concurrent appends. One of release 0.6.0 rejects those that overtake another. */
+    default boolean supportsPipelining(String followerId) {
+        return false;
+    }
+
     /** Tells a follower to start an election without waiting for its timeout. */
     StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException;
 

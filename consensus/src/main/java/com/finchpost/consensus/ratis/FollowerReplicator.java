@@ -28,15 +28,19 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the leader's log to one follower: one batch at a time, with heartbeats beside it so that a large batch causes
- * no election.
+ * Sends the leader's log to one follower, with heartbeats beside the batches so that a large one causes no election.
+ * While the follower's log is known to match, batches are pipelined, and its {@link OrderedAppends} restores their order.
+ * After a failure or a mismatch, the pending batches end before the next probe.
  *
  * <p>Unlike Ratis's appenders it lowers the match index of a follower whose log went backward, and lets
  * acknowledgements expire. All fields belong to the appender thread; replies reach it through a queue.
  */
 final class FollowerReplicator extends LogAppenderBase {
     private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
+    /** Also limits the sum of the batches in flight, which exceeds it by at most one batch. */
     private static final int MAX_BATCH_BYTES = 8 << 20;
+
+    private static final int MAX_BATCHES_IN_FLIGHT = 16;
     private static final int MAX_HEARTBEATS_IN_FLIGHT = 32;
 
     private final RaftSender sender;
@@ -45,14 +49,21 @@ final class FollowerReplicator extends LogAppenderBase {
     private final Queue<Runnable> replies = new ConcurrentLinkedQueue<>();
     private final Semaphore wakeups = new Semaphore(0);
 
+    /** The first entry that the follower has not acknowledged. */
     private long nextIndex;
+    /** The entry after the last batch in flight. */
+    private long pipelineEndIndex;
     /** Whether the follower has yet to confirm the entry before {@link #nextIndex}. */
     private boolean probing = true;
     /** Counts mismatches, so that replies to requests from before the last one are ignored. */
     private long epoch;
 
     private int consecutiveMismatchCount;
-    private boolean batchInFlight;
+    private int batchesInFlight;
+    private long bytesInFlight;
+    /** Whether a batch has failed since none was in flight. */
+    private boolean batchFailed;
+
     private int heartbeatsInFlight;
     private long sentCommitIndex;
     private long nextHeartbeatNanos = System.nanoTime();
@@ -97,9 +108,17 @@ final class FollowerReplicator extends LogAppenderBase {
 
     private void sendDueRequests() throws IOException {
         long now = System.nanoTime();
-        if (!batchInFlight
+        if (batchesInFlight == 0) {
+            if (batchFailed) {
+                // Probes are empty, so no batch is read again and again for a dead follower.
+                restartProbing(nextIndex);
+                batchFailed = false;
+            }
+            pipelineEndIndex = nextIndex;
+        }
+        if ((batchesInFlight == 0 || canExtendPipeline())
                 && now - nextBatchNanos >= 0
-                && (probing || nextIndex < getRaftLog().getNextIndex())) {
+                && (probing || pipelineEndIndex < getRaftLog().getNextIndex())) {
             sendBatch();
         }
         long commitIndex = probing ? 0 : Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1);
@@ -108,13 +127,21 @@ final class FollowerReplicator extends LogAppenderBase {
             sentCommitIndex = commitIndex;
             if (heartbeatsInFlight < MAX_HEARTBEATS_IN_FLIGHT) {
                 heartbeatsInFlight++;
-                sendRequest(probing ? null : findPrevious(), List.of(), () -> heartbeatsInFlight--);
+                sendRequest(probing ? null : findPrevious(nextIndex), List.of(), false, () -> heartbeatsInFlight--);
             }
         }
     }
 
+    private boolean canExtendPipeline() {
+        return !probing
+                && !batchFailed
+                && batchesInFlight < MAX_BATCHES_IN_FLIGHT
+                && bytesInFlight < MAX_BATCH_BYTES
+                && sender.supportsPipelining(getFollowerId().toString());
+    }
+
     private void sendBatch() throws IOException {
-        TermIndex previous = findPrevious();
+        TermIndex previous = findPrevious(pipelineEndIndex);
         if (previous == null) {
             sender.offerCheckpoint(
                     getFollowerId().toString(),
@@ -125,23 +152,32 @@ final class FollowerReplicator extends LogAppenderBase {
             delayNextBatch();
             return;
         }
-        batchInFlight = true;
-        sendRequest(previous, probing && epoch > 0 ? List.of() : readBatch(), () -> batchInFlight = false);
+        List<LogEntryProto> entries = probing && epoch > 0 ? List.of() : readBatch();
+        long byteCount =
+                entries.stream().mapToLong(LogEntryProto::getSerializedSize).sum();
+        boolean isPipelined = batchesInFlight > 0;
+        batchesInFlight++;
+        bytesInFlight += byteCount;
+        pipelineEndIndex += entries.size();
+        sendRequest(previous, entries, isPipelined, () -> {
+            batchesInFlight--;
+            bytesInFlight -= byteCount;
+        });
     }
 
-    /** Returns the position before {@link #nextIndex}, or null if the log cannot continue from there. */
-    private @Nullable TermIndex findPrevious() {
-        if (nextIndex < getRaftLog().getStartIndex()) {
+    /** Returns the position before {@code index}, or null if the log cannot continue from there. */
+    private @Nullable TermIndex findPrevious(long index) {
+        if (index < getRaftLog().getStartIndex()) {
             return null;
         }
-        return nextIndex == 1 ? TermIndex.valueOf(0, 0) : getPrevious(nextIndex);
+        return index == 1 ? TermIndex.valueOf(0, 0) : getPrevious(index);
     }
 
     private List<LogEntryProto> readBatch() throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         long byteCount = 0;
         while (true) {
-            LogEntryProto entry = findEntry(nextIndex + entries.size());
+            LogEntryProto entry = findEntry(pipelineEndIndex + entries.size());
             if (entry == null || (!entries.isEmpty() && byteCount + entry.getSerializedSize() > MAX_BATCH_BYTES)) {
                 return entries;
             }
@@ -162,7 +198,8 @@ final class FollowerReplicator extends LogAppenderBase {
         }
     }
 
-    private void sendRequest(@Nullable TermIndex previous, List<LogEntryProto> entries, Runnable onCompletion) {
+    private void sendRequest(
+            @Nullable TermIndex previous, List<LogEntryProto> entries, boolean isPipelined, Runnable onCompletion) {
         AppendEntriesRequestProto request = getLeaderState()
                 .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
         if (!isRunning()) {
@@ -176,10 +213,11 @@ final class FollowerReplicator extends LogAppenderBase {
         var _ = sender.appendEntries(request).whenComplete((reply, failure) -> {
             replies.add(() -> {
                 onCompletion.run();
-                if (failure == null) {
-                    handleReply(request, reply, sentNanos, sentEpoch);
-                } else {
+                // The rejection of a pipelined batch may only mean that its predecessor is late.
+                if (failure != null || (isPipelined && reply.getResult() == AppendResult.INCONSISTENCY)) {
                     handleFailure(request);
+                } else {
+                    handleReply(request, reply, sentNanos, sentEpoch);
                 }
             });
             notifyLogAppender();
@@ -188,10 +226,7 @@ final class FollowerReplicator extends LogAppenderBase {
 
     private void handleFailure(AppendEntriesRequestProto request) {
         delayNextBatch();
-        if (request.getEntriesCount() > 0) {
-            // Probes are empty, so no batch is read again and again for a dead follower.
-            restartProbing(nextIndex);
-        }
+        batchFailed |= request.getEntriesCount() > 0;
     }
 
     private void handleReply(
@@ -213,16 +248,15 @@ final class FollowerReplicator extends LogAppenderBase {
     }
 
     private void handleMatch(long matchIndex, long sentNanos) {
-        if (matchIndex + 1 < nextIndex) {
-            return;
-        }
         probing = false;
         consecutiveMismatchCount = 0;
-        nextIndex = matchIndex + 1;
+        nextIndex = Math.max(nextIndex, matchIndex + 1);
         boolean advanced;
         // Ratis reads the match indexes under this lock.
         synchronized (getServer()) {
+            // A reply renews the acknowledgement only if it covers the whole match index.
             advanced = isRunning()
+                    && matchIndex >= getFollower().getMatchIndex()
                     && acknowledgements.confirmReply(
                             getFollowerId().toString(),
                             sentNanos,

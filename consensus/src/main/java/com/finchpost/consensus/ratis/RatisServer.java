@@ -125,7 +125,7 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
     public RaftHandler createGuardedHandler(VoteGate gate) {
         RaftHandler durable = new DurableReplies(new AtomicAppends(this), division, directorySync, fatalErrorHandler);
         RaftHandler checked = new VotesAcrossMemberships(new TermRecheck(durable, division), division);
-        return new ApplyBackpressure(new GatedHandler(checked, gate), this);
+        return new OrderedAppends(new ApplyBackpressure(new GatedHandler(checked, gate), this));
     }
 
     @Override

@@ -102,6 +102,7 @@ class ReorderedCallsTest {
             }
             assertThat(group.fatalError).isNotDone();
         }
+        assertThat(network.getReorderedAppendCount()).as("reordered appends").isGreaterThan(ROUND_COUNT);
         return network.getLateCallCount();
     }
 }

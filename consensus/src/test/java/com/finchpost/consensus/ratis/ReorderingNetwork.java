@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -28,6 +29,9 @@ import org.apache.ratis.util.function.CheckedFunction;
 final class ReorderingNetwork implements RaftSender {
     private static final double ELECTION_HOLD_PROBABILITY = 0.5;
     private static final int MAX_JITTER_MILLIS = 20;
+    /** Longer than the interval between writes, so that pipelined appends overtake each other. */
+    private static final int MAX_BATCH_DELAY_MILLIS = 80;
+
     private static final int CALL_TIMEOUT_MILLIS = 2_000;
 
     private record HeldCall(String receiverId, Runnable delivery) {}
@@ -39,6 +43,7 @@ final class ReorderingNetwork implements RaftSender {
     private boolean holding;
     private String isolatedId;
     private int lateCallCount;
+    private final AtomicInteger reorderedAppendCount = new AtomicInteger();
 
     ReorderingNetwork(Random random) {
         this.random = random;
@@ -68,24 +73,46 @@ final class ReorderingNetwork implements RaftSender {
         return lateCallCount;
     }
 
+    /** Counts the appends that succeeded although they arrived before their predecessor. */
+    int getReorderedAppendCount() {
+        return reorderedAppendCount.get();
+    }
+
+    @Override
+    public boolean supportsPipelining(String followerId) {
+        return true;
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         return Futures.awaitResult(sendCall(
-                request.getServerRequest(), ELECTION_HOLD_PROBABILITY, 0, handler -> handler.requestVote(request)));
+                request.getServerRequest(), ELECTION_HOLD_PROBABILITY, 0, 0, handler -> handler.requestVote(request)));
     }
 
     /** Heartbeats are so many that one would otherwise precede every late call. */
     @Override
     public CompletableFuture<AppendEntriesReplyProto> appendEntries(AppendEntriesRequestProto request) {
         double lossProbability = request.getEntriesCount() == 0 ? 0.99 : 0.2;
-        return sendCall(request.getServerRequest(), 0.01, lossProbability, handler -> handler.appendEntries(request));
+        int maxDelayMillis = request.getEntriesCount() == 0 ? 0 : MAX_BATCH_DELAY_MILLIS;
+        return sendCall(request.getServerRequest(), 0.01, lossProbability, maxDelayMillis, handler -> {
+            RatisServer receiver =
+                    servers.get(request.getServerRequest().getReplyId().toStringUtf8());
+            boolean followsGap = request.getPreviousLog().getIndex()
+                    > receiver.getLastPosition().index();
+            AppendEntriesReplyProto reply = handler.appendEntries(request);
+            if (followsGap && reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
+                reorderedAppendCount.incrementAndGet();
+            }
+            return reply;
+        });
     }
 
-    /** {@code lossProbability} applies to a call that is held. */
+    /** {@code lossProbability} applies to a call that is held, and {@code maxDelayMillis} to one that is not. */
     private synchronized <T> CompletableFuture<T> sendCall(
             RaftRpcRequestProto header,
             double holdProbability,
             double lossProbability,
+            int maxDelayMillis,
             CheckedFunction<RaftHandler, T, IOException> call) {
         String senderId = header.getRequestorId().toStringUtf8();
         String receiverId = header.getReplyId().toStringUtf8();
@@ -101,7 +128,8 @@ final class ReorderingNetwork implements RaftSender {
         });
         boolean isIsolated = receiverId.equals(isolatedId) || senderId.equals(isolatedId);
         if (!holding || (!isIsolated && random.nextDouble() >= holdProbability)) {
-            delivery.run();
+            CompletableFuture.delayedExecutor(random.nextInt(maxDelayMillis + 1), TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(delivery);
         } else if (random.nextDouble() >= lossProbability) {
             heldCalls.add(new HeldCall(receiverId, delivery));
             if (!isIsolated && listHeldCalls(senderId).size() > 1) {
@@ -129,7 +157,7 @@ final class ReorderingNetwork implements RaftSender {
         RatisServer receiver =
                 servers.get(request.getServerRequest().getReplyId().toStringUtf8());
         return Futures.awaitResult(sendCall(
-                request.getServerRequest(), ELECTION_HOLD_PROBABILITY, 0, _ -> receiver.startElection(request)));
+                request.getServerRequest(), ELECTION_HOLD_PROBABILITY, 0, 0, _ -> receiver.startElection(request)));
     }
 
     @Override

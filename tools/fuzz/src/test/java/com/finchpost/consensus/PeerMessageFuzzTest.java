@@ -25,7 +25,7 @@ class PeerMessageFuzzTest {
             new PeerRaftSender.CheckpointOffer("origin-0", 3, 80),
             new CheckpointExports.Manifest(
                     ID, ID, "AAAA", List.of(new CheckpointExports.FileEntry("000001.sst", 4096))),
-            new CheckpointExports.ChunkRequest(ID, 0, 1024),
+            new CheckpointExports.ChunkRequest(ID, 0, 1024, 16_384),
             ID);
 
     static Stream<byte[]> listMessages() {
