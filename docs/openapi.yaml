@@ -442,6 +442,33 @@ paths:
         '204': {description: Deleted}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/archive/progress:
+    post:
+      operationId: reportArchiveProgress
+      tags: [origin]
+      summary: Report what the archive holds, and learn this node's latest version (archive.md)
+      security: [token: [archiver]]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ArchiveReport'}}}}
+      responses:
+        '200':
+          description: The node's state. It ignores the progress of another history
+          content: {application/json: {schema: {$ref: '#/components/schemas/ArchiveNodeState'}}}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/archive/log:
+    get:
+      operationId: readCommittedLog
+      tags: [origin]
+      summary: Committed log entries, up to the one that reaches 4 MiB; status 410 if the first is compacted
+      security: [token: [archiver]]
+      parameters:
+        - {name: history, in: query, required: true, description: The history id, schema: {type: string}}
+        - {name: first, in: query, required: true, description: A log index, schema: {$ref: '#/components/schemas/Count'}}
+        - {name: last, in: query, required: true, description: A log index, schema: {$ref: '#/components/schemas/Count'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/section:
     get:
       operationId: getSection
@@ -965,6 +992,44 @@ components:
       properties:
         id: {type: string}
         file_sizes: {type: object, additionalProperties: {$ref: '#/components/schemas/Count'}}
+    LogPosition:
+      type: object
+      required: [term, index]
+      properties:
+        term: {$ref: '#/components/schemas/Count'}
+        index: {$ref: '#/components/schemas/Count'}
+    ArchiveReport:
+      type: object
+      required: [progress, known_version]
+      properties:
+        history_id: {type: string}
+        known_version: {type: integer, format: int64, description: The reply lists the recent seals after it.}
+        progress:
+          type: object
+          required: [copied_index, restorable, base_millis, purged_version]
+          properties:
+            copied_index: {$ref: '#/components/schemas/Count'}
+            restorable: {$ref: '#/components/schemas/LogPosition'}
+            base_millis: {$ref: '#/components/schemas/Count'}
+            purged_version: {$ref: '#/components/schemas/Count'}
+    ArchiveNodeState:
+      type: object
+      required: [history_id, version, position, purge_version, seals, origin_urls]
+      properties:
+        history_id: {type: string}
+        version: {$ref: '#/components/schemas/Count'}
+        position: {$ref: '#/components/schemas/LogPosition'}
+        purge_version: {$ref: '#/components/schemas/Count'}
+        seals:
+          type: array
+          items:
+            type: object
+            required: [version, position, root_digest]
+            properties:
+              version: {$ref: '#/components/schemas/Count'}
+              position: {$ref: '#/components/schemas/LogPosition'}
+              root_digest: {type: string}
+        origin_urls: {type: array, items: {type: string}}
     ReadyShards:
       type: object
       required: [format, latest_version, shard_count, shards]
@@ -993,6 +1058,7 @@ components:
         ready: {type: boolean}
         problem: {type: string}
         fork: {type: string, description: Present if the node has seen two signed roots for one version.}
+        archive_warning: {type: string, description: 'Present if the network has no archive, or roots are released without it.'}
         leader: {type: boolean}
         version: {type: integer, format: int64}
         signed_version: {type: integer, format: int64}

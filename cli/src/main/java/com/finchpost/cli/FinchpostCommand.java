@@ -1,5 +1,7 @@
 package com.finchpost.cli;
 
+import com.finchpost.cli.operator.ArchiveCommand;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -56,6 +58,7 @@ public final class FinchpostCommand {
             DashboardCommand.class,
             KeysCommand.class,
             BackupCommand.class,
+            ArchiveCommand.class,
             RestoreCommand.class,
             ReviewCommand.class,
             AuditCommand.class,

@@ -37,12 +37,7 @@ public final class LogReader {
                     null,
                     entry -> {
                         if (entry.getIndex() > appliedIndex) {
-                            ByteString data = entry.getStateMachineLogEntry().getLogData();
-                            visitor.visitEntry(
-                                    entry.getIndex(),
-                                    data.startsWith(StateMachineAdapter.DATA_PREFIX)
-                                            ? data.substring(1).toByteArray()
-                                            : null);
+                            visitor.visitEntry(entry.getIndex(), StateMachineAdapter.extractContent(entry));
                         }
                     });
         }

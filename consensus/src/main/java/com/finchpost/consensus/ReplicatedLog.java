@@ -1,5 +1,8 @@
 package com.finchpost.consensus;
 
+import java.util.Optional;
+import java.util.UUID;
+
 import com.finchpost.consensus.node.RaftNode;
 import com.finchpost.consensus.storage.LogDirectory;
 import java.io.IOException;
@@ -66,6 +69,17 @@ public interface ReplicatedLog extends AutoCloseable {
     boolean isDiskCurrent();
 
     LogStatus getStatus();
+
+    /** Returns the id that {@link #format} drew, or null until this node has its first checkpoint. */
+    @Nullable
+    UUID getHistoryId();
+
+    /**
+     * Returns empty if the entry at {@code index} has been compacted, or this node does not know it to be committed.
+     *
+     * @throws IOException also while the node awaits its peers or a checkpoint
+     */
+    Optional<CommittedEntry> readCommittedEntry(long index) throws IOException;
 
     /**
      * Makes this node delete the segments that end at or before {@code index} as soon as its state includes them, whatever

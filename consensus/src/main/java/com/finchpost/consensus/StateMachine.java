@@ -55,6 +55,11 @@ public interface StateMachine {
     /** Answers {@link ReplicatedLog#sendRequest}, also while the node is gated or has no state. May block. */
     byte[] handlePeerRequest(byte[] request);
 
+    /** Returns the last index that an archive has copied. Compaction keeps later entries, within a bound. Must not block. */
+    default long getArchivedIndex() {
+        return Long.MAX_VALUE;
+    }
+
     /** While this is true, the node may have diverged, so the outcome of an append through it is unknown. Must not block. */
     default boolean isDisputed() {
         return false;

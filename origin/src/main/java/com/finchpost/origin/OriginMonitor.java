@@ -1,5 +1,7 @@
 package com.finchpost.origin;
 
+import com.finchpost.origin.archive.ArchiveEndpoints;
+
 import com.finchpost.consensus.LogStatus;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.OriginStateMachine;
@@ -30,6 +32,7 @@ final class OriginMonitor {
 
     private final ReplicatedState state;
     private final VersionPublisher publisher;
+    private final ArchiveEndpoints archive;
     private final ForkDetector forkDetector;
     private final ClusterTime time;
     private final InstantSource wallClock;
@@ -38,11 +41,13 @@ final class OriginMonitor {
     OriginMonitor(
             ReplicatedState state,
             VersionPublisher publisher,
+            ArchiveEndpoints archive,
             ForkDetector forkDetector,
             ClusterTime time,
             InstantSource wallClock) {
         this.state = state;
         this.publisher = publisher;
+        this.archive = archive;
         this.forkDetector = forkDetector;
         this.time = time;
         this.wallClock = wallClock;
@@ -144,6 +149,7 @@ final class OriginMonitor {
                 problem == null,
                 problem,
                 forkDetector.getAlert(),
+archive.findWarning(),
                 state.log().isLeader(),
                 served.map(VersionHeader::version).orElse(0L),
                 publisher.getSignedVersions().getVersion(),

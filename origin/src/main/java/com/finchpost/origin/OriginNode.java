@@ -1,5 +1,9 @@
 package com.finchpost.origin;
 
+import com.finchpost.origin.archive.ArchiveEndpoints;
+import com.finchpost.origin.archive.ArchiveTracker;
+import com.google.common.base.Ticker;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.ReplicatedLog;
@@ -81,6 +85,8 @@ public final class OriginNode implements AutoCloseable {
     private final ClusterTime time;
     private final OriginMonitor monitor;
     private final ShardSplitter splitter;
+    private final ArchiveTracker archiveTracker = new ArchiveTracker(Ticker.systemTicker());
+    private final ArchiveEndpoints archive;
 
     /** {@code resources} closes in reverse order: the apply thread must stop before the publisher that it feeds. */
     private OriginNode(OriginConfig config, NodeRuntime runtime, Closer resources) throws IOException {
@@ -98,7 +104,7 @@ public final class OriginNode implements AutoCloseable {
         replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
         OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.getMetrics());
         feed.register(server.getRouter());
-        publisher = new VersionPublisher(replica, feed, config.settings());
+        publisher = new VersionPublisher(replica, feed, archiveTracker, config.settings());
 
         OriginStateMachine machine = new OriginStateMachine(files.getStoreDirectory(), secret, new MachineListener());
         resources.register(machine::close);
@@ -110,7 +116,8 @@ public final class OriginNode implements AutoCloseable {
         state = new ReplicatedState(machine, log);
         time = new ClusterTime(clock, log);
         splitter = new ShardSplitter(state, time, config.settings().maxShardBytes(), this::findSplitFollowers);
-        monitor = new OriginMonitor(state, publisher, replica.getForkDetector(), time, runtime.getClock());
+        archive = new ArchiveEndpoints(state, archiveTracker);
+        monitor = new OriginMonitor(state, publisher, archive, replica.getForkDetector(), time, runtime.getClock());
     }
 
     /** Starts a node and returns without waiting for its peers. */
@@ -182,6 +189,7 @@ public final class OriginNode implements AutoCloseable {
             publisher.publishNext(state.log().isCaughtUp() && !state.machine().isDisputed());
             isolatedReads.publishIfIsolated();
         });
+        tasks.startTask("archive", ArchiveEndpoints.PEER_POLL_INTERVAL, archive::pollPeers);
         tasks.startTask("members", MEMBERS_SAVE_INTERVAL, () -> new KnownMembers(config).saveMembers(state.log()));
         tasks.startTask("store", StoreSupervisor.INTERVAL, new StoreSupervisor(state)::superviseStore);
         tasks.startTask("log-format", LogFormatUpgrader.INTERVAL, new LogFormatUpgrader(state)::upgradeIfSupported);
@@ -243,7 +251,7 @@ public final class OriginNode implements AutoCloseable {
                 replica,
                 runtime.getClock()));
         OriginPurge purge = new OriginPurge(state, config.getFiles().getBackupDirectory(), cache.getEntries());
-        purge.registerRoutes(server, runtime.getExecutor());
+        purge.registerRoutes(server, runtime.getExecutor(), archive::getPurgedVersion);
         tasks.startTask("purge", OriginPurge.INTERVAL, purge::advancePurge);
         ExportEndpoints exports = new ExportEndpoints(state);
         exports.registerRoutes(router, runtime.getExecutor());
@@ -252,6 +260,8 @@ public final class OriginNode implements AutoCloseable {
                 state, publisher.getSignedVersions(), config.getFiles().getBackupDirectory());
         backups.registerRoutes(router, runtime.getExecutor());
         tasks.startTask("backup-cleanup", BACKUP_CLEANUP_INTERVAL, backups::deleteIdleBackups);
+        archive.registerRoutes(router, runtime.getExecutor());
+        archive.registerGauges(server.getMetrics(), runtime.getClock());
         ReplicaEndpoints.registerOrigin(
                 server,
                 runtime,
@@ -285,7 +295,15 @@ public final class OriginNode implements AutoCloseable {
         }
 
         @Override
+        public long getArchivedIndex() {
+            return archiveTracker.getProgress().copiedIndex();
+        }
+
+        @Override
         public byte[] handlePeerRequest(byte[] request) {
+            if (ArchiveEndpoints.isPeerRequest(request)) {
+                return Json.encode(archiveTracker.getProgress());
+            }
             return LogFormatUpgrader.isProbe(request) ? request : Json.encode(clock.createReport());
         }
 

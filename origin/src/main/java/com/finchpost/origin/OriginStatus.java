@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockOffsetMillis this node's wall clock minus cluster time; null without cluster time
  * @param problem why the node is not ready
  * @param fork the alert for two signed roots of one version; it does not affect readiness
+ * @param archiveWarning present if there is no archive, or it lacks a released version; it does not affect readiness
  */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record OriginStatus(
@@ -21,6 +22,7 @@ public record OriginStatus(
         boolean ready,
         @Nullable String problem,
         @Nullable String fork,
+@Nullable String archiveWarning,
         boolean leader,
         long version,
         long signedVersion,

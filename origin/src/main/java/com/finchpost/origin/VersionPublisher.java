@@ -1,5 +1,10 @@
 package com.finchpost.origin;
 
+import com.finchpost.origin.archive.ArchiveApi;
+import com.finchpost.origin.archive.ArchiveTracker;
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.origin.state.StateHead;
+
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.feed.OriginFeed;
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes each sealed version's data at once and its root after a delay, so that no client can be shown a version that
- * honest mirrors lack. Runs on its own thread, because compressing deltas would slow the apply thread.
+ * honest mirrors or the archive lack. Runs on its own thread, because compressing deltas would slow the apply thread.
  */
 final class VersionPublisher implements AutoCloseable {
     private static final int MAX_QUEUED_VERSIONS = 4;
@@ -40,6 +45,7 @@ final class VersionPublisher implements AutoCloseable {
 
     private final Replica replica;
     private final OriginFeed feed;
+    private final ArchiveTracker archive;
     private final long rootDelayNanos;
 
     /** A root is released this much early or late to share an announcement with a version. */
@@ -56,9 +62,11 @@ final class VersionPublisher implements AutoCloseable {
 
     private record QueuedVersion(SealedVersion version, StoreSnapshot snapshot) {}
 
-    private record DelayedRoot(SignedRoot root, OnlineSigner signer, long publishedNanos) {}
+    /** The archive must reach {@code position} first, which is the initial one in a network without an archive. */
+    private record DelayedRoot(SignedRoot root, OnlineSigner signer, LogPosition position, long publishedNanos) {}
 
-    VersionPublisher(Replica replica, OriginFeed feed, OriginSettings settings) {
+    VersionPublisher(Replica replica, OriginFeed feed, ArchiveTracker archive, OriginSettings settings) {
+        this.archive = archive;
         this.replica = replica;
         this.feed = feed;
         rootDelayNanos = TimeUnit.MILLISECONDS.toNanos(settings.rootDelayMillis());
@@ -70,6 +78,9 @@ final class VersionPublisher implements AutoCloseable {
     /** Accepts a version from the apply thread, and blocks it while publication lags. */
     void enqueueVersion(SealedVersion version, StoreSnapshot snapshot) {
         lastSealNanos = System.nanoTime();
+        if (version.control().hasArchiver()) {
+            archive.recordSeal(ArchiveApi.Seal.of(version.root(), StateHead.read(snapshot)));
+        }
         Uninterruptibles.putUninterruptibly(queue, new QueuedVersion(version, snapshot));
         signedVersions.advanceTo(version.root().getVersion());
     }
@@ -95,6 +106,8 @@ final class VersionPublisher implements AutoCloseable {
     void publishStoredVersion(StoreSnapshot snapshot) throws VerificationException {
         StoredVersion stored = StoredVersion.read(snapshot).orElse(null);
         if (stored != null && stored.root().getVersion() > replica.getLatestVersion()) {
+            // The isolation that precedes this call has outlasted the archive's timeout.
+            var _ = archive.tryRelease(readRequiredPosition(stored.control(), snapshot), /* isOverdue= */ true);
             publishControl(stored.control());
             replica.publish(stored.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
             replica.activate(stored.root());
@@ -145,7 +158,7 @@ final class VersionPublisher implements AutoCloseable {
             // publishStoredVersion can have overtaken the queue.
             if (caughtUp && version.root().getVersion() > replica.getLatestVersion()) {
                 replica.publish(version.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
-                delayedRoots.add(new DelayedRoot(version.root(), version.signer(), System.nanoTime()));
+                delayedRoots.add(new DelayedRoot(version.root(), version.signer(), readRequiredPosition(version.control(), snapshot), System.nanoTime()));
             }
         }
         feed.offerVersion(
@@ -168,10 +181,20 @@ final class VersionPublisher implements AutoCloseable {
         publishedControl = control;
     }
 
+    private static LogPosition readRequiredPosition(ControlState control, StoreSnapshot snapshot) {
+        return control.hasArchiver() ? StateHead.read(snapshot).position() : LogPosition.INITIAL;
+    }
+
+    private boolean tryReleaseRoot(DelayedRoot oldest, long minAgeNanos) {
+        boolean isWindowFull = delayedRoots.size() >= MAX_DELAYED_ROOTS;
+        long ageNanos = System.nanoTime() - oldest.publishedNanos();
+        return (isWindowFull || ageNanos >= minAgeNanos)
+                && archive.tryRelease(
+                        oldest.position(), isWindowFull || ageNanos >= rootDelayNanos + ArchiveTracker.TIMEOUT.toNanos());
+    }
+
     private void releaseRoots(long minAgeNanos) throws VerificationException {
-        while (delayedRoots.size() >= MAX_DELAYED_ROOTS
-                || (!delayedRoots.isEmpty()
-                        && System.nanoTime() - delayedRoots.getFirst().publishedNanos() >= minAgeNanos)) {
+        while (!delayedRoots.isEmpty() && tryReleaseRoot(delayedRoots.getFirst(), minAgeNanos)) {
             DelayedRoot due = delayedRoots.removeFirst();
             replica.activate(due.root());
             released = due;

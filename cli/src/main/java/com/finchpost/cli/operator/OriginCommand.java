@@ -1,5 +1,9 @@
 package com.finchpost.cli.operator;
 
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -78,6 +82,7 @@ public final class OriginCommand extends PrintingCommand {
             throws Exception {
         TextTable table = new TextTable("URL", "ID", "ROLE", "VERSION", "KEY EPOCH", "CLOCK OFFSET", "STATE");
         List<Object> reports = new ArrayList<>();
+        Set<String> warnings = new LinkedHashSet<>();
         boolean allReady = true;
         try (AdminClient client = options.openClient()) {
             for (String url : options.readConfig().origins()) {
@@ -85,6 +90,7 @@ public final class OriginCommand extends PrintingCommand {
                     OriginStatus status = client.fetchStatus(url);
                     allReady &= status.ready() && status.fork() == null;
                     reports.add(status);
+                    Optional.ofNullable(status.archiveWarning()).ifPresent(warnings::add);
                     table.addRow(
                             url,
                             status.id(),
@@ -106,6 +112,7 @@ public final class OriginCommand extends PrintingCommand {
             reports.forEach(report -> getOutput().println(Json.encodeLine(report)));
         } else {
             table.printTo(getOutput());
+            warnings.forEach(warning -> getOutput().println("Warning: " + warning));
         }
         return allReady ? 0 : 1;
     }

@@ -65,6 +65,10 @@ public final class ExclusiveState {
         return requestedPurgeIndex;
     }
 
+    public long getArchivedIndex() {
+        return stateMachine.getArchivedIndex();
+    }
+
     public boolean isCompactionSuspended() {
         return compactionSuspended;
     }

@@ -1,5 +1,7 @@
 package com.finchpost.consensus.node;
 
+import com.finchpost.consensus.CommittedEntry;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -326,6 +328,21 @@ public final class RaftNode implements ReplicatedLog {
                         progress.waitReason()))
                 .orElseGet(() -> new LogStatus(
                         config.nodeId(), 0, null, config.members(), 0, 0, progress.gateState(), progress.waitReason()));
+    }
+
+    @Override
+    public @Nullable UUID getHistoryId() {
+        return directory.getHistoryId();
+    }
+
+    @Override
+    public Optional<CommittedEntry> readCommittedEntry(long index) throws IOException {
+        return StateMachineAdapter.readCommittedEntry(
+                getServer()
+                        .orElseThrow(() -> new IOException("the log of node " + config.nodeId() + " is not open"))
+                        .getDivision()
+                        .getRaftLog(),
+                index);
     }
 
     @Override

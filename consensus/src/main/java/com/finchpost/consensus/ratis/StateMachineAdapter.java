@@ -1,5 +1,9 @@
 package com.finchpost.consensus.ratis;
 
+import com.finchpost.consensus.CommittedEntry;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.consensus.LogPosition;
@@ -80,6 +84,18 @@ public final class StateMachineAdapter extends BaseStateMachine {
         }
     }
 
+    /** See {@link com.finchpost.consensus.ReplicatedLog#readCommittedEntry}. */
+    public static Optional<CommittedEntry> readCommittedEntry(RaftLog log, long index) throws IOException {
+        LogEntryProto entry = index < 1 || index > log.getLastCommittedIndex() ? null : log.get(index);
+        return Optional.ofNullable(entry).map(found -> new CommittedEntry(RatisTypes.toPosition(found), extractContent(found)));
+    }
+
+    /** Returns null unless {@code entry} is for the state machine. */
+    public static byte @Nullable [] extractContent(LogEntryProto entry) {
+        ByteString data = entry.getStateMachineLogEntry().getLogData();
+        return data.startsWith(DATA_PREFIX) ? data.substring(1).toByteArray() : null;
+    }
+
     private RaftLog getRaftLog() throws IOException {
         return getDivision().getRaftLog();
     }
@@ -111,7 +127,7 @@ public final class StateMachineAdapter extends BaseStateMachine {
             snapshot = durable;
         }
         long purgeIndex = Math.min(
-                durable.index(), Math.max(retention.computePurgeIndex(appliedIndex), state.getRequestedPurgeIndex()));
+                durable.index(), Math.max(retention.computePurgeIndex(appliedIndex, state.getArchivedIndex()), state.getRequestedPurgeIndex()));
         var _ = getRaftLog().purge(purgeIndex);
         purgedIndex = Math.max(purgedIndex, purgeIndex);
     }

@@ -8,6 +8,10 @@ import java.time.InstantSource;
 /** Decides when to compact the log and how much of it to keep, by entry count, size and age. Not thread-safe. */
 public final class LogRetention {
     private static final long BYTES_PER_RETAINED_ENTRY = 10_000;
+
+    /** Entries that the archive lacks are kept up to this multiple of the count and size limits, but to no greater age. */
+    private static final int UNARCHIVED_RETENTION_FACTOR = 4;
+
     private static final long MAX_SEGMENT_AGE_MILLIS = Duration.ofHours(24).toMillis();
     private static final long MAX_COMPACTION_INTERVAL_MILLIS =
             Duration.ofHours(1).toMillis();
@@ -44,23 +48,31 @@ public final class LogRetention {
     }
 
     /** Returns the last index that need not be kept, and starts the next interval. */
-    public long computePurgeIndex(long appliedIndex) throws IOException {
+    public long computePurgeIndex(long appliedIndex, long archivedIndex) throws IOException {
         entriesSinceCompaction = 0;
         bytesSinceCompaction = 0;
         lastCompactionMillis = clock.millis();
+        return Math.max(
+                Math.min(archivedIndex, findLastExcessIndex(appliedIndex, 1)),
+                findLastExcessIndex(appliedIndex, UNARCHIVED_RETENTION_FACTOR));
+    }
+
+    /** Returns the last index that is expired, or beyond {@code factor} times the count or size limit. */
+    private long findLastExcessIndex(long appliedIndex, long factor) throws IOException {
+        long indexByCount = appliedIndex - factor * maxEntryCount;
         long retainedBytes = 0;
         for (SegmentFile segment : SegmentFile.listSegments(segmentDirectory).reversed()) {
             Long lastIndex = segment.lastIndex();
             if (lastIndex != null && isExpired(segment)) {
-                return Math.max(appliedIndex - maxEntryCount, lastIndex);
+                return Math.max(indexByCount, lastIndex);
             }
             // File.length() is 0 for a segment that was renamed since the listing, which only retains more.
             retainedBytes += segment.path().toFile().length();
-            if (retainedBytes >= maxByteCount) {
-                return Math.max(appliedIndex - maxEntryCount, segment.firstIndex() - 1);
+            if (retainedBytes >= factor * maxByteCount) {
+                return Math.max(indexByCount, segment.firstIndex() - 1);
             }
         }
-        return appliedIndex - maxEntryCount;
+        return indexByCount;
     }
 
     private boolean isExpired(SegmentFile segment) {

@@ -23,20 +23,32 @@ class LogRetentionTest {
         createSegment("log_1-10", Duration.ofHours(25));
         createSegment("log_11-20", Duration.ofHours(23));
         createSegment("log_inprogress_21", Duration.ZERO);
-        assertThat(retention.computePurgeIndex(30)).isEqualTo(10);
+        assertThat(retention.computePurgeIndex(30, Long.MAX_VALUE)).isEqualTo(10);
 
         now = now.plus(Duration.ofDays(2));
-        assertThat(retention.computePurgeIndex(30)).isEqualTo(20);
+        assertThat(retention.computePurgeIndex(30, Long.MAX_VALUE)).isEqualTo(20);
     }
 
     @Test
     void compactionIsDueAfterAnHour() throws IOException {
         var retention = new LogRetention(directory, 1_000_000, () -> now);
-        assertThat(retention.computePurgeIndex(1)).isNegative();
+        assertThat(retention.computePurgeIndex(1, Long.MAX_VALUE)).isNegative();
         assertThat(retention.countEntry(1)).isFalse();
 
         now = now.plus(Duration.ofHours(1));
         assertThat(retention.countEntry(1)).isTrue();
+    }
+
+    @Test
+    void unarchivedEntriesAreKeptUpToFourTimesTheLimitOrADay() throws IOException {
+        var retention = new LogRetention(directory, 100, () -> now);
+        createSegment("log_1-700", Duration.ofHours(23));
+        assertThat(retention.computePurgeIndex(1000, 950)).isEqualTo(900);
+        assertThat(retention.computePurgeIndex(1000, 650)).isEqualTo(650);
+        assertThat(retention.computePurgeIndex(1000, 0)).isEqualTo(600);
+
+        now = now.plus(Duration.ofHours(1));
+        assertThat(retention.computePurgeIndex(1000, 0)).isEqualTo(700);
     }
 
     private void createSegment(String name, Duration age) throws IOException {

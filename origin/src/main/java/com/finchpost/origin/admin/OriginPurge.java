@@ -1,5 +1,7 @@
 package com.finchpost.origin.admin;
 
+import java.util.function.LongSupplier;
+
 import com.finchpost.files.DiskUsage;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
@@ -43,9 +45,10 @@ public final class OriginPurge {
         this.cache = cache;
     }
 
-    public void registerRoutes(HttpServer server, Executor executor) {
+    /** The reported version also waits for {@code archivePurgedVersion}, since the archive has no endpoint of its own. */
+    public void registerRoutes(HttpServer server, Executor executor, LongSupplier archivePurgedVersion) {
         server.getRouter().post(PATH, TrafficClass.OPERATIONS, 2, Handler.ofBlocking(executor, this::requestPurge));
-        PurgeStatus.register(server, () -> Math.min(purgedVersion, cache.getPurgedVersion()));
+        PurgeStatus.register(server, () -> Longs.min(purgedVersion, cache.getPurgedVersion(), archivePurgedVersion.getAsLong()));
     }
 
     /** Call it once per {@link #INTERVAL}, from one thread. */

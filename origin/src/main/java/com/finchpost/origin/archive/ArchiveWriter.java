@@ -171,9 +171,8 @@ public final class ArchiveWriter implements AutoCloseable {
                 catalog.listFileNames()));
     }
 
-    /** Returns whether every file of the last timeline that its newest base needs has at least its listed size. */
-    boolean isLastTimelineComplete() {
-        Timeline timeline = listTimelines().getLast();
+    /** Returns whether the newest base of {@code timeline} exists, and every later segment has its listed size. */
+    boolean isComplete(Timeline timeline) {
         if (timeline.bases().isEmpty()) {
             return false;
         }

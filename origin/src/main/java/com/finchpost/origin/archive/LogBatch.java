@@ -37,6 +37,12 @@ public record LogBatch(@Nullable String previousDigest, List<CommittedEntry> ent
         return writeEntry(new ByteWriter(), entry).digestBytes().toString();
     }
 
+    /** Returns an upper bound of the entry's encoded size. */
+    static long measureEntry(CommittedEntry entry) {
+        byte[] content = entry.content();
+        return 2L * Long.BYTES + (content == null ? 0 : content.length);
+    }
+
     long getFirstIndex() {
         return entries.getFirst().position().index();
     }

@@ -57,6 +57,11 @@ public record ControlState(
         return mirrors.values().stream().map(MirrorRecord::entry).toList();
     }
 
+    /** Whether the network has an archive, for which roots and log compaction wait. */
+    public boolean hasArchiver() {
+        return credentials.values().stream().anyMatch(credential -> credential.role() == Credential.Role.ARCHIVER);
+    }
+
     public Optional<Credential> findCredential(String tokenHash) {
         return credentials.values().stream()
                 .filter(credential -> credential.tokenHash().equals(tokenHash))

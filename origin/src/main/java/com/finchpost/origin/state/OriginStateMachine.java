@@ -53,6 +53,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
         byte[] handlePeerRequest(byte[] request);
 
+        /** Returns the last log index that the network's archive is known to have. */
+        default long getArchivedIndex() {
+            return 0;
+        }
+
         void handleFatalError(Throwable cause);
     }
 
@@ -81,6 +86,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
 
     ManifestHistory getHistory() {
         return history;
+    }
+
+    @Override
+    public long getArchivedIndex() {
+        return control.hasArchiver() ? listener.getArchivedIndex() : Long.MAX_VALUE;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.finchpost.cli.api;
 
+import com.finchpost.origin.archive.Archiver;
+
 import static com.finchpost.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
@@ -265,6 +267,11 @@ class HttpApiContractTest {
             client.overrideGate(
                     cluster.getNode("origin-0").url(), cluster.getNetworkFiles().readClusterSecret());
             client.downloadBackup(directory.resolve("backup"), (_, _) -> {});
+        }
+        Path archiverFile = directory.resolve("archiver.json");
+        runSuccessfully("archive", "init", config, "--archive=" + directory.resolve("archive"), "--output=" + archiverFile);
+        try (Archiver archiver = Archiver.start(archiverFile, runtime)) {
+            await().atMost(TIMEOUT).until(() -> archiver.getRestorablePosition().term() > 0);
         }
         runSuccessfully(
                 "keys",

@@ -1,5 +1,7 @@
 package com.finchpost.harness.cluster;
 
+import com.google.common.io.MoreFiles;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -64,6 +66,13 @@ public final class ClusterCreator {
         checkArgument(!LocalCluster.existsIn(directory), "%s already holds a cluster", directory);
         this.directory = directory.toAbsolutePath();
         this.spec = spec;
+        if (spec.archiveDirectory != null) {
+            Path archive = Path.of(spec.archiveDirectory);
+            checkArgument(
+                    !this.directory.normalize().startsWith(archive) && (!Files.exists(archive) || MoreFiles.listFiles(archive).isEmpty()),
+                    "the archive directory %s must be empty, and must not contain the cluster's",
+                    archive);
+        }
         planner = new TopologyPlanner(spec);
         topology = planner.planTopology();
         origins = topology.nodes().subList(0, spec.originCount);
@@ -92,6 +101,9 @@ public final class ClusterCreator {
         TrustRoot trustRoot = client.decodeTrustRoot();
         for (ClusterNode origin : origins) {
             writeCommonFiles(origin);
+        }
+        if (spec.archiveDirectory != null) {
+            new NodeDirectory(directory, ClusterTopology.ARCHIVER_ID).writeControl(new NodeControl(false, Behavior.HONEST, 0, 0));
         }
         // In parallel, because each file costs two fsync calls.
         IntStream.range(0, mirrors.size())

@@ -15,7 +15,9 @@ import java.util.List;
 public record ClusterNode(String id, Role role, String region, String url, Behavior behavior, String process) {
     public enum Role {
         ORIGIN,
-        MIRROR
+        MIRROR,
+        /** Serves nothing, so it is not among {@link ClusterTopology#nodes}. Its URL is that of its directory. */
+        ARCHIVER
     }
 
     public static List<String> listIds(Collection<ClusterNode> nodes) {

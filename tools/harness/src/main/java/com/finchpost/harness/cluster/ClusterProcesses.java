@@ -52,7 +52,7 @@ final class ClusterProcesses {
                 .forEach(options::add);
         options.addAll(listSizeOptions(node));
         options.addAll(
-                node.role() == ClusterNode.Role.ORIGIN ? topology.originJvmOptions() : topology.mirrorJvmOptions());
+                node.role() == ClusterNode.Role.MIRROR ? topology.mirrorJvmOptions() : topology.originJvmOptions());
         ProcessBuilder builder = new ProcessBuilder(JvmCommand.buildCommand(options, listMainArguments(node)));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
         Process process = builder.redirectErrorStream(true)
@@ -109,7 +109,7 @@ final class ClusterProcesses {
 
     private List<String> listSizeOptions(ClusterNode node) {
         int availableProcessors = Runtime.getRuntime().availableProcessors();
-        if (node.role() == ClusterNode.Role.ORIGIN) {
+        if (node.role() != ClusterNode.Role.MIRROR) {
             return List.of("-Xms128m", "-Xmx4g", "-XX:ActiveProcessorCount=" + Math.min(8, availableProcessors));
         }
         long mirrorCount = topology.nodes().stream()

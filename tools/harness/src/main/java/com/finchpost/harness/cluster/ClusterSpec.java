@@ -1,5 +1,7 @@
 package com.finchpost.harness.cluster;
 
+import java.nio.file.Path;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.harness.data.Dataset;
@@ -56,6 +58,9 @@ public final class ClusterSpec {
 
     @Nullable
     Long pageFileBytes;
+
+    @Nullable
+    String archiveDirectory;
 
     /** Opens the {@code records.jsonl} to import. */
     public interface RecordSource {
@@ -211,6 +216,12 @@ public final class ClusterSpec {
                 forOrigins.isEmpty() == forMirrors.isEmpty(), "origin hosts and mirror hosts must be given together");
         originHosts = forOrigins;
         mirrorHosts = forMirrors;
+        return this;
+    }
+
+    /** Adds an archiver that writes to {@code directory}, unless that is null. */
+    public ClusterSpec archive(@Nullable Path directory) {
+        archiveDirectory = directory == null ? null : directory.toAbsolutePath().normalize().toString();
         return this;
     }
 

@@ -1,5 +1,9 @@
 package com.finchpost.harness.cluster;
 
+import com.finchpost.harness.fault.Behavior;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.network.RoundTrips;
 import com.finchpost.protocol.config.ConfigFormat;
@@ -17,7 +21,10 @@ public record ClusterTopology(
         RoundTrips roundTrips,
         List<String> originJvmOptions,
         List<String> mirrorJvmOptions,
-        List<ClusterNode> nodes) {
+        List<ClusterNode> nodes,
+        @Nullable String archiveDirectory) {
+    public static final String ARCHIVER_ID = "archiver";
+
     static final int FORMAT = 1;
     static final String FILE_NAME = "cluster.json";
 
@@ -27,6 +34,21 @@ public record ClusterTopology(
 
     public static ClusterTopology readDirectory(Path clusterDirectory) throws IOException {
         return JsonFiles.readFile(clusterDirectory.resolve(FILE_NAME), ClusterTopology.class);
+    }
+
+    /** Returns the nodes, and then the archiver if there is one. */
+    List<ClusterNode> listNodesAndArchiver() {
+        return Stream.concat(
+                        nodes.stream(),
+                        Stream.ofNullable(archiveDirectory)
+                                .map(directory -> new ClusterNode(
+                                        ARCHIVER_ID,
+                                        ClusterNode.Role.ARCHIVER,
+                                        nodes.getFirst().region(),
+                                        Path.of(directory).toUri().toString(),
+                                        Behavior.HONEST,
+                                        ARCHIVER_ID)))
+                .toList();
     }
 
     public List<String> listRegions() {

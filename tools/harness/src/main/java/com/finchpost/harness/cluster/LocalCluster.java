@@ -1,5 +1,7 @@
 package com.finchpost.harness.cluster;
 
+import java.util.stream.Stream;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -52,7 +54,7 @@ public final class LocalCluster implements Closeable {
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory;
         topology = ClusterTopology.readDirectory(directory);
-        nodesById = Maps.uniqueIndex(topology.nodes(), ClusterNode::id);
+        nodesById = Maps.uniqueIndex(topology.listNodesAndArchiver(), ClusterNode::id);
         clientConfig = JsonFiles.readFile(getNetworkFiles().getClientConfigFile(), ClientConfig.class);
         processes = new ClusterProcesses(directory, topology);
         probe = Suppliers.memoize(() -> new ClusterProbe(clientConfig));
@@ -94,6 +96,17 @@ public final class LocalCluster implements Closeable {
                 .toList();
     }
 
+    /** Returns the archiver, or nothing. It is controlled like a node, but {@link #getNodes} omits it. */
+    public List<ClusterNode> getArchivers() {
+        return Stream.ofNullable(nodesById.get(ClusterTopology.ARCHIVER_ID)).toList();
+    }
+
+    public Optional<ArchiverStatus> findArchiverStatus() {
+        String id = ClusterTopology.ARCHIVER_ID;
+        return Optional.ofNullable(topology.archiveDirectory())
+                .map(archive -> new ArchiverStatus(id, archive, findProcess(id).map(ProcessHandle::pid).orElse(null)));
+    }
+
     public ClusterNode getNode(String id) {
         ClusterNode node = nodesById.get(id);
         if (node == null) {
@@ -129,7 +142,7 @@ public final class LocalCluster implements Closeable {
     /** Starts every node and waits until all are ready. On failure, stops them again. */
     public void startAll() throws IOException {
         try {
-            for (List<ClusterNode> nodes : List.of(getOrigins(), getMirrors())) {
+            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), getMirrors())) {
                 startNodes(ClusterNode.listIds(nodes));
                 awaitReady(ClusterNode.listIds(nodes));
             }
@@ -270,7 +283,7 @@ public final class LocalCluster implements Closeable {
                         .readAcknowledgement()
                         .filter(NodeControl.Acknowledgement::ready)
                         .isPresent()
-                && (node.role() == ClusterNode.Role.MIRROR
+                && (node.role() != ClusterNode.Role.ORIGIN
                         || getProbe().fetchPath(node, "/readyz").join().isPresent());
     }
 

@@ -32,6 +32,10 @@ public record NodeDirectory(Path clusterDirectory, String nodeId) {
         return getPath().resolve("mirror.json");
     }
 
+    public Path getArchiverConfigFile() {
+        return getPath().resolve("archiver.json");
+    }
+
     /** Returns the output of the process that is named after this node. */
     public Path getLogFile() {
         return getPath().resolve("process.log");

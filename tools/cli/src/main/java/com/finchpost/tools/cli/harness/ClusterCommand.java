@@ -1,5 +1,9 @@
 package com.finchpost.tools.cli.harness;
 
+import com.finchpost.harness.cluster.ArchiverStatus;
+import java.util.LinkedHashMap;
+import java.util.Optional;
+
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
@@ -51,6 +55,7 @@ public final class ClusterCommand extends PrintingCommand {
         LocalCluster cluster = exists
                 ? directory.openCluster()
                 : options.createCluster(directory.path, List.of(), List.of(), getOutput());
+        options.checkArchive(cluster);
         Thread shutdownHook = ShutdownHooks.closeOnExit(cluster);
         cluster.startAll();
         getOutput()
@@ -89,9 +94,13 @@ public final class ClusterCommand extends PrintingCommand {
 
     @Command(name = "status", description = "Show each node's process, behaviour and version.")
     void printStatus(@Mixin DirectoryOption directory, @Option(names = "--json") boolean json) throws IOException {
-        List<NodeStatus> nodes = directory.openCluster().fetchStatus();
+        LocalCluster cluster = directory.openCluster();
+        List<NodeStatus> nodes = cluster.fetchStatus();
+        Optional<ArchiverStatus> archiver = cluster.findArchiverStatus();
         if (json) {
-            getOutput().println(Json.encodeLine(Map.of("nodes", nodes)));
+            Map<String, Object> status = new LinkedHashMap<>(Map.of("nodes", nodes));
+            archiver.ifPresent(found -> status.put("archiver", found));
+            getOutput().println(Json.encodeLine(status));
             return;
         }
         TextTable table = new TextTable("ID", "REGION", "URL", "PID", "BEHAVIOR", "VERSION");
@@ -102,6 +111,7 @@ public final class ClusterCommand extends PrintingCommand {
                 Objects.toString(node.pid(), "-"),
                 node.behavior().toString(),
                 Objects.toString(node.version(), "-") + (node.leader() ? " (leader)" : "")));
+        archiver.ifPresent(found -> table.addRow(found.id(), "-", found.directory(), Objects.toString(found.pid(), "-"), "-", "-"));
         table.printTo(getOutput());
     }
 

@@ -1,5 +1,7 @@
 package com.finchpost.tools.cli.harness;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.finchpost.cli.operator.RecordImport;
 import com.finchpost.cli.terminal.InputOptions;
 import com.finchpost.harness.cluster.ClusterCreator;
@@ -32,6 +34,9 @@ final class ClusterOptions {
 
     @Option(names = "--import", paramLabel = "FILE", description = "Records to import, as JSON Lines.")
     private @Nullable Path recordsFile;
+
+    @Option(names = "--archive", paramLabel = "DIR", description = "Run an archiver, with the id archiver, that writes to DIR.")
+    private @Nullable Path archiveDirectory;
 
     @Mixin
     private InputOptions inputOptions = new InputOptions();
@@ -88,6 +93,15 @@ final class ClusterOptions {
     @Option(names = "--seed", description = "Seeds the choice of faulty mirrors.")
     private long seed = 1;
 
+    /** An existing cluster keeps its options, and must not seem to have an archive that it lacks. */
+    void checkArchive(LocalCluster cluster) {
+        checkArgument(
+                archiveDirectory == null
+                        || archiveDirectory.toAbsolutePath().normalize().toString().equals(cluster.getTopology().archiveDirectory()),
+                "the existing cluster was created without --archive %s",
+                archiveDirectory);
+    }
+
     boolean hasImport() {
         return recordsFile != null;
     }
@@ -108,6 +122,7 @@ final class ClusterOptions {
                 .tls(tls || http3)
                 .http3(http3)
                 .seed(seed)
+                .archive(archiveDirectory)
                 .hosts(originHosts, mirrorHosts);
         if (EmulatedNetwork.isActive()) {
             spec.emulatedNetwork();

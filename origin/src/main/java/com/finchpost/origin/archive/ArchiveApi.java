@@ -1,0 +1,73 @@
+package com.finchpost.origin.archive;
+
+import com.google.common.collect.Comparators;
+import com.finchpost.protocol.codec.Hash;
+import java.util.List;
+import com.finchpost.consensus.LogPosition;
+import org.jspecify.annotations.Nullable;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.origin.state.StateHead;
+import java.util.UUID;
+
+/** The paths and JSON bodies that an archiver uses besides those of backups. */
+public final class ArchiveApi {
+    static final String PROGRESS_PATH = "/v1/archive/progress";
+    static final String LOG_PATH = "/v1/archive/log";
+
+    /** The status with which a node refuses a range that it has compacted. */
+    static final int STATUS_COMPACTED = 410;
+
+    private ArchiveApi() {}
+
+    /**
+     * What the archive durably holds of one history. Each component only grows.
+     *
+     * @param copiedIndex the last entry in the archive; a node may compact its log up to it
+     * @param restorable the last entry that a base and the log after it reproduce
+     * @param baseMillis when the newest base was started; 0 without one
+     * @param purgedVersion the archive holds nothing that was removed through this version
+     */
+    public record Progress(long copiedIndex, LogPosition restorable, long baseMillis, long purgedVersion) {
+        static final Progress NONE = new Progress(0, LogPosition.INITIAL, 0, 0);
+
+        Progress mergeWith(Progress other) {
+            return new Progress(
+                    Math.max(copiedIndex, other.copiedIndex),
+                    Comparators.max(restorable, other.restorable),
+                    Math.max(baseMillis, other.baseMillis),
+                    Math.max(purgedVersion, other.purgedVersion));
+        }
+    }
+
+    /**
+     * An archiver's heartbeat.
+     *
+     * @param historyId that of {@code progress}; null before the archive has a timeline
+     * @param knownVersion the reply lists the seals after this version
+     */
+    record Report(@Nullable UUID historyId, Progress progress, long knownVersion) {}
+
+    /**
+     * A node's reply to a {@link Report}.
+     *
+     * @param position the entry that sealed {@code version}, which is the node's latest
+     * @param purgeVersion the version through which an operator has requested a purge, or 0
+     */
+    record NodeState(
+            UUID historyId,
+            long version,
+            LogPosition position,
+            long purgeVersion,
+            List<Seal> seals,
+            List<String> originUrls) {}
+
+    /** Identifies the state of a version. All correct nodes compute the same. */
+    public record Seal(long version, LogPosition position, String rootDigest) {
+        public static Seal of(SignedRoot root, StateHead head) {
+            return new Seal(
+                    root.getVersion(),
+                    head.position(),
+                    Hash.digest(root.getEncoded().array()).toString());
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package com.finchpost.origin.archive;
+
+import com.finchpost.transport.AddressPolicy;
+import com.google.common.io.Closer;
+import java.time.Duration;
+import com.finchpost.transport.HttpTransport;
+import java.io.IOException;
+import com.finchpost.files.JsonFiles;
+import java.util.List;
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.server.NodeRuntime;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import com.finchpost.files.StagingDirectory;
+
+/** The process that fills an archive. Every failure is retried, and reaches the operator as the origin's archive lag. */
+public final class Archiver implements AutoCloseable {
+    private static final Duration MAX_LOG_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration MAX_BASE_RETRY_DELAY = Duration.ofMinutes(5);
+
+    private final Closer resources;
+    private final ArchiveWriter writer;
+
+    /** Null during the construction, when the first reports can already be sent. */
+    private volatile @Nullable BaseScheduler scheduler;
+
+    private Archiver(Path configFile, NodeRuntime runtime, Closer resources) throws IOException {
+        this.resources = resources;
+        ArchiverConfig config = JsonFiles.readFile(configFile, ArchiverConfig.class);
+        writer = ArchiveWriter.open(config.resolveArchiveDirectory(configFile), config.getKey());
+        resources.register(writer::close);
+        // A killed archiver can have left an unencrypted base.
+        StagingDirectory.deleteAbandonedDirectories(configFile.toAbsolutePath().resolveSibling("."));
+        HttpTransport reportTransport = runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+        resources.register(reportTransport::close);
+        HttpTransport logTransport = runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+        resources.register(logTransport::close);
+        OriginGroup group = new OriginGroup(
+                new OriginGroup.Context(config.origin(), reportTransport, logTransport, this::createReport));
+        resources.register(group::close);
+        BaseScheduler bases = new BaseScheduler(config, configFile, group, writer, runtime.getClock());
+        scheduler = bases;
+        resources.register(new RetryLoop("copy the log", MAX_LOG_RETRY_DELAY, new LogCopier(group, writer)::copyEntries)::close);
+        resources.register(new RetryLoop("take a base backup", MAX_BASE_RETRY_DELAY, bases::maintainBases)::close);
+    }
+
+    /** Starts the archiver of an {@link ArchiverConfig}. It downloads each base beside {@code configFile}. */
+    public static Archiver start(Path configFile, NodeRuntime runtime) throws IOException {
+        Closer resources = Closer.create();
+        try {
+            return new Archiver(configFile, runtime, resources);
+        } catch (IOException | RuntimeException e) {
+            resources.close();
+            throw e;
+        }
+    }
+
+    /** Returns the last log entry that a restore would reproduce, or {@link LogPosition#INITIAL} without a usable base. */
+    public LogPosition getRestorablePosition() {
+        return createReport().progress().restorable();
+    }
+
+    @Override
+    public void close() throws IOException {
+        resources.close();
+    }
+
+    private ArchiveApi.Report createReport() {
+        List<Timeline> timelines = writer.listTimelines();
+        BaseScheduler bases = scheduler;
+        if (timelines.isEmpty() || bases == null) {
+            return new ArchiveApi.Report(null, ArchiveApi.Progress.NONE, 0);
+        }
+        Timeline timeline = timelines.getLast();
+        boolean isComplete = writer.isComplete(timeline);
+        return new ArchiveApi.Report(
+                timeline.historyId(),
+                new ArchiveApi.Progress(
+                        timeline.getLastIndex(),
+                        isComplete ? timeline.getLastPosition() : LogPosition.INITIAL,
+                        isComplete ? timeline.bases().getLast().cutoff().timeMillis() : 0,
+                        bases.getPurgedVersion()),
+                0);
+    }
+}

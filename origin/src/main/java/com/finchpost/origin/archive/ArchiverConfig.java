@@ -1,0 +1,94 @@
+package com.finchpost.origin.archive;
+
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.files.DurableFiles;
+import java.time.Duration;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.finchpost.files.JsonFiles;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import static com.google.common.base.Preconditions.checkArgument;
+
+/**
+ * The contents of {@code archiver.json}. The file is owner-only, and a relative {@code archiveDirectory} starts beside it.
+ *
+ * @param origin the origin nodes, and the archiver's token
+ * @param baseIntervalSeconds the time between base backups; one day if null
+ */
+public record ArchiverConfig(
+        int format, AdminConfig origin, String archiveDirectory, String archiveKey, @Nullable Long baseIntervalSeconds) {
+    public static final int FORMAT = 1;
+
+    private static final Duration DEFAULT_BASE_INTERVAL = Duration.ofDays(1);
+
+    /** Leaves a day for the download within {@link BaseRetention#MAX_AGE}. */
+    private static final Duration MAX_BASE_INTERVAL = Duration.ofDays(3);
+
+    public ArchiverConfig {
+        ConfigFormat.checkFormat(format, FORMAT);
+        ArchiveKey.parseHex(archiveKey);
+        checkArgument(
+                baseIntervalSeconds == null
+                        || (baseIntervalSeconds >= 1 && baseIntervalSeconds <= MAX_BASE_INTERVAL.toSeconds()),
+                "base_interval_seconds is %s; expected 1 to %s",
+                baseIntervalSeconds,
+                MAX_BASE_INTERVAL.toSeconds());
+    }
+
+    /**
+     * Adds an archiver's credential to a running network, and writes the archiver's {@code configFile}.
+     *
+     * @param keyFile is created unless it exists
+     */
+    public static void createFile(
+            Path configFile, AdminConfig operator, String credentialName, Path archiveDirectory, Path keyFile)
+            throws IOException, InterruptedException {
+        checkArgument(!Files.exists(configFile), "%s already exists", configFile);
+        checkOutside(archiveDirectory, configFile);
+        checkOutside(archiveDirectory, keyFile);
+        if (Files.exists(archiveDirectory.resolve(ArchiveDirectory.CATALOG_NAME))) {
+            var _ = ArchiveReader.open(archiveDirectory, ArchiveKey.readFile(keyFile));
+        } else if (!Files.exists(keyFile)) {
+            ArchiveKey.generate().writeFile(keyFile);
+        }
+        String hexKey = ArchiveKey.readFile(keyFile).formatHex();
+        DurableFiles.createDirectories(configFile.toAbsolutePath().resolveSibling(".").normalize());
+        try (AdminClient client = new AdminClient(operator)) {
+            AdminConfig origin = client.createCredential(credentialName, Credential.Role.ARCHIVER);
+            JsonFiles.writePrivateFile(
+                    configFile,
+                    new ArchiverConfig(FORMAT, origin, archiveDirectory.toAbsolutePath().normalize().toString(), hexKey, null));
+        }
+    }
+
+    public ArchiveKey getKey() {
+        return ArchiveKey.parseHex(archiveKey);
+    }
+
+    public Path resolveArchiveDirectory(Path configFile) {
+        Path directory = configFile.resolveSibling(archiveDirectory);
+        checkOutside(directory, configFile);
+        return directory;
+    }
+
+    Duration getBaseInterval() {
+        return baseIntervalSeconds == null ? DEFAULT_BASE_INTERVAL : Duration.ofSeconds(baseIntervalSeconds);
+    }
+
+    @Override
+    public String toString() {
+        return "ArchiverConfig[" + archiveDirectory + "]";
+    }
+
+    private static void checkOutside(Path archiveDirectory, Path file) {
+        checkArgument(
+                !file.toAbsolutePath().normalize().startsWith(archiveDirectory.toAbsolutePath().normalize()),
+                "%s holds the archive's key, so it must be outside %s",
+                file,
+                archiveDirectory);
+    }
+}

@@ -1,0 +1,160 @@
+package com.finchpost.origin.archive;
+
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.files.DiskUsage;
+import java.time.Duration;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import com.finchpost.store.engine.ManifestCheck;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.files.StagingDirectory;
+import com.finchpost.origin.state.StateHead;
+import com.finchpost.origin.state.StateStore;
+import com.google.common.base.Stopwatch;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.origin.state.StoredVersion;
+import com.finchpost.protocol.VerificationException;
+
+/** Takes a base backup when one is due, and then deletes what {@link BaseRetention} no longer keeps. */
+final class BaseScheduler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BaseScheduler.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+    /** Stays free for the log when a base is stored. */
+    private static final long RESERVED_BYTES = 64L << 20;
+
+    private final ArchiverConfig config;
+    private final Path archiveDirectory;
+    private final Path workDirectory;
+    private final OriginGroup group;
+    private final ArchiveWriter writer;
+    private final InstantSource clock;
+    private volatile long purgedVersion;
+
+    // Used only by the thread that calls maintainBases.
+    private @Nullable Base oldestKept;
+    private int attemptCount;
+
+    BaseScheduler(ArchiverConfig config, Path configFile, OriginGroup group, ArchiveWriter writer, InstantSource clock) {
+        this.config = config;
+        this.group = group;
+        this.writer = writer;
+        this.clock = clock;
+        archiveDirectory = config.resolveArchiveDirectory(configFile);
+        workDirectory = configFile.toAbsolutePath().resolveSibling(".");
+    }
+
+    long getPurgedVersion() {
+        return purgedVersion;
+    }
+
+    /** Does what is due, or else waits briefly. */
+    void maintainBases() throws IOException, InterruptedException {
+        OriginGroup.Majority majority = group.findMajority().orElse(null);
+        long nowMillis = clock.millis();
+        if (majority != null && !writer.listTimelines().isEmpty() && getTimeline().historyId().equals(majority.historyId())) {
+            Timeline timeline = getTimeline();
+            boolean isComplete = writer.isComplete(timeline);
+            if (isComplete) {
+                deleteExpiredBases(majority.purgeVersion(), nowMillis);
+            }
+            if (!isComplete
+                    || !BaseRetention.isCurrent(
+                            timeline.bases().getLast(), majority.purgeVersion(), nowMillis, config.getBaseInterval())) {
+                takeBase(majority, new Base.Cutoff(majority.version(), nowMillis));
+            }
+        }
+        Thread.sleep(POLL_INTERVAL);
+    }
+
+    private Timeline getTimeline() {
+        return writer.listTimelines().getLast();
+    }
+
+    private void deleteExpiredBases(long purgeVersion, long nowMillis) throws IOException {
+        Base oldest = BaseRetention.findOldestKept(writer.listTimelines(), purgeVersion, nowMillis).orElse(null);
+        if (oldest != null && !oldest.equals(oldestKept)) {
+            writer.deleteBefore(oldest);
+            oldestKept = oldest;
+            purgedVersion = oldest.cutoff().version();
+        }
+    }
+
+    private void takeBase(OriginGroup.Majority majority, Base.Cutoff cutoff) throws IOException, InterruptedException {
+        // The entries through the cutoff must be in segments that the base replaces.
+        while (getTimeline().getLastIndex() < majority.index() && getTimeline().historyId().equals(majority.historyId())) {
+            Thread.sleep(POLL_INTERVAL);
+        }
+        writer.startSegment();
+        Timeline timeline = getTimeline();
+        List<OriginLink.Observation> sources = group.listObservations(timeline.historyId());
+        if (sources.isEmpty() || !timeline.historyId().equals(majority.historyId())) {
+            return;
+        }
+        String url = sources.get(attemptCount++ % sources.size()).link().getUrl();
+        AdminConfig source = new AdminConfig(
+                AdminConfig.FORMAT, List.of(url), config.origin().token(), config.origin().caCertificate());
+        try (StagingDirectory staging = new StagingDirectory(workDirectory);
+                AdminClient client = new AdminClient(source)) {
+            Path backup = staging.getPath().resolve("backup");
+            client.downloadBackup(backup, (_, _) -> {});
+            StateHead head = confirmBackup(backup, url);
+            if (head.position().index() < timeline.getLastIndex() || head.version() < cutoff.version()) {
+                throw new IOException("the backup from %s has the outdated version %d".formatted(url, head.version()));
+            }
+            freeSpace(DiskUsage.measureBytes(backup) + RESERVED_BYTES);
+            writer.addBase(timeline, backup, head, cutoff);
+            LOGGER.info("Archived a base backup of version {} from {}", head.version(), url);
+        }
+    }
+
+    /** The download has compared the records with their signed root. Any node can sign one, so a majority must have it too. */
+    private StateHead confirmBackup(Path backup, String url) throws IOException, InterruptedException {
+        StateHead head;
+        SignedRoot root;
+        try (StateStore store = StateStore.open(backup);
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            head = StateHead.read(snapshot);
+            root = StoredVersion.read(snapshot)
+                    .orElseThrow(() -> new IOException("the backup from " + url + " has no signed root"))
+                    .root();
+        } catch (VerificationException e) {
+            throw new IOException("the backup from " + url + " is damaged: " + e.getMessage(), e);
+        }
+        ManifestCheck.markAsCheckpoint(backup);
+        Stopwatch waitTime = Stopwatch.createStarted();
+        while (!group.confirmsSeal(ArchiveApi.Seal.of(root, head))) {
+            if (waitTime.elapsed().compareTo(CONFIRMATION_TIMEOUT) > 0) {
+                throw new IOException("no majority of the origin nodes confirms version %d of the backup from %s"
+                        .formatted(head.version(), url));
+            }
+            Thread.sleep(POLL_INTERVAL);
+        }
+        return head;
+    }
+
+    /** Gives up older bases before it lets a new one fill the disk, which would stop the log. */
+    private void freeSpace(long byteCount) throws IOException {
+        FileStore disk = Files.getFileStore(archiveDirectory);
+        for (Timeline timeline : writer.listTimelines()) {
+            for (Base base : timeline.bases()) {
+                if (disk.getUsableSpace() < byteCount && writer.isComplete(timeline)) {
+                    writer.deleteBefore(base);
+                }
+            }
+        }
+        if (disk.getUsableSpace() < byteCount) {
+            throw new IOException("%s has %d bytes free, but a base backup needs %d"
+                    .formatted(archiveDirectory, disk.getUsableSpace(), byteCount));
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package com.finchpost.origin.archive;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.HashMap;
+import java.util.HashSet;
+import com.finchpost.transport.HttpResponse;
+import java.io.IOException;
+import java.util.List;
+import com.finchpost.consensus.LogPosition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import static java.util.Objects.requireNonNull;
+
+/** Appends the entries of each new version to the archive, from whichever node has them. Not thread-safe. */
+final class LogCopier {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LogCopier.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+    /** A source whose heartbeat is this late is replaced, early enough for a root's {@link ArchiveTracker#TIMEOUT}. */
+    private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** A source whose request failed is tried last for this long. */
+    private static final Duration FAILURE_PENALTY = Duration.ofSeconds(10);
+
+    private static final int MAX_RANGES_IN_FLIGHT = 3;
+    private static final int MAX_RANGE_ENTRIES = 50_000;
+
+    private final OriginGroup group;
+    private final ArchiveWriter writer;
+
+    /** The nodes that cannot continue the timeline from its current end. */
+    private final Set<String> refusingUrls = new HashSet<>();
+
+    private final Map<String, Long> penaltyEndNanos = new HashMap<>();
+    private long rangeEntryCount = 1000;
+
+    private record Range(long lastIndex, CompletableFuture<HttpResponse> response) {}
+
+    LogCopier(OriginGroup group, ArchiveWriter writer) {
+        this.group = group;
+        this.writer = writer;
+    }
+
+    /** Copies what one node has beyond the archive, or else waits briefly. */
+    void copyEntries() throws IOException, InterruptedException {
+        group.updateMembers();
+        OriginGroup.Majority majority = group.findMajority().orElse(null);
+        List<Timeline> timelines = writer.listTimelines();
+        if (majority != null && (timelines.isEmpty() || !timelines.getLast().historyId().equals(majority.historyId()))) {
+            if (timelines.stream().anyMatch(timeline -> timeline.historyId().equals(majority.historyId()))) {
+                throw new IOException("the origin nodes have history %s, which history %s has replaced"
+                        .formatted(majority.historyId(), timelines.getLast().historyId()));
+            }
+            startTimeline(majority);
+            return;
+        }
+        OriginLink.Observation source = timelines.isEmpty() ? null : selectSource().orElse(null);
+        if (source != null) {
+            copyFromSource(source);
+        } else if (majority != null && refusingUrls.size() >= group.getMajoritySize()) {
+            startTimeline(majority);
+        } else {
+            Thread.sleep(POLL_INTERVAL);
+        }
+    }
+
+    private Timeline getTimeline() {
+        return writer.listTimelines().getLast();
+    }
+
+    private void startTimeline(OriginGroup.Majority majority) throws IOException {
+        List<Timeline> earlier = writer.listTimelines();
+        writer.startTimeline(majority.historyId(), majority.index() + 1);
+        refusingUrls.clear();
+        if (!earlier.isEmpty()) {
+            LOGGER.warn(
+                    "The archive has a gap, and needs a new base backup: {}",
+                    ArchiveReader.describeGap(earlier.getLast(), getTimeline()));
+        }
+    }
+
+    private Optional<OriginLink.Observation> selectSource() {
+        LogPosition last = getTimeline().getLastPosition();
+        List<OriginLink.Observation> observations = group.listObservations(getTimeline().historyId());
+        for (OriginLink.Observation observation : observations) {
+            LogPosition position = observation.state().position();
+            if (last.term() > 0 && position.term() > last.term() && position.index() <= last.index()) {
+                // An override of the vote gate has dropped archived entries from this node's log.
+                refusingUrls.add(observation.link().getUrl());
+            }
+        }
+        return observations.stream()
+                .filter(observation -> observation.state().position().index() > last.index()
+                        && !refusingUrls.contains(observation.link().getUrl()))
+                .max(Comparator.comparing((OriginLink.Observation observation) -> isHealthy(observation.link()))
+                        .thenComparing(observation -> observation.state().position())
+                        .thenComparingLong(OriginLink.Observation::nanos));
+    }
+
+    private boolean isHealthy(OriginLink link) {
+        long nowNanos = System.nanoTime();
+        return isResponsive(link) && penaltyEndNanos.getOrDefault(link.getUrl(), nowNanos) - nowNanos <= 0;
+    }
+
+    private static boolean isResponsive(OriginLink link) {
+        return link.getObservation()
+                .filter(observation -> observation.measureAge().compareTo(SILENCE_TIMEOUT) < 0)
+                .isPresent();
+    }
+
+    private void copyFromSource(OriginLink.Observation source) throws IOException, InterruptedException {
+        OriginLink link = source.link();
+        long endIndex = source.state().position().index();
+        long requestedIndex = getTimeline().getLastIndex();
+        Deque<Range> ranges = new ArrayDeque<>();
+        try {
+            while (getTimeline().getLastIndex() < endIndex) {
+                while (ranges.size() < MAX_RANGES_IN_FLIGHT && requestedIndex < endIndex) {
+                    ranges.add(requestRange(link, requestedIndex + 1, Math.min(endIndex, requestedIndex + rangeEntryCount)));
+                    requestedIndex = ranges.getLast().lastIndex();
+                }
+                LogBatch batch = receiveBatch(link, ranges.getFirst()).orElse(null);
+                if (batch == null) {
+                    return;
+                }
+                long rangeEnd = ranges.removeFirst().lastIndex();
+                if (batch.getLastIndex() < rangeEnd) {
+                    ranges.addFirst(requestRange(link, batch.getLastIndex() + 1, rangeEnd));
+                }
+                writer.appendBatch(batch);
+                refusingUrls.clear();
+                // Half of the limit, so that few ranges need a second request.
+                long byteCount = batch.entries().stream().mapToLong(LogBatch::measureEntry).sum();
+                rangeEntryCount = Math.clamp(
+                        batch.entries().size() * (LogBatch.TARGET_BYTES / 2L) / byteCount, 1, MAX_RANGE_ENTRIES);
+            }
+        } finally {
+            ranges.forEach(range -> range.response().cancel(false));
+        }
+    }
+
+    private Range requestRange(OriginLink link, long firstIndex, long lastIndex) {
+        return new Range(lastIndex, link.requestEntries(getTimeline().historyId(), firstIndex, lastIndex));
+    }
+
+    /** Returns empty if the node cannot continue the timeline. */
+    private Optional<LogBatch> receiveBatch(OriginLink link, Range range) throws IOException, InterruptedException {
+        try {
+            LogBatch batch = link.decodeBatch(awaitResponse(link, range));
+            Timeline timeline = getTimeline();
+            if (batch.getFirstIndex() != timeline.getLastIndex() + 1 || batch.getLastIndex() > range.lastIndex()) {
+                throw new IOException("received entries %d to %d, expected %d to at most %d"
+                        .formatted(batch.getFirstIndex(), batch.getLastIndex(), timeline.getLastIndex() + 1, range.lastIndex()));
+            }
+            if (timeline.lastEntryDigest() == null
+                    || batch.previousDigest() == null
+                    || batch.previousDigest().equals(timeline.lastEntryDigest())) {
+                return Optional.of(batch);
+            }
+            LOGGER.warn("Log entry {} of {} differs from the archived one", timeline.getLastIndex(), link.getUrl());
+        } catch (OriginLink.CompactedException e) {
+            LOGGER.warn("{}: {}", link.getUrl(), e.getMessage());
+        } catch (IOException e) {
+            penaltyEndNanos.put(link.getUrl(), System.nanoTime() + FAILURE_PENALTY.toNanos());
+            throw new IOException(link.getUrl() + ": " + e.getMessage(), e);
+        }
+        refusingUrls.add(link.getUrl());
+        return Optional.empty();
+    }
+
+    private HttpResponse awaitResponse(OriginLink link, Range range) throws IOException, InterruptedException {
+        while (true) {
+            try {
+                return range.response().get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (ExecutionException e) {
+                throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+            } catch (TimeoutException e) {
+                if (!isResponsive(link) && selectSource().filter(other -> isHealthy(other.link())).isPresent()) {
+                    throw new IOException("no heartbeat for " + SILENCE_TIMEOUT.toMillis() + " ms", e);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package com.finchpost.origin.archive;
+
+import com.finchpost.protocol.config.AdminConfig;
+import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import com.finchpost.transport.HttpTransport;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.UUID;
+
+/**
+ * The origin nodes as the archiver sees them. Any one can supply entries, but only a majority can make the archiver start a
+ * timeline, accept a base or delete anything. Thread-safe.
+ */
+final class OriginGroup implements AutoCloseable {
+    private final Context context;
+    private final Map<String, OriginLink> links = new ConcurrentHashMap<>();
+
+    /** The transports are separate, so that no report queues behind a large batch. */
+    record Context(
+            AdminConfig config,
+            HttpTransport reportTransport,
+            HttpTransport logTransport,
+            Supplier<ArchiveApi.Report> reports) {}
+
+    /** What a majority of the nodes has reached: all of them have at least {@code version} and {@code purgeVersion}. */
+    record Majority(UUID historyId, long version, long index, long purgeVersion) {}
+
+    OriginGroup(Context context) {
+        this.context = context;
+        setUrls(context.config().origins());
+    }
+
+    int getMajoritySize() {
+        return links.size() / 2 + 1;
+    }
+
+    /** Returns the latest state of each responding node that has {@code historyId}. */
+    List<OriginLink.Observation> listObservations(UUID historyId) {
+        return listObservations().stream()
+                .filter(observation -> observation.state().historyId().equals(historyId))
+                .toList();
+    }
+
+    Optional<Majority> findMajority() {
+        int size = getMajoritySize();
+        return findLargeGroup(ArchiveApi.NodeState::historyId, size).map(states -> new Majority(
+                states.getFirst().historyId(),
+                selectRank(states, ArchiveApi.NodeState::version, size),
+                selectRank(states, state -> state.position().index(), size),
+                selectRank(states, ArchiveApi.NodeState::purgeVersion, size)));
+    }
+
+    boolean confirmsSeal(ArchiveApi.Seal seal) {
+        return links.values().stream().filter(link -> link.confirmsSeal(seal)).count() >= getMajoritySize();
+    }
+
+    /** Follows the replacement of nodes. */
+    void updateMembers() {
+        findLargeGroup(ArchiveApi.NodeState::originUrls, getMajoritySize())
+                .ifPresent(states -> setUrls(states.getFirst().originUrls()));
+    }
+
+    @Override
+    public void close() {
+        setUrls(List.of());
+    }
+
+    private synchronized void setUrls(List<String> urls) {
+        urls.forEach(url -> links.computeIfAbsent(url, _ -> new OriginLink(url, context)));
+        for (OriginLink link : List.copyOf(links.values())) {
+            if (!urls.contains(link.getUrl())) {
+                links.remove(link.getUrl());
+                link.close();
+            }
+        }
+    }
+
+    private List<OriginLink.Observation> listObservations() {
+        return links.values().stream().flatMap(link -> link.getObservation().stream()).toList();
+    }
+
+    private <K> Optional<List<ArchiveApi.NodeState>> findLargeGroup(Function<ArchiveApi.NodeState, K> classifier, int size) {
+        return listObservations().stream()
+                .map(OriginLink.Observation::state)
+                .collect(Collectors.groupingBy(classifier))
+                .values()
+                .stream()
+                .filter(states -> states.size() >= size)
+                .findFirst();
+    }
+
+    /** Returns the highest value that {@code count} of the states reach. */
+    private static long selectRank(List<ArchiveApi.NodeState> states, ToLongFunction<ArchiveApi.NodeState> value, int count) {
+        return states.stream().mapToLong(value).sorted().toArray()[states.size() - count];
+    }
+}

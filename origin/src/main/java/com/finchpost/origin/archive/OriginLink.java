@@ -1,0 +1,121 @@
+package com.finchpost.origin.archive;
+
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import com.finchpost.transport.HttpRequest;
+import com.finchpost.transport.HttpResponse;
+import java.io.IOException;
+import com.finchpost.protocol.codec.Json;
+import com.google.common.collect.Maps;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+
+/** The archiver's requests to one origin node, and that node's latest state. Thread-safe. */
+final class OriginLink implements AutoCloseable {
+    private static final Duration REPORT_INTERVAL = Duration.ofMillis(100);
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration LOG_TIMEOUT = Duration.ofMinutes(5);
+    private static final int MAX_STATE_BYTES = 1 << 20;
+
+    /** Three days of versions, which outlast the download of a base. */
+    private static final int MAX_SEAL_COUNT = 260_000;
+
+    private final String url;
+    private final OriginGroup.Context context;
+    private final NavigableMap<Long, ArchiveApi.Seal> seals = Maps.synchronizedNavigableMap(new TreeMap<>());
+    private final RetryLoop reporter;
+    private volatile @Nullable Observation observation;
+
+    /** The node's {@code state}, as received at {@code nanos}. */
+    record Observation(OriginLink link, ArchiveApi.NodeState state, long nanos) {
+        Duration measureAge() {
+            return Duration.ofNanos(System.nanoTime() - nanos);
+        }
+    }
+
+    /** The node has deleted the first requested entry. */
+    static final class CompactedException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        CompactedException(String message) {
+            super(message);
+        }
+    }
+
+    OriginLink(String url, OriginGroup.Context context) {
+        this.url = url;
+        this.context = context;
+        reporter = new RetryLoop("reach " + url, MAX_RETRY_DELAY, this::exchangeProgress);
+    }
+
+    String getUrl() {
+        return url;
+    }
+
+    /** Returns empty if the last exchange failed. */
+    Optional<Observation> getObservation() {
+        return Optional.ofNullable(observation);
+    }
+
+    boolean confirmsSeal(ArchiveApi.Seal seal) {
+        return seal.equals(seals.get(seal.version()));
+    }
+
+    /** Requests a range, of which the node can return a prefix. Pass the response to {@link #decodeBatch}. */
+    CompletableFuture<HttpResponse> requestEntries(UUID historyId, long firstIndex, long lastIndex) {
+        String target = "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
+        return context.logTransport()
+                .send(authorizeRequest(HttpRequest.get(url + target))
+                        .withTimeout(LOG_TIMEOUT)
+                        .withMaxResponseBytes(LogBatch.MAX_CONTENT_BYTES));
+    }
+
+    LogBatch decodeBatch(HttpResponse response) throws IOException {
+        if (response.status() == ArchiveApi.STATUS_COMPACTED) {
+            throw new CompactedException(response.getBodyText().strip());
+        }
+        return LogBatch.decode(requireBody(response));
+    }
+
+    @Override
+    public void close() {
+        reporter.close();
+    }
+
+    private void exchangeProgress() throws IOException, InterruptedException {
+        ArchiveApi.Report progress = context.reports().get();
+        ArchiveApi.Report report =
+                new ArchiveApi.Report(progress.historyId(), progress.progress(), seals.isEmpty() ? 0 : seals.lastKey());
+        ArchiveApi.NodeState state;
+        try {
+            HttpRequest request = authorizeRequest(HttpRequest.post(url + ArchiveApi.PROGRESS_PATH, Json.encode(report)))
+                    .withTimeout(REPORT_TIMEOUT)
+                    .withMaxResponseBytes(MAX_STATE_BYTES);
+            state = Json.decode(requireBody(context.reportTransport().fetchResponse(request)), ArchiveApi.NodeState.class);
+        } catch (IOException | IllegalArgumentException e) {
+            observation = null;
+            throw e;
+        }
+        state.seals().forEach(seal -> seals.put(seal.version(), seal));
+        while (seals.size() > MAX_SEAL_COUNT) {
+            seals.pollFirstEntry();
+        }
+        observation = new Observation(this, state, System.nanoTime());
+        Thread.sleep(REPORT_INTERVAL);
+    }
+
+    private HttpRequest authorizeRequest(HttpRequest request) {
+        return request.withHeader("authorization", "Bearer " + context.config().token());
+    }
+
+    private static byte[] requireBody(HttpResponse response) throws IOException {
+        if (response.status() != 200) {
+            throw new IOException(response.getBodyText().strip() + " (status " + response.status() + ")");
+        }
+        return response.body();
+    }
+}

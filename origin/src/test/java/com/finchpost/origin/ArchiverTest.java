@@ -1,0 +1,272 @@
+package com.finchpost.origin;
+
+import java.util.stream.Stream;
+
+import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.protocol.config.AdminConfig;
+import org.junit.jupiter.api.AfterEach;
+import com.finchpost.origin.archive.ArchiveKey;
+import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.archive.Archiver;
+import com.finchpost.origin.archive.ArchiverConfig;
+import com.finchpost.origin.archive.Base;
+import java.util.concurrent.Callable;
+import com.finchpost.origin.control.Credential;
+import java.time.Duration;
+import java.nio.file.Files;
+import com.finchpost.server.HandlerDecorator;
+import java.io.IOException;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.setup.KeyFiles;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import com.google.common.io.MoreFiles;
+import com.finchpost.origin.control.NextEpoch;
+import org.jspecify.annotations.Nullable;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.origin.config.OriginConfig;
+import com.finchpost.origin.config.OriginSettings;
+import java.nio.file.Path;
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.server.Response;
+import com.google.common.base.Stopwatch;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import com.finchpost.origin.archive.Timeline;
+import com.finchpost.protocol.write.Transaction;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+/** A real archiver and real origin nodes in this JVM. */
+@Tag("integration")
+class ArchiverTest {
+    /** Roots have no delay of their own, and 24 versions outlast the archive's timeout. */
+    private static final OriginSettings SETTINGS = new OriginSettings(200, 0, 0, null);
+
+    private static final String REMOVED_TEXT = "text that is taken down";
+
+    @TempDir
+    Path directory;
+
+    private final LongAdder backupCount = new LongAdder();
+    private OriginCluster cluster;
+    private @Nullable Archiver archiver;
+
+    @AfterEach
+    void stopAll() throws IOException {
+        stopArchiver();
+        cluster.close();
+    }
+
+    @Test
+    void archiveContinuesFromAnotherNodeAndAcrossAKeyRotation() throws Exception {
+        startNetwork(3, SETTINGS);
+        cluster.admin.rotateKey(NextEpoch.generate(
+                cluster.admin.fetchOverview().decodeTrustRoots().getLast(),
+                List.of(KeyFiles.readKey(cluster.files.getOfflineKeyFile(1)), KeyFiles.readKey(cluster.files.getOfflineKeyFile(2))),
+                false));
+        for (String id : List.of("origin-0", "origin-1", "origin-2")) {
+            cluster.stopNode(id);
+            String text = "written without " + id;
+            writeReview(cluster.findNode(true), text);
+            awaitCondition(() -> readArchivedLog().contains(text));
+            cluster.startNode(id);
+            cluster.awaitReady();
+        }
+        assertThat(openReader().listTimelines()).hasSize(1);
+    }
+
+    @Test
+    void rootWaitsForTheArchiveOncePerOutage() throws Exception {
+        startNetwork(1, SETTINGS);
+        OriginNode node = cluster.nodes.get("origin-0");
+        stopArchiver();
+        Stopwatch sinceWrite = Stopwatch.createStarted();
+        long version = writeReview("origin-0", "unarchived");
+        awaitCondition(() -> node.getStatus().version() >= version);
+        // The first version that the archiver missed can precede the write.
+        assertThat(sinceWrite.elapsed()).isGreaterThan(Duration.ofMillis(1000));
+        assertThat(node.getStatus().archiveWarning()).contains("behind");
+        assertThat(node.getStatus().ready()).isTrue();
+        assertThat(cluster.sendGet("origin-0", "/metrics").getBodyText())
+                .containsPattern("\nfinchpost_origin_archive_lag_seconds [1-9]");
+
+        startArchiver();
+        assertThat(readArchivedLog()).contains("unarchived");
+    }
+
+    @Test
+    void nodeThatTheArchiverCannotReachLearnsThePositionFromItsPeers() throws Exception {
+        startNetwork(3, SETTINGS);
+        cluster.stopNode("origin-2");
+        OriginConfig config = cluster.readConfig("origin-2");
+        cluster.nodes.put(
+                "origin-2",
+                OriginNode.start(
+                        config,
+                        cluster.runtime.withHandlerDecorator((route, handler) -> route.path().startsWith("/v1/archive/")
+                                ? _ -> Response.ofText(503, "unreachable").toFuture()
+                                : handler)));
+        long version = writeReview("origin-0", "text");
+        awaitCondition(() -> {
+            OriginStatus status = cluster.nodes.get("origin-2").getStatus();
+            return status.version() >= version && status.archiveWarning() == null;
+        });
+    }
+
+    @Test
+    void archiverBehindACompactionReportsTheGapAndTakesANewBase() throws Exception {
+        startNetwork(1, new OriginSettings(50, 0, 0, 20));
+        stopArchiver();
+        long lastIndex = openReader().requireLatestTimeline().getLastIndex();
+        ReplicatedLog log = cluster.nodes.get("origin-0").getState().log();
+        while (log.getPurgedIndex() <= lastIndex) {
+            cluster.admin.fetchOverview();
+        }
+        assertThat(log.getStatus().appliedIndex() - lastIndex).isGreaterThan(4 * 20);
+
+        startArchiver();
+
+        List<Timeline> timelines = openReader().listTimelines();
+        assertThat(timelines).hasSize(2).allMatch(timeline -> timeline.bases().size() == 1);
+        assertThat(ArchiveReader.describeGap(timelines.getFirst(), timelines.getLast()))
+                .startsWith("log entries " + (lastIndex + 1) + " to ");
+    }
+
+    @Test
+    void purgeReplacesTheBaseAndTheLogBeforeIt() throws Exception {
+        startNetwork(1, SETTINGS);
+        writeReview("origin-0", REMOVED_TEXT);
+        long version = cluster.writeOperation("origin-0", Operation.ofDelete(OriginCluster.COMPANY, "review/7"));
+        awaitCondition(() -> readArchivedLog().contains(REMOVED_TEXT));
+
+        Timeline before = openReader().requireLatestTimeline();
+
+        cluster.admin.requestPurge();
+
+        awaitCondition(() -> openReader().requireLatestTimeline().bases().getFirst().version() > version);
+        assertThat(readArchivedLog()).doesNotContain(REMOVED_TEXT);
+        awaitCondition(() -> Stream.of(before.bases().getLast().getFileName(), before.segments().getLast().getFileName())
+                .noneMatch(name -> Files.exists(directory.resolve("archive").resolve(name))));
+    }
+
+    @Test
+    void lostSegmentIsReplacedByANewBase() throws Exception {
+        startNetwork(1, SETTINGS);
+        long baseIndex = openReader().requireLatestTimeline().bases().getLast().index();
+        awaitCondition(() -> openReader().requireLatestTimeline().getLastIndex() > baseIndex);
+        stopArchiver();
+        Files.delete(directory.resolve("archive").resolve(openReader().requireLatestTimeline().segments().getLast().getFileName()));
+
+        startArchiver();
+
+        Timeline timeline = openReader().requireLatestTimeline();
+        assertThat(timeline.bases()).hasSize(2);
+        openReader().readEntries(timeline, timeline.bases().getLast().index(), (_, _) -> {});
+    }
+
+    @Test
+    void oneNodeCanNeitherForceAPurgeNorSupplyABaseThatTheOthersLack() throws Exception {
+        startNetwork(3, SETTINGS);
+        Base original = openReader().requireLatestTimeline().bases().getFirst();
+        restartWithAlteredState("origin-0", state -> state.replace("\"purge_version\":0", "\"purge_version\":5"));
+        restartWithAlteredState("origin-1", state -> state.replaceFirst("\"history_id\":\"[^\"]*", "\"history_id\":\"" + new UUID(1, 2)));
+        writeReview("origin-2", "first");
+        awaitCondition(() -> readArchivedLog().contains("first"));
+        assertThat(openReader().listTimelines()).singleElement().satisfies(timeline -> assertThat(timeline.bases()).containsExactly(original));
+
+        // No two nodes now report the same root, whichever supplies the base.
+        for (String id : List.of("origin-0", "origin-1")) {
+            restartWithAlteredState(id, state -> state.replace("\"root_digest\":\"", "\"root_digest\":\"" + id));
+        }
+        cluster.stopNode("origin-2");
+        cluster.admin.requestPurge();
+        awaitCondition(() -> backupCount.sum() >= 2);
+        assertThat(openReader().requireLatestTimeline().bases()).containsExactly(original);
+    }
+
+    @Test
+    void archiverCanOnlyRead() throws Exception {
+        startNetwork(1, SETTINGS);
+        AdminConfig credential = JsonFiles.readFile(getConfigFile(), ArchiverConfig.class).origin();
+        assertThat(cluster.sendWrite("origin-0", credential.token(), Transaction.of(Operation.ofDelete(OriginCluster.COMPANY, "score")).withId("id")).status())
+                .isEqualTo(403);
+        try (AdminClient client = new AdminClient(credential)) {
+            assertThatThrownBy(client::requestPurge).hasMessageContaining("status 403");
+            assertThatThrownBy(client::fetchOverview).hasMessageContaining("status 403");
+        }
+        String moderatorToken = cluster.admin.createCredential("moderator", Credential.Role.MODERATOR).token();
+        assertThat(cluster.sendPost("origin-0", "/v1/archive/progress", moderatorToken, new byte[0]).status()).isEqualTo(403);
+    }
+
+    private void startNetwork(int nodeCount, OriginSettings settings) throws Exception {
+        cluster = OriginCluster.start(directory.resolve("network"), OriginCluster.createSpec(nodeCount, settings, true));
+        assertThat(cluster.nodes.get("origin-0").getStatus().archiveWarning()).contains("no archive");
+        ArchiverConfig.createFile(getConfigFile(), cluster.adminConfig, "archiver", directory.resolve("archive"), directory.resolve("key"));
+        startArchiver();
+    }
+
+    /** Returns when every node knows that the archive is current. */
+    private void startArchiver() throws IOException {
+        long index = cluster.nodes.get("origin-0").getStatus().log().appliedIndex();
+        Archiver started = Archiver.start(getConfigFile(), cluster.runtime);
+        archiver = started;
+        awaitCondition(() -> started.getRestorablePosition().index() > index
+                && cluster.nodes.values().stream().allMatch(node -> node.getStatus().archiveWarning() == null));
+    }
+
+    private void stopArchiver() throws IOException {
+        if (archiver != null) {
+            archiver.close();
+            archiver = null;
+        }
+    }
+
+    /** Makes a node alter its replies to the archiver's reports, and count its backups. */
+    private void restartWithAlteredState(String id, UnaryOperator<String> alteration) throws IOException {
+        cluster.stopNode(id);
+        HandlerDecorator decorator = (route, handler) -> request -> handler.handle(request).thenApply(response -> {
+            if (route.path().equals("/v1/admin/backups") && response.getStatus() == 200) {
+                backupCount.increment();
+            }
+            return route.path().equals("/v1/archive/progress")
+                    ? response.withBody(alteration.apply(new String(response.getBody(), UTF_8)).getBytes(UTF_8))
+                    : response;
+        });
+        cluster.nodes.put(id, OriginNode.start(cluster.readConfig(id), cluster.runtime.withHandlerDecorator(decorator)));
+        cluster.awaitReady();
+    }
+
+    private long writeReview(String id, String text) {
+        return cluster.writeOperation(id, Operation.ofPut(OriginCluster.COMPANY, "review/7", text));
+    }
+
+    private Path getConfigFile() {
+        return directory.resolve("archiver/archiver.json");
+    }
+
+    private ArchiveReader openReader() throws IOException {
+        return ArchiveReader.open(directory.resolve("archive"), ArchiveKey.readFile(directory.resolve("key")));
+    }
+
+    private String readArchivedLog() throws IOException {
+        StringBuilder text = new StringBuilder();
+        ArchiveReader reader = openReader();
+        for (Timeline timeline : reader.listTimelines()) {
+            reader.readEntries(
+                    timeline,
+                    timeline.getFirstIndex() - 1,
+                    (_, entry) -> text.append(entry == null ? "" : new String(entry, UTF_8)));
+        }
+        return text.toString();
+    }
+
+    private static void awaitCondition(Callable<Boolean> condition) {
+        await().atMost(OriginCluster.TIMEOUT).until(condition);
+    }
+}

@@ -1,0 +1,57 @@
+package com.finchpost.origin.archive;
+
+import java.time.Duration;
+import com.finchpost.consensus.LogPosition;
+import org.junit.jupiter.api.Test;
+import com.google.common.base.Ticker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ArchiveTrackerTest {
+    private long nowNanos;
+    private final ArchiveTracker tracker = new ArchiveTracker(new Ticker() {
+        @Override
+        public long read() {
+            return nowNanos;
+        }
+    });
+
+    @Test
+    void timeoutIsPaidOncePerOutage() {
+        recordRestorable(1, 10);
+        assertThat(tracker.tryRelease(new LogPosition(1, 10), false)).isTrue();
+        assertThat(tracker.tryRelease(new LogPosition(1, 11), false)).isFalse();
+        assertThat(tracker.isBypassed()).isFalse();
+
+        assertThat(tracker.tryRelease(new LogPosition(1, 11), true)).isTrue();
+        assertThat(tracker.tryRelease(new LogPosition(1, 12), false)).isTrue();
+        recordRestorable(1, 11);
+        assertThat(tracker.isBypassed()).isTrue();
+
+        recordRestorable(1, 12);
+        assertThat(tracker.isBypassed()).isFalse();
+        assertThat(tracker.tryRelease(new LogPosition(1, 13), false)).isFalse();
+    }
+
+    @Test
+    void reusedIndexOfALaterTermIsNotArchived() {
+        recordRestorable(1, 10);
+        assertThat(tracker.tryRelease(new LogPosition(2, 8), false)).isFalse();
+    }
+
+    @Test
+    void lagCountsFromTheOldestUnarchivedVersion() {
+        for (int index = 1; index <= 1000; index++) {
+            tracker.recordSeal(new ArchiveApi.Seal(index, new LogPosition(1, index), ""));
+            nowNanos += Duration.ofSeconds(1).toNanos();
+        }
+        assertThat(tracker.measureLag()).hasSeconds(1000);
+        recordRestorable(1, 990);
+        assertThat(tracker.measureLag()).hasSeconds(10);
+        recordRestorable(1, 1000);
+        assertThat(tracker.measureLag()).isZero();
+    }
+
+    private void recordRestorable(long term, long index) {
+        tracker.recordProgress(new ArchiveApi.Progress(index, new LogPosition(term, index), 0, 0));
+    }
+}
