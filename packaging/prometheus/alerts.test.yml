@@ -288,3 +288,45 @@ tests:
       - expr: count(ALERTS{alertstate="firing", alertname="FinchpostHistoryForked"})
         eval_time: 15s
         exp_samples: [{value: 1}]
+
+  - name: an archive that stops at 60 s fires 45 s later, but a node that is cut off from it does not
+    interval: 15s
+    input_series:
+      - {series: 'finchpost_origin_ready{instance="a"}', values: 1x20}
+      - {series: 'finchpost_origin_archive_lag_seconds{instance="a"}', values: 0.2x4 15+15x15}
+      - {series: 'finchpost_origin_ready{instance="b"}', values: 1x20}
+      - {series: 'finchpost_origin_archive_lag_seconds{instance="b"}', values: 100+15x20}
+      - {series: 'finchpost_origin_ready{instance="c"}', values: 0x20}
+      - {series: 'finchpost_origin_archive_lag_seconds{instance="c"}', values: 0x20}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveBehind"})
+        eval_time: 90s
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveBehind"})
+        eval_time: 105s
+        exp_samples: [{value: 1}]
+
+  - name: an old base backup fires, even if one node does not know its age
+    interval: 1m
+    input_series:
+      - {series: 'finchpost_origin_archive_base_age_seconds{instance="a"}', values: 302000+60x20}
+      - {series: 'finchpost_origin_archive_base_age_seconds{instance="b"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveBaseOld"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveBaseOld"})
+        eval_time: 13m
+        exp_samples: [{value: 1}]
+
+  - name: a network without an archive fires after an hour, until it has one
+    interval: 1m
+    input_series:
+      - {series: 'finchpost_origin_archive_configured', values: 0x70 1x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveMissing"})
+        eval_time: 61m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveMissing"})
+        eval_time: 72m
+        exp_samples: []

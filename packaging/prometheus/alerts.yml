@@ -27,6 +27,25 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Two different roots were signed for one version. The origin lost writes, or its key is stolen.
+      # The minimum, because a node that is cut off cannot learn what the archive holds.
+      - alert: FinchpostArchiveBehind
+        expr: min(finchpost_origin_archive_lag_seconds and on (instance) finchpost_origin_ready == 1) > 4
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Roots are released without the archive. The loss of every origin disk would lose versions that clients have read.
+      - alert: FinchpostArchiveBaseOld
+        expr: min(finchpost_origin_archive_base_age_seconds) > 3.5 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The archiver takes no new base backup, so removed text will soon outlast the 4-day erasure limit.
+      - alert: FinchpostArchiveMissing
+        expr: max(finchpost_origin_archive_configured) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: The network has no archive, so a restore depends on the mirrors.
       - alert: FinchpostOriginNodeNotReady
         expr: up{job="finchpost-origin"} == 0 or finchpost_origin_ready == 0
         for: 2m

@@ -1,7 +1,5 @@
 package com.finchpost.cli;
 
-import com.finchpost.cli.operator.ArchiveCommand;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -11,6 +9,7 @@ import com.finchpost.cli.client.WriteCommand;
 import com.finchpost.cli.dashboard.DashboardCommand;
 import com.finchpost.cli.mirror.MirrorCommand;
 import com.finchpost.cli.operator.AdminCommand;
+import com.finchpost.cli.operator.ArchiveCommand;
 import com.finchpost.cli.operator.AuditCommand;
 import com.finchpost.cli.operator.BackupCommand;
 import com.finchpost.cli.operator.DiffCommand;

@@ -1,13 +1,12 @@
 package com.finchpost.consensus;
 
-import java.util.Optional;
-import java.util.UUID;
-
 import com.finchpost.consensus.node.RaftNode;
 import com.finchpost.consensus.storage.LogDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package com.finchpost.origin;
 
-import com.finchpost.origin.archive.ArchiveEndpoints;
-
 import com.finchpost.consensus.LogStatus;
+import com.finchpost.origin.archive.ArchiveEndpoints;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.ReplicatedState;
@@ -149,7 +148,7 @@ final class OriginMonitor {
                 problem == null,
                 problem,
                 forkDetector.getAlert(),
-archive.findWarning(),
+                archive.findWarning(),
                 state.log().isLeader(),
                 served.map(VersionHeader::version).orElse(0L),
                 publisher.getSignedVersions().getVersion(),

@@ -1,9 +1,5 @@
 package com.finchpost.origin;
 
-import com.finchpost.origin.archive.ArchiveEndpoints;
-import com.finchpost.origin.archive.ArchiveTracker;
-import com.google.common.base.Ticker;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.ReplicatedLog;
@@ -14,6 +10,8 @@ import com.finchpost.origin.admin.FanOutClient;
 import com.finchpost.origin.admin.OriginPurge;
 import com.finchpost.origin.admin.RecordEndpoints;
 import com.finchpost.origin.admin.ShardEndpoints;
+import com.finchpost.origin.archive.ArchiveEndpoints;
+import com.finchpost.origin.archive.ArchiveTracker;
 import com.finchpost.origin.config.KnownMembers;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
@@ -46,6 +44,7 @@ import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.RawClock;
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Ticker;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.file.Files;

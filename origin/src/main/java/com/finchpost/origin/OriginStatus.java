@@ -22,7 +22,7 @@ public record OriginStatus(
         boolean ready,
         @Nullable String problem,
         @Nullable String fork,
-@Nullable String archiveWarning,
+        @Nullable String archiveWarning,
         boolean leader,
         long version,
         long signedVersion,

@@ -1,15 +1,14 @@
 package com.finchpost.origin;
 
+import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.archive.ArchiveApi;
 import com.finchpost.origin.archive.ArchiveTracker;
-import com.finchpost.consensus.LogPosition;
-import com.finchpost.origin.state.StateHead;
-
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.origin.state.OnlineSigner;
 import com.finchpost.origin.state.SealedVersion;
+import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.protocol.VerificationException;
@@ -158,7 +157,11 @@ final class VersionPublisher implements AutoCloseable {
             // publishStoredVersion can have overtaken the queue.
             if (caughtUp && version.root().getVersion() > replica.getLatestVersion()) {
                 replica.publish(version.root().header(), snapshot.getTopTree(TreeId.DATA), snapshot.retain());
-                delayedRoots.add(new DelayedRoot(version.root(), version.signer(), readRequiredPosition(version.control(), snapshot), System.nanoTime()));
+                delayedRoots.add(new DelayedRoot(
+                        version.root(),
+                        version.signer(),
+                        readRequiredPosition(version.control(), snapshot),
+                        System.nanoTime()));
             }
         }
         feed.offerVersion(
@@ -190,7 +193,8 @@ final class VersionPublisher implements AutoCloseable {
         long ageNanos = System.nanoTime() - oldest.publishedNanos();
         return (isWindowFull || ageNanos >= minAgeNanos)
                 && archive.tryRelease(
-                        oldest.position(), isWindowFull || ageNanos >= rootDelayNanos + ArchiveTracker.TIMEOUT.toNanos());
+                        oldest.position(),
+                        isWindowFull || ageNanos >= rootDelayNanos + ArchiveTracker.TIMEOUT.toNanos());
     }
 
     private void releaseRoots(long minAgeNanos) throws VerificationException {

@@ -1,46 +1,45 @@
 package com.finchpost.origin;
 
-import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
-import com.finchpost.protocol.config.AdminConfig;
-import org.junit.jupiter.api.AfterEach;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.archive.ArchiverConfig;
 import com.finchpost.origin.archive.Base;
-import java.util.concurrent.Callable;
-import com.finchpost.origin.control.Credential;
-import java.time.Duration;
-import java.nio.file.Files;
-import com.finchpost.server.HandlerDecorator;
-import java.io.IOException;
-import com.finchpost.files.JsonFiles;
-import com.finchpost.origin.setup.KeyFiles;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import com.google.common.io.MoreFiles;
-import com.finchpost.origin.control.NextEpoch;
-import org.jspecify.annotations.Nullable;
-import com.finchpost.protocol.write.Operation;
+import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
-import java.nio.file.Path;
-import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.NextEpoch;
+import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.protocol.write.Transaction;
+import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Response;
 import com.google.common.base.Stopwatch;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import com.finchpost.origin.archive.Timeline;
-import com.finchpost.protocol.write.Transaction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.UnaryOperator;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A real archiver and real origin nodes in this JVM. */
 @Tag("integration")
@@ -68,7 +67,9 @@ class ArchiverTest {
         startNetwork(3, SETTINGS);
         cluster.admin.rotateKey(NextEpoch.generate(
                 cluster.admin.fetchOverview().decodeTrustRoots().getLast(),
-                List.of(KeyFiles.readKey(cluster.files.getOfflineKeyFile(1)), KeyFiles.readKey(cluster.files.getOfflineKeyFile(2))),
+                List.of(
+                        KeyFiles.readKey(cluster.files.getOfflineKeyFile(1)),
+                        KeyFiles.readKey(cluster.files.getOfflineKeyFile(2))),
                 false));
         for (String id : List.of("origin-0", "origin-1", "origin-2")) {
             cluster.stopNode(id);
@@ -90,7 +91,7 @@ class ArchiverTest {
         long version = writeReview("origin-0", "unarchived");
         awaitCondition(() -> node.getStatus().version() >= version);
         // The first version that the archiver missed can precede the write.
-        assertThat(sinceWrite.elapsed()).isGreaterThan(Duration.ofMillis(1000));
+        assertThat(sinceWrite.elapsed()).isGreaterThan(Duration.ofSeconds(1));
         assertThat(node.getStatus().archiveWarning()).contains("behind");
         assertThat(node.getStatus().ready()).isTrue();
         assertThat(cluster.sendGet("origin-0", "/metrics").getBodyText())
@@ -109,7 +110,8 @@ class ArchiverTest {
                 "origin-2",
                 OriginNode.start(
                         config,
-                        cluster.runtime.withHandlerDecorator((route, handler) -> route.path().startsWith("/v1/archive/")
+                        cluster.runtime.withHandlerDecorator((route, handler) -> route.path()
+                                        .startsWith("/v1/archive/")
                                 ? _ -> Response.ofText(503, "unreachable").toFuture()
                                 : handler)));
         long version = writeReview("origin-0", "text");
@@ -149,9 +151,12 @@ class ArchiverTest {
 
         cluster.admin.requestPurge();
 
-        awaitCondition(() -> openReader().requireLatestTimeline().bases().getFirst().version() > version);
+        awaitCondition(
+                () -> openReader().requireLatestTimeline().bases().getFirst().version() > version);
         assertThat(readArchivedLog()).doesNotContain(REMOVED_TEXT);
-        awaitCondition(() -> Stream.of(before.bases().getLast().getFileName(), before.segments().getLast().getFileName())
+        awaitCondition(() -> Stream.of(
+                        before.bases().getLast().getFileName(),
+                        before.segments().getLast().getFileName())
                 .noneMatch(name -> Files.exists(directory.resolve("archive").resolve(name))));
     }
 
@@ -161,7 +166,13 @@ class ArchiverTest {
         long baseIndex = openReader().requireLatestTimeline().bases().getLast().index();
         awaitCondition(() -> openReader().requireLatestTimeline().getLastIndex() > baseIndex);
         stopArchiver();
-        Files.delete(directory.resolve("archive").resolve(openReader().requireLatestTimeline().segments().getLast().getFileName()));
+        Files.delete(directory
+                .resolve("archive")
+                .resolve(openReader()
+                        .requireLatestTimeline()
+                        .segments()
+                        .getLast()
+                        .getFileName()));
 
         startArchiver();
 
@@ -175,10 +186,14 @@ class ArchiverTest {
         startNetwork(3, SETTINGS);
         Base original = openReader().requireLatestTimeline().bases().getFirst();
         restartWithAlteredState("origin-0", state -> state.replace("\"purge_version\":0", "\"purge_version\":5"));
-        restartWithAlteredState("origin-1", state -> state.replaceFirst("\"history_id\":\"[^\"]*", "\"history_id\":\"" + new UUID(1, 2)));
+        restartWithAlteredState(
+                "origin-1",
+                state -> state.replaceFirst("\"history_id\":\"[^\"]*", "\"history_id\":\"" + new UUID(1, 2)));
         writeReview("origin-2", "first");
         awaitCondition(() -> readArchivedLog().contains("first"));
-        assertThat(openReader().listTimelines()).singleElement().satisfies(timeline -> assertThat(timeline.bases()).containsExactly(original));
+        assertThat(openReader().listTimelines())
+                .singleElement()
+                .satisfies(timeline -> assertThat(timeline.bases()).containsExactly(original));
 
         // No two nodes now report the same root, whichever supplies the base.
         for (String id : List.of("origin-0", "origin-1")) {
@@ -193,21 +208,37 @@ class ArchiverTest {
     @Test
     void archiverCanOnlyRead() throws Exception {
         startNetwork(1, SETTINGS);
-        AdminConfig credential = JsonFiles.readFile(getConfigFile(), ArchiverConfig.class).origin();
-        assertThat(cluster.sendWrite("origin-0", credential.token(), Transaction.of(Operation.ofDelete(OriginCluster.COMPANY, "score")).withId("id")).status())
+        AdminConfig credential =
+                JsonFiles.readFile(getConfigFile(), ArchiverConfig.class).origin();
+        assertThat(cluster.sendWrite(
+                                "origin-0",
+                                credential.token(),
+                                Transaction.of(Operation.ofDelete(OriginCluster.COMPANY, "score"))
+                                        .withId("id"))
+                        .status())
                 .isEqualTo(403);
         try (AdminClient client = new AdminClient(credential)) {
             assertThatThrownBy(client::requestPurge).hasMessageContaining("status 403");
             assertThatThrownBy(client::fetchOverview).hasMessageContaining("status 403");
         }
-        String moderatorToken = cluster.admin.createCredential("moderator", Credential.Role.MODERATOR).token();
-        assertThat(cluster.sendPost("origin-0", "/v1/archive/progress", moderatorToken, new byte[0]).status()).isEqualTo(403);
+        String moderatorToken = cluster.admin
+                .createCredential("moderator", Credential.Role.MODERATOR)
+                .token();
+        assertThat(cluster.sendPost("origin-0", "/v1/archive/progress", moderatorToken, new byte[0])
+                        .status())
+                .isEqualTo(403);
     }
 
     private void startNetwork(int nodeCount, OriginSettings settings) throws Exception {
-        cluster = OriginCluster.start(directory.resolve("network"), OriginCluster.createSpec(nodeCount, settings, true));
+        cluster =
+                OriginCluster.start(directory.resolve("network"), OriginCluster.createSpec(nodeCount, settings, true));
         assertThat(cluster.nodes.get("origin-0").getStatus().archiveWarning()).contains("no archive");
-        ArchiverConfig.createFile(getConfigFile(), cluster.adminConfig, "archiver", directory.resolve("archive"), directory.resolve("key"));
+        ArchiverConfig.createFile(
+                getConfigFile(),
+                cluster.adminConfig,
+                "archiver",
+                directory.resolve("archive"),
+                directory.resolve("key"));
         startArchiver();
     }
 
@@ -217,7 +248,8 @@ class ArchiverTest {
         Archiver started = Archiver.start(getConfigFile(), cluster.runtime);
         archiver = started;
         awaitCondition(() -> started.getRestorablePosition().index() > index
-                && cluster.nodes.values().stream().allMatch(node -> node.getStatus().archiveWarning() == null));
+                && cluster.nodes.values().stream()
+                        .allMatch(node -> node.getStatus().archiveWarning() == null));
     }
 
     private void stopArchiver() throws IOException {
@@ -230,15 +262,19 @@ class ArchiverTest {
     /** Makes a node alter its replies to the archiver's reports, and count its backups. */
     private void restartWithAlteredState(String id, UnaryOperator<String> alteration) throws IOException {
         cluster.stopNode(id);
-        HandlerDecorator decorator = (route, handler) -> request -> handler.handle(request).thenApply(response -> {
-            if (route.path().equals("/v1/admin/backups") && response.getStatus() == 200) {
-                backupCount.increment();
-            }
-            return route.path().equals("/v1/archive/progress")
-                    ? response.withBody(alteration.apply(new String(response.getBody(), UTF_8)).getBytes(UTF_8))
-                    : response;
-        });
-        cluster.nodes.put(id, OriginNode.start(cluster.readConfig(id), cluster.runtime.withHandlerDecorator(decorator)));
+        HandlerDecorator decorator =
+                (route, handler) -> request -> handler.handle(request).thenApply(response -> {
+                    if (route.path().equals("/v1/admin/backups") && response.getStatus() == 200) {
+                        backupCount.increment();
+                    }
+                    return route.path().equals("/v1/archive/progress")
+                            ? response.withBody(alteration
+                                    .apply(new String(response.getBody(), UTF_8))
+                                    .getBytes(UTF_8))
+                            : response;
+                });
+        cluster.nodes.put(
+                id, OriginNode.start(cluster.readConfig(id), cluster.runtime.withHandlerDecorator(decorator)));
         cluster.awaitReady();
     }
 

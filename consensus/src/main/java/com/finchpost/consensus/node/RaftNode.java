@@ -1,11 +1,10 @@
 package com.finchpost.consensus.node;
 
-import com.finchpost.consensus.CommittedEntry;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.finchpost.consensus.AppendException;
+import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogConfig;
 import com.finchpost.consensus.LogStatus;
 import com.finchpost.consensus.LogStatus.GateState;

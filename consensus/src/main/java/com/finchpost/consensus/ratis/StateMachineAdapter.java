@@ -1,11 +1,8 @@
 package com.finchpost.consensus.ratis;
 
-import com.finchpost.consensus.CommittedEntry;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-
 import static com.google.common.base.Preconditions.checkState;
 
+import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.checkpoint.ExclusiveState;
 import com.finchpost.consensus.gate.CommitMarker;
@@ -15,6 +12,7 @@ import com.finchpost.consensus.storage.LogRetention;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -27,6 +25,7 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a StateMachine to Ratis. The state at start-up counts as a snapshot, so the initial state occupies
@@ -87,7 +86,8 @@ public final class StateMachineAdapter extends BaseStateMachine {
     /** See {@link com.finchpost.consensus.ReplicatedLog#readCommittedEntry}. */
     public static Optional<CommittedEntry> readCommittedEntry(RaftLog log, long index) throws IOException {
         LogEntryProto entry = index < 1 || index > log.getLastCommittedIndex() ? null : log.get(index);
-        return Optional.ofNullable(entry).map(found -> new CommittedEntry(RatisTypes.toPosition(found), extractContent(found)));
+        return Optional.ofNullable(entry)
+                .map(found -> new CommittedEntry(RatisTypes.toPosition(found), extractContent(found)));
     }
 
     /** Returns null unless {@code entry} is for the state machine. */
@@ -127,7 +127,10 @@ public final class StateMachineAdapter extends BaseStateMachine {
             snapshot = durable;
         }
         long purgeIndex = Math.min(
-                durable.index(), Math.max(retention.computePurgeIndex(appliedIndex, state.getArchivedIndex()), state.getRequestedPurgeIndex()));
+                durable.index(),
+                Math.max(
+                        retention.computePurgeIndex(appliedIndex, state.getArchivedIndex()),
+                        state.getRequestedPurgeIndex()));
         var _ = getRaftLog().purge(purgeIndex);
         purgedIndex = Math.max(purgedIndex, purgeIndex);
     }

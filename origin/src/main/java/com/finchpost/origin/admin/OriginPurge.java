@@ -1,7 +1,5 @@
 package com.finchpost.origin.admin;
 
-import java.util.function.LongSupplier;
-
 import com.finchpost.files.DiskUsage;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
@@ -25,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /** Forced erasure, and the version through which this node's store, log, checkpoints and page file are purged. */
 public final class OriginPurge {
@@ -48,7 +47,8 @@ public final class OriginPurge {
     /** The reported version also waits for {@code archivePurgedVersion}, since the archive has no endpoint of its own. */
     public void registerRoutes(HttpServer server, Executor executor, LongSupplier archivePurgedVersion) {
         server.getRouter().post(PATH, TrafficClass.OPERATIONS, 2, Handler.ofBlocking(executor, this::requestPurge));
-        PurgeStatus.register(server, () -> Longs.min(purgedVersion, cache.getPurgedVersion(), archivePurgedVersion.getAsLong()));
+        PurgeStatus.register(
+                server, () -> Longs.min(purgedVersion, cache.getPurgedVersion(), archivePurgedVersion.getAsLong()));
     }
 
     /** Call it once per {@link #INTERVAL}, from one thread. */

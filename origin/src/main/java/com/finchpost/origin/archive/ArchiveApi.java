@@ -1,13 +1,13 @@
 package com.finchpost.origin.archive;
 
-import com.google.common.collect.Comparators;
-import com.finchpost.protocol.codec.Hash;
-import java.util.List;
 import com.finchpost.consensus.LogPosition;
-import org.jspecify.annotations.Nullable;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.origin.state.StateHead;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.version.SignedRoot;
+import com.google.common.collect.Comparators;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The paths and JSON bodies that an archiver uses besides those of backups. */
 public final class ArchiveApi {

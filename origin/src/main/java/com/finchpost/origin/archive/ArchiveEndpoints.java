@@ -1,33 +1,34 @@
 package com.finchpost.origin.archive;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import com.finchpost.origin.control.Authenticator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.finchpost.consensus.CommittedEntry;
+import com.finchpost.consensus.Member;
+import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.state.StateHead;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;
-import java.time.Duration;
-import java.util.concurrent.Executor;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
-import java.io.IOException;
-import java.time.InstantSource;
-import com.finchpost.protocol.codec.Json;
-import com.finchpost.origin.control.JsonBodies;
-import java.util.List;
-import com.finchpost.consensus.Member;
 import com.finchpost.server.Metrics;
-import org.jspecify.annotations.Nullable;
-import com.finchpost.store.PurgeRequest;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.server.Router;
-import com.finchpost.origin.state.StateHead;
-import com.finchpost.store.StoreSnapshot;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.store.PurgeRequest;
+import com.finchpost.store.StoreSnapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** An origin node's side of the archive: it serves the committed log, and learns from the archiver or its peers what is stored. */
 public final class ArchiveEndpoints {
@@ -64,13 +65,17 @@ public final class ArchiveEndpoints {
 
     public void registerGauges(Metrics metrics, InstantSource clock) {
         metrics.registerGauge(
-                "finchpost_origin_archive_configured", "1 if an archiver's credential exists.", () -> hasArchive() ? 1 : 0);
+                "finchpost_origin_archive_configured",
+                "1 if an archiver's credential exists.",
+                () -> hasArchive() ? 1 : 0);
         metrics.registerGauge(
                 "finchpost_origin_archive_lag_seconds",
                 "Time since this node signed the oldest version that the archive may lack; 0 without an archive.",
                 () -> hasArchive() ? tracker.measureLag().toMillis() / 1e3 : 0);
         metrics.registerGauge(
-                "finchpost_origin_archive_base_age_seconds", "Age of the archive's newest base backup, if known.", () -> {
+                "finchpost_origin_archive_base_age_seconds",
+                "Age of the archive's newest base backup, if known.",
+                () -> {
                     long baseMillis = tracker.getProgress().baseMillis();
                     return hasArchive() && baseMillis > 0 ? (clock.millis() - baseMillis) / 1e3 : Double.NaN;
                 });
@@ -134,12 +139,16 @@ public final class ArchiveEndpoints {
         long firstIndex = request.requireLongParameter("first");
         long lastIndex = request.requireLongParameter("last");
         if (firstIndex < 1 || lastIndex < firstIndex) {
-            throw new HttpException(400, "expected 1 <= first <= last, found %d and %d".formatted(firstIndex, lastIndex));
+            throw new HttpException(
+                    400, "expected 1 <= first <= last, found %d and %d".formatted(firstIndex, lastIndex));
         }
         if (firstIndex > state.log().getStatus().commitIndex()) {
             throw new HttpException(503, "this origin node has not committed log entry " + firstIndex);
         }
-        String previousDigest = state.log().readCommittedEntry(firstIndex - 1).map(LogBatch::digestEntry).orElse(null);
+        String previousDigest = state.log()
+                .readCommittedEntry(firstIndex - 1)
+                .map(LogBatch::digestEntry)
+                .orElse(null);
         List<CommittedEntry> entries = new ArrayList<>();
         long byteCount = 0;
         for (long index = firstIndex; index <= lastIndex && byteCount < LogBatch.TARGET_BYTES; index++) {
@@ -151,7 +160,8 @@ public final class ArchiveEndpoints {
             byteCount += LogBatch.measureEntry(entry);
         }
         if (entries.isEmpty()) {
-            throw new HttpException(ArchiveApi.STATUS_COMPACTED, "this origin node has compacted log entry " + firstIndex);
+            throw new HttpException(
+                    ArchiveApi.STATUS_COMPACTED, "this origin node has compacted log entry " + firstIndex);
         }
         return Response.ofBinary(new LogBatch(previousDigest, entries).encode());
     }

@@ -1,15 +1,15 @@
 package com.finchpost.origin.archive;
 
-import java.util.ArrayDeque;
-import com.google.common.collect.Comparators;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.List;
 import com.finchpost.consensus.LogPosition;
-import org.jspecify.annotations.Nullable;
+import com.google.common.base.Ticker;
+import com.google.common.collect.Comparators;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import com.google.common.base.Ticker;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's knowledge of the archive, and the rule for releasing roots: a root waits until its version is archived, for
@@ -42,7 +42,8 @@ public final class ArchiveTracker {
         recentSeals.add(new TimedSeal(seal, ticker.read()));
         if (recentSeals.size() > RECENT_SEAL_COUNT) {
             overflow = new TimedSeal(
-                    recentSeals.getFirst().seal(), findOldestUnarchived().orElse(recentSeals.getFirst()).nanos());
+                    recentSeals.getFirst().seal(),
+                    findOldestUnarchived().orElse(recentSeals.getFirst()).nanos());
             recentSeals.removeFirst();
         }
     }
@@ -98,6 +99,7 @@ public final class ArchiveTracker {
 
     /** The term counts too, because an override of the vote gate can reuse indexes. */
     private boolean isArchived(LogPosition position) {
-        return !progress.restorable().isBefore(position) && progress.restorable().index() >= position.index();
+        return !progress.restorable().isBefore(position)
+                && progress.restorable().index() >= position.index();
     }
 }

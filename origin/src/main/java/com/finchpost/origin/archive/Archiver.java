@@ -1,17 +1,17 @@
 package com.finchpost.origin.archive;
 
-import com.finchpost.transport.AddressPolicy;
-import com.google.common.io.Closer;
-import java.time.Duration;
-import com.finchpost.transport.HttpTransport;
-import java.io.IOException;
-import com.finchpost.files.JsonFiles;
-import java.util.List;
 import com.finchpost.consensus.LogPosition;
-import com.finchpost.server.NodeRuntime;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.files.StagingDirectory;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.AddressPolicy;
+import com.finchpost.transport.HttpTransport;
+import com.google.common.io.Closer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The process that fills an archive. Every failure is retried, and reaches the operator as the origin's archive lag. */
 public final class Archiver implements AutoCloseable {
@@ -31,16 +31,19 @@ public final class Archiver implements AutoCloseable {
         resources.register(writer::close);
         // A killed archiver can have left an unencrypted base.
         StagingDirectory.deleteAbandonedDirectories(configFile.toAbsolutePath().resolveSibling("."));
-        HttpTransport reportTransport = runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+        HttpTransport reportTransport =
+                runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
         resources.register(reportTransport::close);
-        HttpTransport logTransport = runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
+        HttpTransport logTransport =
+                runtime.createTransport(config.origin().caCertificate(), AddressPolicy.ALLOW_PRIVATE);
         resources.register(logTransport::close);
         OriginGroup group = new OriginGroup(
                 new OriginGroup.Context(config.origin(), reportTransport, logTransport, this::createReport));
         resources.register(group::close);
         BaseScheduler bases = new BaseScheduler(config, configFile, group, writer, runtime.getClock());
         scheduler = bases;
-        resources.register(new RetryLoop("copy the log", MAX_LOG_RETRY_DELAY, new LogCopier(group, writer)::copyEntries)::close);
+        resources.register(
+                new RetryLoop("copy the log", MAX_LOG_RETRY_DELAY, new LogCopier(group, writer)::copyEntries)::close);
         resources.register(new RetryLoop("take a base backup", MAX_BASE_RETRY_DELAY, bases::maintainBases)::close);
     }
 

@@ -1,17 +1,18 @@
 package com.finchpost.origin.archive;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.finchpost.files.DurableFiles;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.control.Credential;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ConfigFormat;
-import com.finchpost.origin.control.Credential;
-import com.finchpost.files.DurableFiles;
-import java.time.Duration;
-import java.nio.file.Files;
 import java.io.IOException;
-import com.finchpost.files.JsonFiles;
-import org.jspecify.annotations.Nullable;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import static com.google.common.base.Preconditions.checkArgument;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of {@code archiver.json}. The file is owner-only, and a relative {@code archiveDirectory} starts beside it.
@@ -20,7 +21,11 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param baseIntervalSeconds the time between base backups; one day if null
  */
 public record ArchiverConfig(
-        int format, AdminConfig origin, String archiveDirectory, String archiveKey, @Nullable Long baseIntervalSeconds) {
+        int format,
+        AdminConfig origin,
+        String archiveDirectory,
+        String archiveKey,
+        @Nullable Long baseIntervalSeconds) {
     public static final int FORMAT = 1;
 
     private static final Duration DEFAULT_BASE_INTERVAL = Duration.ofDays(1);
@@ -56,12 +61,18 @@ public record ArchiverConfig(
             ArchiveKey.generate().writeFile(keyFile);
         }
         String hexKey = ArchiveKey.readFile(keyFile).formatHex();
-        DurableFiles.createDirectories(configFile.toAbsolutePath().resolveSibling(".").normalize());
+        DurableFiles.createDirectories(
+                configFile.toAbsolutePath().resolveSibling(".").normalize());
         try (AdminClient client = new AdminClient(operator)) {
             AdminConfig origin = client.createCredential(credentialName, Credential.Role.ARCHIVER);
             JsonFiles.writePrivateFile(
                     configFile,
-                    new ArchiverConfig(FORMAT, origin, archiveDirectory.toAbsolutePath().normalize().toString(), hexKey, null));
+                    new ArchiverConfig(
+                            FORMAT,
+                            origin,
+                            archiveDirectory.toAbsolutePath().normalize().toString(),
+                            hexKey,
+                            null));
         }
     }
 
@@ -86,7 +97,9 @@ public record ArchiverConfig(
 
     private static void checkOutside(Path archiveDirectory, Path file) {
         checkArgument(
-                !file.toAbsolutePath().normalize().startsWith(archiveDirectory.toAbsolutePath().normalize()),
+                !file.toAbsolutePath()
+                        .normalize()
+                        .startsWith(archiveDirectory.toAbsolutePath().normalize()),
                 "%s holds the archive's key, so it must be outside %s",
                 file,
                 archiveDirectory);

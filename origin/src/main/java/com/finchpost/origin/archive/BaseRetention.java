@@ -21,6 +21,7 @@ final class BaseRetention {
 
     /** Whether {@code base} holds nothing that a purge through {@code purgeVersion} covers, and is younger than {@code maxAge}. */
     static boolean isCurrent(Base base, long purgeVersion, long nowMillis, Duration maxAge) {
-        return base.cutoff().version() >= purgeVersion && Math.abs(nowMillis - base.cutoff().timeMillis()) < maxAge.toMillis();
+        return base.cutoff().version() >= purgeVersion
+                && Math.abs(nowMillis - base.cutoff().timeMillis()) < maxAge.toMillis();
     }
 }

@@ -1,27 +1,27 @@
 package com.finchpost.origin.archive;
 
-import com.finchpost.origin.admin.AdminClient;
-import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.files.DiskUsage;
-import java.time.Duration;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.InstantSource;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import com.finchpost.store.engine.ManifestCheck;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.files.StagingDirectory;
+import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
-import com.google.common.base.Stopwatch;
-import com.finchpost.store.StoreSnapshot;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.store.StoreSnapshot;
+import com.finchpost.store.engine.ManifestCheck;
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes a base backup when one is due, and then deletes what {@link BaseRetention} no longer keeps. */
 final class BaseScheduler {
@@ -44,7 +44,8 @@ final class BaseScheduler {
     private @Nullable Base oldestKept;
     private int attemptCount;
 
-    BaseScheduler(ArchiverConfig config, Path configFile, OriginGroup group, ArchiveWriter writer, InstantSource clock) {
+    BaseScheduler(
+            ArchiverConfig config, Path configFile, OriginGroup group, ArchiveWriter writer, InstantSource clock) {
         this.config = config;
         this.group = group;
         this.writer = writer;
@@ -61,7 +62,9 @@ final class BaseScheduler {
     void maintainBases() throws IOException, InterruptedException {
         OriginGroup.Majority majority = group.findMajority().orElse(null);
         long nowMillis = clock.millis();
-        if (majority != null && !writer.listTimelines().isEmpty() && getTimeline().historyId().equals(majority.historyId())) {
+        if (majority != null
+                && !writer.listTimelines().isEmpty()
+                && getTimeline().historyId().equals(majority.historyId())) {
             Timeline timeline = getTimeline();
             boolean isComplete = writer.isComplete(timeline);
             if (isComplete) {
@@ -81,7 +84,8 @@ final class BaseScheduler {
     }
 
     private void deleteExpiredBases(long purgeVersion, long nowMillis) throws IOException {
-        Base oldest = BaseRetention.findOldestKept(writer.listTimelines(), purgeVersion, nowMillis).orElse(null);
+        Base oldest = BaseRetention.findOldestKept(writer.listTimelines(), purgeVersion, nowMillis)
+                .orElse(null);
         if (oldest != null && !oldest.equals(oldestKept)) {
             writer.deleteBefore(oldest);
             oldestKept = oldest;
@@ -91,7 +95,8 @@ final class BaseScheduler {
 
     private void takeBase(OriginGroup.Majority majority, Base.Cutoff cutoff) throws IOException, InterruptedException {
         // The entries through the cutoff must be in segments that the base replaces.
-        while (getTimeline().getLastIndex() < majority.index() && getTimeline().historyId().equals(majority.historyId())) {
+        while (getTimeline().getLastIndex() < majority.index()
+                && getTimeline().historyId().equals(majority.historyId())) {
             Thread.sleep(POLL_INTERVAL);
         }
         writer.startSegment();
@@ -102,7 +107,10 @@ final class BaseScheduler {
         }
         String url = sources.get(attemptCount++ % sources.size()).link().getUrl();
         AdminConfig source = new AdminConfig(
-                AdminConfig.FORMAT, List.of(url), config.origin().token(), config.origin().caCertificate());
+                AdminConfig.FORMAT,
+                List.of(url),
+                config.origin().token(),
+                config.origin().caCertificate());
         try (StagingDirectory staging = new StagingDirectory(workDirectory);
                 AdminClient client = new AdminClient(source)) {
             Path backup = staging.getPath().resolve("backup");

@@ -1,25 +1,26 @@
 package com.finchpost.origin.archive;
 
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
-import java.util.HashMap;
-import java.util.HashSet;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.consensus.LogPosition;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import com.finchpost.consensus.LogPosition;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import static java.util.Objects.requireNonNull;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Appends the entries of each new version to the archive, from whichever node has them. Not thread-safe. */
 final class LogCopier {
@@ -56,7 +57,8 @@ final class LogCopier {
         group.updateMembers();
         OriginGroup.Majority majority = group.findMajority().orElse(null);
         List<Timeline> timelines = writer.listTimelines();
-        if (majority != null && (timelines.isEmpty() || !timelines.getLast().historyId().equals(majority.historyId()))) {
+        if (majority != null
+                && (timelines.isEmpty() || !timelines.getLast().historyId().equals(majority.historyId()))) {
             if (timelines.stream().anyMatch(timeline -> timeline.historyId().equals(majority.historyId()))) {
                 throw new IOException("the origin nodes have history %s, which history %s has replaced"
                         .formatted(majority.historyId(), timelines.getLast().historyId()));
@@ -64,7 +66,8 @@ final class LogCopier {
             startTimeline(majority);
             return;
         }
-        OriginLink.Observation source = timelines.isEmpty() ? null : selectSource().orElse(null);
+        OriginLink.Observation source =
+                timelines.isEmpty() ? null : selectSource().orElse(null);
         if (source != null) {
             copyFromSource(source);
         } else if (majority != null && refusingUrls.size() >= group.getMajoritySize()) {
@@ -91,7 +94,8 @@ final class LogCopier {
 
     private Optional<OriginLink.Observation> selectSource() {
         LogPosition last = getTimeline().getLastPosition();
-        List<OriginLink.Observation> observations = group.listObservations(getTimeline().historyId());
+        List<OriginLink.Observation> observations =
+                group.listObservations(getTimeline().historyId());
         for (OriginLink.Observation observation : observations) {
             LogPosition position = observation.state().position();
             if (last.term() > 0 && position.term() > last.term() && position.index() <= last.index()) {
@@ -126,7 +130,8 @@ final class LogCopier {
         try {
             while (getTimeline().getLastIndex() < endIndex) {
                 while (ranges.size() < MAX_RANGES_IN_FLIGHT && requestedIndex < endIndex) {
-                    ranges.add(requestRange(link, requestedIndex + 1, Math.min(endIndex, requestedIndex + rangeEntryCount)));
+                    ranges.add(requestRange(
+                            link, requestedIndex + 1, Math.min(endIndex, requestedIndex + rangeEntryCount)));
                     requestedIndex = ranges.getLast().lastIndex();
                 }
                 LogBatch batch = receiveBatch(link, ranges.getFirst()).orElse(null);
@@ -140,7 +145,9 @@ final class LogCopier {
                 writer.appendBatch(batch);
                 refusingUrls.clear();
                 // Half of the limit, so that few ranges need a second request.
-                long byteCount = batch.entries().stream().mapToLong(LogBatch::measureEntry).sum();
+                long byteCount = batch.entries().stream()
+                        .mapToLong(LogBatch::measureEntry)
+                        .sum();
                 rangeEntryCount = Math.clamp(
                         batch.entries().size() * (LogBatch.TARGET_BYTES / 2L) / byteCount, 1, MAX_RANGE_ENTRIES);
             }
@@ -160,7 +167,11 @@ final class LogCopier {
             Timeline timeline = getTimeline();
             if (batch.getFirstIndex() != timeline.getLastIndex() + 1 || batch.getLastIndex() > range.lastIndex()) {
                 throw new IOException("received entries %d to %d, expected %d to at most %d"
-                        .formatted(batch.getFirstIndex(), batch.getLastIndex(), timeline.getLastIndex() + 1, range.lastIndex()));
+                        .formatted(
+                                batch.getFirstIndex(),
+                                batch.getLastIndex(),
+                                timeline.getLastIndex() + 1,
+                                range.lastIndex()));
             }
             if (timeline.lastEntryDigest() == null
                     || batch.previousDigest() == null
@@ -185,7 +196,10 @@ final class LogCopier {
             } catch (ExecutionException e) {
                 throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
             } catch (TimeoutException e) {
-                if (!isResponsive(link) && selectSource().filter(other -> isHealthy(other.link())).isPresent()) {
+                if (!isResponsive(link)
+                        && selectSource()
+                                .filter(other -> isHealthy(other.link()))
+                                .isPresent()) {
                     throw new IOException("no heartbeat for " + SILENCE_TIMEOUT.toMillis() + " ms", e);
                 }
             }

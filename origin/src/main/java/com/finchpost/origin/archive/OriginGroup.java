@@ -1,16 +1,16 @@
 package com.finchpost.origin.archive;
 
 import com.finchpost.protocol.config.AdminConfig;
-import java.util.stream.Collectors;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
 import com.finchpost.transport.HttpTransport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
-import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The origin nodes as the archiver sees them. Any one can supply entries, but only a majority can make the archiver start a
@@ -48,11 +48,12 @@ final class OriginGroup implements AutoCloseable {
 
     Optional<Majority> findMajority() {
         int size = getMajoritySize();
-        return findLargeGroup(ArchiveApi.NodeState::historyId, size).map(states -> new Majority(
-                states.getFirst().historyId(),
-                selectRank(states, ArchiveApi.NodeState::version, size),
-                selectRank(states, state -> state.position().index(), size),
-                selectRank(states, ArchiveApi.NodeState::purgeVersion, size)));
+        return findLargeGroup(ArchiveApi.NodeState::historyId, size)
+                .map(states -> new Majority(
+                        states.getFirst().historyId(),
+                        selectRank(states, ArchiveApi.NodeState::version, size),
+                        selectRank(states, state -> state.position().index(), size),
+                        selectRank(states, ArchiveApi.NodeState::purgeVersion, size)));
     }
 
     boolean confirmsSeal(ArchiveApi.Seal seal) {
@@ -81,10 +82,13 @@ final class OriginGroup implements AutoCloseable {
     }
 
     private List<OriginLink.Observation> listObservations() {
-        return links.values().stream().flatMap(link -> link.getObservation().stream()).toList();
+        return links.values().stream()
+                .flatMap(link -> link.getObservation().stream())
+                .toList();
     }
 
-    private <K> Optional<List<ArchiveApi.NodeState>> findLargeGroup(Function<ArchiveApi.NodeState, K> classifier, int size) {
+    private <K> Optional<List<ArchiveApi.NodeState>> findLargeGroup(
+            Function<ArchiveApi.NodeState, K> classifier, int size) {
         return listObservations().stream()
                 .map(OriginLink.Observation::state)
                 .collect(Collectors.groupingBy(classifier))
@@ -95,7 +99,8 @@ final class OriginGroup implements AutoCloseable {
     }
 
     /** Returns the highest value that {@code count} of the states reach. */
-    private static long selectRank(List<ArchiveApi.NodeState> states, ToLongFunction<ArchiveApi.NodeState> value, int count) {
+    private static long selectRank(
+            List<ArchiveApi.NodeState> states, ToLongFunction<ArchiveApi.NodeState> value, int count) {
         return states.stream().mapToLong(value).sorted().toArray()[states.size() - count];
     }
 }

@@ -1,17 +1,17 @@
 package com.finchpost.origin.archive;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
-import java.io.IOException;
-import com.finchpost.protocol.codec.Json;
 import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The archiver's requests to one origin node, and that node's latest state. Thread-safe. */
 final class OriginLink implements AutoCloseable {
@@ -19,6 +19,7 @@ final class OriginLink implements AutoCloseable {
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration LOG_TIMEOUT = Duration.ofMinutes(5);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_STATE_BYTES = 1 << 20;
 
     /** Three days of versions, which outlast the download of a base. */
@@ -67,10 +68,12 @@ final class OriginLink implements AutoCloseable {
 
     /** Requests a range, of which the node can return a prefix. Pass the response to {@link #decodeBatch}. */
     CompletableFuture<HttpResponse> requestEntries(UUID historyId, long firstIndex, long lastIndex) {
-        String target = "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
+        String target =
+                "%s?history=%s&first=%d&last=%d".formatted(ArchiveApi.LOG_PATH, historyId, firstIndex, lastIndex);
         return context.logTransport()
                 .send(authorizeRequest(HttpRequest.get(url + target))
                         .withTimeout(LOG_TIMEOUT)
+                        .asBulk(STALL_TIMEOUT)
                         .withMaxResponseBytes(LogBatch.MAX_CONTENT_BYTES));
     }
 
@@ -92,10 +95,12 @@ final class OriginLink implements AutoCloseable {
                 new ArchiveApi.Report(progress.historyId(), progress.progress(), seals.isEmpty() ? 0 : seals.lastKey());
         ArchiveApi.NodeState state;
         try {
-            HttpRequest request = authorizeRequest(HttpRequest.post(url + ArchiveApi.PROGRESS_PATH, Json.encode(report)))
+            HttpRequest request = authorizeRequest(
+                            HttpRequest.post(url + ArchiveApi.PROGRESS_PATH, Json.encode(report)))
                     .withTimeout(REPORT_TIMEOUT)
                     .withMaxResponseBytes(MAX_STATE_BYTES);
-            state = Json.decode(requireBody(context.reportTransport().fetchResponse(request)), ArchiveApi.NodeState.class);
+            state = Json.decode(
+                    requireBody(context.reportTransport().fetchResponse(request)), ArchiveApi.NodeState.class);
         } catch (IOException | IllegalArgumentException e) {
             observation = null;
             throw e;

@@ -1,11 +1,11 @@
 package com.finchpost.origin.archive;
 
 import com.google.common.collect.Comparators;
-import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import com.google.common.util.concurrent.Uninterruptibles;
 
 /** Repeats a step on its own thread until it is closed. It backs off after failures, and logs each new one once. */
 final class RetryLoop implements AutoCloseable {

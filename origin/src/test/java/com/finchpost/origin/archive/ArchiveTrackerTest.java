@@ -1,10 +1,11 @@
 package com.finchpost.origin.archive;
 
-import java.time.Duration;
-import com.finchpost.consensus.LogPosition;
-import org.junit.jupiter.api.Test;
-import com.google.common.base.Ticker;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.consensus.LogPosition;
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
 
 class ArchiveTrackerTest {
     private long nowNanos;

@@ -1,12 +1,13 @@
 package com.finchpost.origin.archive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class BaseRetentionTest {
     private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();

@@ -1,7 +1,5 @@
 package com.finchpost.cli.api;
 
-import com.finchpost.origin.archive.Archiver;
-
 import static com.finchpost.cli.CommandResult.runSuccessfully;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toSet;
@@ -19,6 +17,7 @@ import com.finchpost.harness.data.Dataset;
 import com.finchpost.mirror.MirrorConfig;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.setup.NetworkFiles;
@@ -269,7 +268,8 @@ class HttpApiContractTest {
             client.downloadBackup(directory.resolve("backup"), (_, _) -> {});
         }
         Path archiverFile = directory.resolve("archiver.json");
-        runSuccessfully("archive", "init", config, "--archive=" + directory.resolve("archive"), "--output=" + archiverFile);
+        runSuccessfully(
+                "archive", "init", config, "--archive=" + directory.resolve("archive"), "--output=" + archiverFile);
         try (Archiver archiver = Archiver.start(archiverFile, runtime)) {
             await().atMost(TIMEOUT).until(() -> archiver.getRestorablePosition().term() > 0);
         }

@@ -5,4 +5,5 @@ import org.jspecify.annotations.Nullable;
 
 /** The archiver in {@code cluster status}. {@code pid} is null if it is stopped. */
 @JsonInclude(JsonInclude.Include.ALWAYS)
-public record ArchiverStatus(String id, String directory, @Nullable Long pid) {}
+public record ArchiverStatus(
+        String id, String directory, @Nullable Long pid) {}

@@ -1,7 +1,5 @@
 package com.finchpost.harness.cluster;
 
-import com.google.common.io.MoreFiles;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -28,6 +26,7 @@ import com.finchpost.server.tls.CertificateAuthority;
 import com.finchpost.store.bulk.ImportProgress;
 import com.finchpost.store.bulk.ImportResult;
 import com.finchpost.store.bulk.InputRules;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -69,7 +68,9 @@ public final class ClusterCreator {
         if (spec.archiveDirectory != null) {
             Path archive = Path.of(spec.archiveDirectory);
             checkArgument(
-                    !this.directory.normalize().startsWith(archive) && (!Files.exists(archive) || MoreFiles.listFiles(archive).isEmpty()),
+                    !this.directory.normalize().startsWith(archive)
+                            && (!Files.exists(archive)
+                                    || MoreFiles.listFiles(archive).isEmpty()),
                     "the archive directory %s must be empty, and must not contain the cluster's",
                     archive);
         }
@@ -103,7 +104,8 @@ public final class ClusterCreator {
             writeCommonFiles(origin);
         }
         if (spec.archiveDirectory != null) {
-            new NodeDirectory(directory, ClusterTopology.ARCHIVER_ID).writeControl(new NodeControl(false, Behavior.HONEST, 0, 0));
+            new NodeDirectory(directory, ClusterTopology.ARCHIVER_ID)
+                    .writeControl(new NodeControl(false, Behavior.HONEST, 0, 0));
         }
         // In parallel, because each file costs two fsync calls.
         IntStream.range(0, mirrors.size())

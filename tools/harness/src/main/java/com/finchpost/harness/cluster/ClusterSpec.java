@@ -1,7 +1,5 @@
 package com.finchpost.harness.cluster;
 
-import java.nio.file.Path;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.harness.data.Dataset;
@@ -13,6 +11,7 @@ import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.protocol.tree.TreeLayout;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -221,7 +220,9 @@ public final class ClusterSpec {
 
     /** Adds an archiver that writes to {@code directory}, unless that is null. */
     public ClusterSpec archive(@Nullable Path directory) {
-        archiveDirectory = directory == null ? null : directory.toAbsolutePath().normalize().toString();
+        archiveDirectory = directory == null
+                ? null
+                : directory.toAbsolutePath().normalize().toString();
         return this;
     }
 

@@ -1,10 +1,7 @@
 package com.finchpost.harness.cluster;
 
-import com.finchpost.harness.fault.Behavior;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-
 import com.finchpost.files.JsonFiles;
+import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.network.RoundTrips;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.transport.ChannelCustomizer;
@@ -14,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of {@code cluster.json}. */
 public record ClusterTopology(

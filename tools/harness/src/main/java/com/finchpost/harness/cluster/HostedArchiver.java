@@ -1,16 +1,16 @@
 package com.finchpost.harness.cluster;
 
-import com.finchpost.protocol.config.AdminConfig;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.archive.ArchiverConfig;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.setup.NetworkFiles;
+import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.server.NodeRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** Runs a cluster's archiver. Its first start does what {@code finchpost archive init} does. */
 final class HostedArchiver {
@@ -35,7 +35,8 @@ final class HostedArchiver {
         while (true) {
             // Fails once the cluster's directory is deleted.
             var acknowledgement = new NodeControl.Acknowledgement(
-                    files.readControl().revision(), archiver.getRestorablePosition().term() > 0);
+                    files.readControl().revision(),
+                    archiver.getRestorablePosition().term() > 0);
             if (!acknowledgement.equals(acknowledged)) {
                 files.writeAcknowledgement(acknowledgement);
                 acknowledged = acknowledgement;

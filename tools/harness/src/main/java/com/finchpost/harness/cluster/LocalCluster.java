@@ -1,7 +1,5 @@
 package com.finchpost.harness.cluster;
 
-import java.util.stream.Stream;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -35,6 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Controls the nodes of a test cluster that run on this machine. All state is in the cluster's directory, so any
@@ -104,7 +103,8 @@ public final class LocalCluster implements Closeable {
     public Optional<ArchiverStatus> findArchiverStatus() {
         String id = ClusterTopology.ARCHIVER_ID;
         return Optional.ofNullable(topology.archiveDirectory())
-                .map(archive -> new ArchiverStatus(id, archive, findProcess(id).map(ProcessHandle::pid).orElse(null)));
+                .map(archive -> new ArchiverStatus(
+                        id, archive, findProcess(id).map(ProcessHandle::pid).orElse(null)));
     }
 
     public ClusterNode getNode(String id) {

@@ -30,7 +30,10 @@ public final class NodeProcess {
         ClusterTopology topology = ClusterTopology.readDirectory(directory);
         NodeRuntime runtime = NodeRuntime.create();
         if (arguments[1].equals(ClusterTopology.ARCHIVER_ID)) {
-            runUntilFailure(() -> HostedArchiver.runArchiver(new NodeDirectory(directory, arguments[1]), Path.of(requireNonNull(topology.archiveDirectory())), runtime));
+            runUntilFailure(() -> HostedArchiver.runArchiver(
+                    new NodeDirectory(directory, arguments[1]),
+                    Path.of(requireNonNull(topology.archiveDirectory())),
+                    runtime));
         }
         Map<String, ChannelCustomizer> linkDelayByRegion = new HashMap<>();
         List<ClusterNode> nodes = topology.nodes().stream()

@@ -58,7 +58,12 @@ final class TopologyPlanner {
                     id, ClusterNode.Role.MIRROR, getRegion(index), allocateUrl(host), behaviors.get(index), process));
         }
         return new ClusterTopology(
-                ClusterTopology.FORMAT, spec.roundTrips, spec.originJvmOptions, spec.mirrorJvmOptions, nodes, spec.archiveDirectory);
+                ClusterTopology.FORMAT,
+                spec.roundTrips,
+                spec.originJvmOptions,
+                spec.mirrorJvmOptions,
+                nodes,
+                spec.archiveDirectory);
     }
 
     /** Returns an unused {@code host:port}. Only loopback ports can be probed; other hosts count up from 10000. */

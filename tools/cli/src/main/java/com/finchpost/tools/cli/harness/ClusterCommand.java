@@ -1,15 +1,12 @@
 package com.finchpost.tools.cli.harness;
 
-import com.finchpost.harness.cluster.ArchiverStatus;
-import java.util.LinkedHashMap;
-import java.util.Optional;
-
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.ShutdownHooks;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TextTable;
+import com.finchpost.harness.cluster.ArchiverStatus;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.cluster.NodeStatus;
@@ -17,9 +14,11 @@ import com.finchpost.harness.fault.Behavior;
 import com.finchpost.protocol.codec.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -111,7 +110,8 @@ public final class ClusterCommand extends PrintingCommand {
                 Objects.toString(node.pid(), "-"),
                 node.behavior().toString(),
                 Objects.toString(node.version(), "-") + (node.leader() ? " (leader)" : "")));
-        archiver.ifPresent(found -> table.addRow(found.id(), "-", found.directory(), Objects.toString(found.pid(), "-"), "-", "-"));
+        archiver.ifPresent(found ->
+                table.addRow(found.id(), "-", found.directory(), Objects.toString(found.pid(), "-"), "-", "-"));
         table.printTo(getOutput());
     }
 

@@ -35,7 +35,10 @@ final class ClusterOptions {
     @Option(names = "--import", paramLabel = "FILE", description = "Records to import, as JSON Lines.")
     private @Nullable Path recordsFile;
 
-    @Option(names = "--archive", paramLabel = "DIR", description = "Run an archiver, with the id archiver, that writes to DIR.")
+    @Option(
+            names = "--archive",
+            paramLabel = "DIR",
+            description = "Run an archiver, with the id archiver, that writes to DIR.")
     private @Nullable Path archiveDirectory;
 
     @Mixin
@@ -97,7 +100,11 @@ final class ClusterOptions {
     void checkArchive(LocalCluster cluster) {
         checkArgument(
                 archiveDirectory == null
-                        || archiveDirectory.toAbsolutePath().normalize().toString().equals(cluster.getTopology().archiveDirectory()),
+                        || archiveDirectory
+                                .toAbsolutePath()
+                                .normalize()
+                                .toString()
+                                .equals(cluster.getTopology().archiveDirectory()),
                 "the existing cluster was created without --archive %s",
                 archiveDirectory);
     }
