@@ -13,20 +13,30 @@ import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.state.JournalPartitions;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.proof.Answer;
+import com.finchpost.protocol.proof.Query;
+import com.finchpost.protocol.proof.RangeResult;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.Replica;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.LoopbackPorts;
+import com.google.common.collect.Streams;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
+import com.google.common.io.Resources;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -34,6 +44,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,8 +53,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -57,7 +70,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Opens the files that src/test/releases/create-fixture made with each release, and compares with its output. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+@ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
+@Tag("integration")
 class ReleasedDataTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
     private static final Pattern FIXTURE_PORT = Pattern.compile("(?<=127\\.0\\.0\\.1:)174[56]\\d");
@@ -126,7 +140,7 @@ class ReleasedDataTest {
             // The replicated directory still has the fixture's ports.
             var members = admin.fetchOverview().members();
             admin.changeMembers(members, new AdminApi.Membership(members, origins), TIMEOUT);
-            MirrorNode mirror = startMirror(runtime);
+            MirrorNode mirror = startMirror("mirror", runtime);
             await().atMost(TIMEOUT)
                     .until(() -> mirror.isSynced()
                             && runSuccessfully("admin", "mirrors", "--config", adminFile)
@@ -200,24 +214,65 @@ class ReleasedDataTest {
     @Test
     void isolatedNodesServeTheLastEditFromTheirMarkersAndTopTree() throws IOException {
         assumeThat(release).as("0.1.0 saved neither").isNotEqualTo("0.1.0");
-        Instant signedAt =
-                Instant.parse(readLastLine("pages.jsonl").get("signed_at").asString());
-        NodeRuntime pastRuntime = runtime.withClock(Clock.fixed(signedAt.plusSeconds(10), ZoneOffset.UTC));
+        NodeRuntime pastRuntime = createPastRuntime();
         long version = readLastLine("outcomes.jsonl").get("version").asLong();
 
-        try (MirrorNode mirror = startMirror(pastRuntime)) {
+        try (MirrorNode mirror = startMirror("mirror", pastRuntime)) {
             await().atMost(TIMEOUT).until(() -> mirror.getServedVersion() >= version);
         }
         OriginNode origin = startOrigin(resolvePath("network/origin-1"), pastRuntime);
         await().atMost(TIMEOUT).until(() -> origin.getStatus().version() >= version);
     }
 
+    @Test
+    void isolatedPartialMirrorAnswersFromItsPageFile() throws Exception {
+        assumeThat(release).as("the first fixture with a partial mirror").isGreaterThanOrEqualTo("0.6.0");
+        MirrorNode mirror = startMirror("partial", createPastRuntime());
+        Query query =
+                CompanyKeys.createPageQuery(RecordKey.hashPartition("shop-1.example"), CompanyKeys.DEFAULT_PAGE_SIZE);
+        URI url = URI.create(mirror.getUrl() + "/v1/lookup?q="
+                + Base64.getUrlEncoder().withoutPadding().encodeToString(query.encode()));
+
+        byte[] answer = await().atMost(TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> Resources.toByteArray(url.toURL()), body -> body.length > 0);
+
+        assertThat(Answer.decode(answer).verifyProof(TreeId.DATA, query))
+                .flatExtracting(RangeResult::records)
+                .hasSize(2);
+    }
+
+    @Test
+    void incompleteMirrorHasItsLastCompleteVersionInItsUndoLog() throws IOException {
+        assumeThat(release).as("the first release with an undo log").isGreaterThanOrEqualTo("0.6.0");
+        Replica replica = startMirror("incomplete", createPastRuntime()).getReplica();
+        RecordKey removedKey = CompanyKeys.parseKey("shop-0.example", "review/102");
+        int bucketIndex = removedKey.partitionHash().getBucketIndex(BUCKET_BITS);
+        List<@Nullable Bytes> values = new ArrayList<>();
+
+        await().atMost(TIMEOUT)
+                .until(() -> Streams.stream(replica.getRepairVersions())
+                        .anyMatch(version -> replica.readUndoBucket(
+                                bucketIndex,
+                                version.getBucketHash(TreeId.DATA, bucketIndex),
+                                reader -> values.add(reader.getValue(TreeId.DATA, removedKey)))));
+
+        assertThat(values).containsExactly(Bytes.ofUtf8("é 0 2 ".repeat(41)));
+    }
+
+    /** The clock of the returned runtime stands 10 s after the fixture's last lookup. */
+    private NodeRuntime createPastRuntime() throws IOException {
+        Instant signedAt =
+                Instant.parse(readLastLine("pages.jsonl").get("signed_at").asString());
+        return runtime.withClock(Clock.fixed(signedAt.plusSeconds(10), ZoneOffset.UTC));
+    }
+
     private boolean hasJournalsAndNames() {
         return release.compareTo("0.5.0") >= 0;
     }
 
-    private MirrorNode startMirror(NodeRuntime nodeRuntime) throws IOException {
-        MirrorNode mirror = MirrorNode.start(MirrorConfig.readFile(resolvePath("mirror/mirror.json")), nodeRuntime);
+    private MirrorNode startMirror(String name, NodeRuntime nodeRuntime) throws IOException {
+        MirrorNode mirror = MirrorNode.start(MirrorConfig.readFile(resolvePath(name + "/mirror.json")), nodeRuntime);
         resources.register(() -> mirror.close(Duration.ZERO));
         return mirror;
     }
@@ -241,7 +296,15 @@ class ReleasedDataTest {
     private List<JsonNode> lookUpPages(NodeAddress origin) throws IOException {
         Path configFile = resolvePath("one-origin.json");
         JsonFiles.writeFile(configFile, readClientConfig().withNodes(List.of(origin), List.of()));
-        Path stateFile = Files.copy(resolvePath("state.json"), resolvePath("state-" + origin.id()));
+        Path stateDirectory = Files.createDirectory(resolvePath("state-" + origin.id()));
+        try (var files = Files.newDirectoryStream(directory, "state.json*")) {
+            for (Path file : files) {
+                if (!file.endsWith("state.json.directory")) {
+                    Files.copy(file, stateDirectory.resolve(file.getFileName()));
+                }
+            }
+        }
+        Path stateFile = stateDirectory.resolve("state.json");
         List<String> arguments = new ArrayList<>(
                 List.of("lookup", "--config=" + configFile, "--state=" + stateFile, "--reviews=127", "--json"));
         IntStream.range(0, COMPANY_COUNT).forEach(index -> arguments.add("shop-" + index + ".example"));
