@@ -96,7 +96,12 @@ public final class HttpServer implements AutoCloseable {
                         runtime.getClock(),
                         (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
-        admission = new AdmissionController(config.limits(), trafficMeter, monthlyTraffic, metrics, System::nanoTime);
+        admission = new AdmissionController(
+                DescriptorLimit.restrictConnections(config.limits()),
+                trafficMeter,
+                monthlyTraffic,
+                metrics,
+                System::nanoTime);
         dispatcher = new Dispatcher(router, admission, trafficMeter, config, dateClock, metrics);
         listener = new Listener(runtime.getEventLoops(), runtime.getServerCustomizer(), tls, dispatcher);
         router.get("/healthz", TrafficClass.OPERATIONS, Handler.ofImmediate(request -> Response.ofText(200, "ok\n")));

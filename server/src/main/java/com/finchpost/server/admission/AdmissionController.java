@@ -139,6 +139,8 @@ public final class AdmissionController {
         }
         metrics.registerGauge(
                 "finchpost_http_connections", "Open incoming connections.", () -> (double) connections.getTotal());
+        metrics.registerGauge("finchpost_http_connection_limit", "The most incoming connections.", () ->
+                (double) connections.getCapacity());
         metrics.registerGauge("finchpost_http_memory_bytes", "Memory charged to clients, writes excepted.", () ->
                 (double) memoryBudget.getChargedBytes());
         metrics.registerGauge("finchpost_http_memory_limit_bytes", "The most memory that clients can be charged.", () ->

@@ -52,7 +52,7 @@ public final class FairQuota {
         this.capacity = capacity;
     }
 
-    long getCapacity() {
+    public long getCapacity() {
         return capacity;
     }
 

@@ -43,6 +43,9 @@ public final class Listener {
      */
     private static final int BACKLOG = 128;
 
+    private static final int MIN_WAITING_SOCKETS = 32;
+    private static final int MAX_WAITING_SOCKETS = 2048;
+
     /** The kernel would otherwise buffer megabytes, charged to nobody, for each client that does not read. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 32 * 1024;
 
@@ -65,6 +68,9 @@ public final class Listener {
     }
 
     public void bind(InetSocketAddress address) throws BindException {
+        // Half of the descriptors that DescriptorLimit reserves, at most.
+        var acceptLimiter = new AcceptLimiter(Math.clamp(
+                dispatcher.admission.getConnectionQuota().getCapacity() / 2, MIN_WAITING_SOCKETS, MAX_WAITING_SOCKETS));
         ServerBootstrap bootstrap = new ServerBootstrap()
                 .group(eventLoops.getGroup())
                 .channel(EpollServerSocketChannel.class)
@@ -79,9 +85,11 @@ public final class Listener {
                 // One read of at most 64 KiB per iteration, so that no connection delays the others for long.
                 .childOption(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1))
                 .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
+                .handler(acceptLimiter)
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
+                        acceptLimiter.releaseSocket();
                         acceptChannel(channel);
                     }
                 });
