@@ -102,7 +102,7 @@ public interface ReplicatedLog extends AutoCloseable {
 
     /**
      * If this node leads, makes another member the leader, so that a following {@link #close} costs no election timeout.
-     * Best effort; blocks for up to 2 s.
+     * Best effort. Appends are refused meanwhile: for up to 2 s until a follower begins its election, and 4 s until it wins.
      */
     void transferLeadership();
 

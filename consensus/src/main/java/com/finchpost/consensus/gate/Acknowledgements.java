@@ -18,20 +18,9 @@ public final class Acknowledgements {
     private record Confirmation(long sentNanos, LongConsumer matchIndexLimiter) {}
 
     private final Map<String, Confirmation> confirmations = new HashMap<>();
-    private long electionTerm;
-    private long electionStartNanos;
 
     public boolean isExpired(long sentNanos) {
         return System.nanoTime() - sentNanos > LIFETIME.toNanos();
-    }
-
-    /** Returns when the first vote request of the newest term was sent. */
-    public synchronized long getElectionStartNanos(long term) {
-        if (term > electionTerm) {
-            electionTerm = term;
-            electionStartNanos = System.nanoTime();
-        }
-        return electionStartNanos;
     }
 
     /**

@@ -391,7 +391,7 @@ public final class RaftNode implements ReplicatedLog {
                 .filter(server -> server.isLeader() && server.getMembers().size() > 1);
         try {
             if (leader.isPresent()) {
-                Futures.awaitResult(leader.get().transferLeadership(TRANSFER_TIMEOUT));
+                leader.get().transferLeadership(TRANSFER_TIMEOUT);
                 LOG.info(
                         "Node {} transferred leadership to {}",
                         config.nodeId(),
@@ -399,6 +399,8 @@ public final class RaftNode implements ReplicatedLog {
             }
         } catch (IOException e) {
             LOG.warn("Node {} could not transfer leadership: {}", config.nodeId(), e.getMessage());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
@@ -22,8 +23,13 @@ public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSen
     private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(10);
 
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
-    /** A vote follows two fsyncs. A later one would have expired; see {@code Acknowledgements}. */
-    private static final Duration VOTE_TIMEOUT = Duration.ofSeconds(3);
+    /** Limits a call that needs no disk during an election. */
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Above the longest round of votes. */
+    private static final Duration VOTE_TIMEOUT = Duration.ofMinutes(1);
+
+    private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
 
     public record CheckpointOffer(String leaderId, long term, long firstLogIndex) {}
 
@@ -31,7 +37,24 @@ public record PeerRaftSender(String nodeId, PeerClient peers) implements RaftSen
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         String voterId = request.getServerRequest().getReplyId().toStringUtf8();
         return RequestVoteReplyProto.parseFrom(
-                Futures.awaitResult(peers.call(voterId, PeerMethod.REQUEST_VOTE, request.toByteArray(), VOTE_TIMEOUT)));
+                request.getPreVote()
+                        ? Futures.awaitResult(
+                                peers.call(voterId, PeerMethod.REQUEST_VOTE, request.toByteArray(), PROBE_TIMEOUT))
+                        : callWhileReachable(voterId, PeerMethod.REQUEST_VOTE, request.toByteArray()));
+    }
+
+    /** Waits for a peer that stores its vote for as long as it answers pings, and so not for a silent one. */
+    private byte[] callWhileReachable(String peerId, PeerMethod method, byte[] request) throws IOException {
+        CompletableFuture<byte[]> reply = peers.call(peerId, method, request, VOTE_TIMEOUT);
+        while (true) {
+            Futures.awaitResult(
+                    reply.copy().completeOnTimeout(new byte[0], PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+            if (reply.isDone()) {
+                return Futures.awaitResult(reply);
+            }
+            Futures.awaitResult(
+                    CompletableFuture.anyOf(reply, peers.call(peerId, PeerMethod.PING, new byte[0], PROBE_TIMEOUT)));
+        }
     }
 
     @Override

@@ -22,6 +22,7 @@ final class DurableReplies implements RaftHandler {
     private final RaftHandler delegate;
     private final Division division;
     private final DirectorySync directorySync;
+    private final PreVoteFilter preVoteFilter;
     private final Consumer<Throwable> fatalErrorHandler;
     /** Serialises appends: the flush index means nothing while another append's truncation is queued. */
     private final Object appendLock = new Object();
@@ -30,7 +31,9 @@ final class DurableReplies implements RaftHandler {
             RaftHandler delegate,
             Division division,
             DirectorySync directorySync,
+            PreVoteFilter preVoteFilter,
             Consumer<Throwable> fatalErrorHandler) {
+        this.preVoteFilter = preVoteFilter;
         this.delegate = delegate;
         this.division = division;
         this.directorySync = directorySync;
@@ -39,10 +42,13 @@ final class DurableReplies implements RaftHandler {
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return request.getPreVote() ? delegate.requestVote(request) : preVoteFilter.trackVote(() -> storeVote(request));
+    }
+
+    private RequestVoteReplyProto storeVote(RequestVoteRequestProto request) throws IOException {
         RequestVoteReplyProto reply = delegate.requestVote(request);
-        if (!request.getPreVote()) {
-            syncOrStop(directorySync::syncRenames);
-        }
+        long storedTerm = division.getRaftLog().loadMetadata().getTerm();
+        syncOrStop(() -> directorySync.syncVote(storedTerm));
         return reply;
     }
 

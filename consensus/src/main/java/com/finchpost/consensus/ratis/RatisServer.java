@@ -17,15 +17,19 @@ import com.finchpost.consensus.storage.DirectorySync;
 import com.finchpost.consensus.storage.LogDirectory;
 import com.finchpost.consensus.storage.LogRecovery;
 import com.finchpost.consensus.storage.LogRetention;
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -43,7 +47,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServer.Division;
@@ -59,12 +62,15 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
     /** About 10 s. Counted in checks, because a pause of the process is no failure. */
     private static final int MAX_UNSTORED_TERM_CHECK_COUNT = 200;
 
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
+
     private final RaftServer server;
     private final Division division;
     private final DirectorySync directorySync;
     private final CommitMarker commitMarker;
     private final Consumer<Throwable> fatalErrorHandler;
-    private final PreVoteTieBreaker tieBreaker = new PreVoteTieBreaker();
+    private final PreVoteFilter preVoteFilter = new PreVoteFilter();
+    private final LeadershipTransfer transfer;
     private final ClientId clientId = ClientId.randomId();
     private volatile long leaderContactNanos = System.nanoTime();
     private int unstoredTermCheckCount;
@@ -93,7 +99,8 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 .setGroup(RaftGroup.valueOf(groupId, RatisTypes.toPeers(config.members())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .setProperties(RatisSettings.createProperties(directory.getRatisRoot(), config.retainedEntryCount()))
-                .setParameters(new RatisTransport(sender, directorySync, tieBreaker, fatalErrorHandler).toParameters())
+                .setParameters(
+                        new RatisTransport(sender, directorySync, preVoteFilter, fatalErrorHandler).toParameters())
                 .setStateMachine(new StateMachineAdapter(
                         state,
                         applied,
@@ -104,6 +111,7 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 .build();
         try {
             division = server.getDivision(groupId);
+            transfer = new LeadershipTransfer(division, sender);
             ElectionBackoff.installBackoff(division);
             server.start();
             restoreCommitIndex(division.getRaftLog(), commitMarker.readPosition());
@@ -123,14 +131,17 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
 
     /** Returns the handler to expose to peers. The term is rechecked after the wait for the disk. */
     public RaftHandler createGuardedHandler(VoteGate gate) {
-        RaftHandler durable = new DurableReplies(new AtomicAppends(this), division, directorySync, fatalErrorHandler);
+        RaftHandler durable =
+                new DurableReplies(new AtomicAppends(this), division, directorySync, preVoteFilter, fatalErrorHandler);
         RaftHandler checked = new VotesAcrossMemberships(new TermRecheck(durable, division), division);
         return new OrderedAppends(new ApplyBackpressure(new GatedHandler(checked, gate), this));
     }
 
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-        return tieBreaker.losesTie(request) ? RatisTypes.createVoteRefusal(request, 0) : server.requestVote(request);
+        return preVoteFilter.refusesRequest(request)
+                ? RatisTypes.createVoteRefusal(request, 0)
+                : server.requestVote(request);
     }
 
     @Override
@@ -178,31 +189,9 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 .thenApply(RatisServer::getContent);
     }
 
-    /** Makes the responsive follower with the longest log the leader. Ratis rejects proposals meanwhile. */
-    public CompletableFuture<byte[]> transferLeadership(Duration timeout) throws IOException {
-        return server.transferLeadershipAsync(new TransferLeadershipRequest(
-                        clientId,
-                        server.getId(),
-                        division.getMemberId().getGroupId(),
-                        CallId.getAndIncrement(),
-                        selectSuccessor(),
-                        timeout.toMillis()))
-                .thenApply(RatisServer::getContent);
-    }
-
-    private RaftPeerId selectSuccessor() throws IOException {
-        // Both lists are in the order of the leader's appenders, which change under this lock.
-        synchronized (division) {
-            List<ServerRpcProto> followers =
-                    division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList();
-            long[] matchIndexes = division.getInfo().getFollowerMatchIndices();
-            return followers.stream()
-                    .filter(RatisServer::isResponsive)
-                    .max(Comparator.<ServerRpcProto>comparingLong(follower -> matchIndexes[followers.indexOf(follower)])
-                            .thenComparingLong(follower -> -follower.getLastRpcElapsedTimeMs()))
-                    .map(follower -> RaftPeerId.valueOf(follower.getId().getId()))
-                    .orElseThrow(() -> new IOException("no follower is responsive"));
-        }
+    /** See {@link LeadershipTransfer#transferLeadership}. {@link #isLeader} is false meanwhile. */
+    public void transferLeadership(Duration timeout) throws IOException, InterruptedException {
+        transfer.transferLeadership(timeout);
     }
 
     private static boolean isResponsive(ServerRpcProto follower) {
@@ -223,6 +212,11 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
                 : reply.getMessage().getContent().toByteArray();
     }
 
+    @VisibleForTesting
+    PreVoteFilter getPreVoteFilter() {
+        return preVoteFilter;
+    }
+
     public Division getDivision() {
         return division;
     }
@@ -237,8 +231,9 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.CLOSED;
     }
 
+    /** Returns whether this node accepts proposals. */
     public boolean isLeader() {
-        return division.getInfo().isLeaderReady();
+        return division.getInfo().isLeaderReady() && !transfer.isActive();
     }
 
     @Nullable
@@ -319,9 +314,26 @@ public final class RatisServer implements RaftHandler, AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        // The server closes its divisions asynchronously, but the files must be free when this method returns.
-        division.close();
-        server.close();
+        close(CLOSE_TIMEOUT);
+    }
+
+    /** Ratis can deadlock while it closes its log (RATIS-2719). A timeout is fatal, since only an exit then frees the files. */
+    void close(Duration timeout) throws IOException {
+        FutureTask<@Nullable Void> closing = new FutureTask<>(() -> {
+            // The server closes its divisions asynchronously, but the files must be free when this method returns.
+            division.close();
+            server.close();
+            return null;
+        });
+        Thread.ofPlatform().daemon().name(server.getId() + "-close").start(closing);
+        try {
+            Uninterruptibles.getUninterruptibly(closing, timeout);
+        } catch (ExecutionException | TimeoutException e) {
+            IOException failure =
+                    new IOException("the Raft server has not closed within " + timeout.toMillis() + " ms", e);
+            fatalErrorHandler.accept(failure);
+            throw failure;
+        }
         commitMarker.close();
     }
 }

@@ -1,6 +1,9 @@
 package com.finchpost.consensus.ratis;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.consensus.gate.Acknowledgements;
+import com.finchpost.consensus.gate.Election;
 import com.finchpost.consensus.peer.RaftSender;
 import com.finchpost.consensus.peer.RatisTypes;
 import com.finchpost.consensus.storage.DirectorySync;
@@ -28,6 +31,8 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /** Plugs a {@link RaftSender} and {@link FollowerReplicator} into Ratis's transport extension point. */
 final class RatisTransport implements ServerFactory, RaftServerRpc {
@@ -48,9 +53,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
 
     private final RaftSender sender;
     private final DirectorySync directorySync;
-    private final PreVoteTieBreaker tieBreaker;
+    private final PreVoteFilter preVoteFilter;
     private final Consumer<Throwable> fatalErrorHandler;
     private final Acknowledgements acknowledgements = new Acknowledgements();
+    private @Nullable RaftServer server;
+    private @Nullable Election election;
     private long votedTerm;
     private int voteCount;
     private long electedTerm;
@@ -58,11 +65,11 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     RatisTransport(
             RaftSender sender,
             DirectorySync directorySync,
-            PreVoteTieBreaker tieBreaker,
+            PreVoteFilter preVoteFilter,
             Consumer<Throwable> fatalErrorHandler) {
         this.sender = sender;
         this.directorySync = directorySync;
-        this.tieBreaker = tieBreaker;
+        this.preVoteFilter = preVoteFilter;
         this.fatalErrorHandler = fatalErrorHandler;
     }
 
@@ -81,20 +88,55 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
-            tieBreaker.recordOwnRequest(request);
+            preVoteFilter.recordOwnRequest(request);
             return sender.requestVote(request);
         }
+        return preVoteFilter.trackVote(() -> requestUnexpiredVote(request));
+    }
+
+    private RequestVoteReplyProto requestUnexpiredVote(RequestVoteRequestProto request) throws IOException {
         // The candidate's vote for itself must be durable before it can win.
         directorySync.syncRenames();
-        long startNanos = acknowledgements.getElectionStartNanos(request.getCandidateTerm());
-        RequestVoteReplyProto reply = sender.requestVote(request);
-        if (acknowledgements.isExpired(startNanos)) {
+        Election current = getElection(request);
+        long sentNanos = System.nanoTime();
+        RequestVoteReplyProto reply = null;
+        try {
+            reply = sender.requestVote(request);
+        } finally {
+            current.recordResult(reply != null && reply.getServerReply().getSuccess());
+        }
+        if (!reply.getServerReply().getSuccess()) {
+            return reply;
+        }
+        long windowStartNanos = current.awaitWindowStartNanos();
+        if (sentNanos - windowStartNanos < 0) {
+            reply = sender.requestVote(request);
+        }
+        if (acknowledgements.isExpired(windowStartNanos)) {
             throw new IOException("the election of term " + request.getCandidateTerm() + " has expired");
         }
         if (reply.getServerReply().getSuccess()) {
             countVote(request.getCandidateTerm());
         }
         return reply;
+    }
+
+    private Election getElection(RequestVoteRequestProto request) throws IOException {
+        long term = request.getCandidateTerm();
+        int memberCount = requireNonNull(server)
+                .getDivision(ProtoUtils.toRaftGroupId(request.getServerRequest().getRaftGroupId()))
+                .getRaftConf()
+                .getCurrentPeers()
+                .size();
+        synchronized (this) {
+            if (election == null || election.getTerm() < term) {
+                election = new Election(term, memberCount - 1, acknowledgements);
+            }
+            if (election.getTerm() > term) {
+                throw new IOException("the election of term " + term + " has ended");
+            }
+            return election;
+        }
     }
 
     private synchronized void countVote(long term) {
@@ -145,7 +187,8 @@ final class RatisTransport implements ServerFactory, RaftServerRpc {
     }
 
     @Override
-    public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    public RaftServerRpc newRaftServerRpc(RaftServer newServer) {
+        server = newServer;
         return this;
     }
 

@@ -16,9 +16,18 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 /**
  * Lets a node that missed a membership change vote for an added member, as Raft requires. Ratis refuses a candidate
  * that it does not know, so the request reaches it with the id of a known peer. The stored vote then no longer names
- * its candidate, so no candidate gets a vote in a term that has one.
+ * its candidate, so in a term that has one, only the request that this instance granted gets it again.
  */
-record VotesAcrossMemberships(RaftHandler delegate, Division division) implements RaftHandler {
+final class VotesAcrossMemberships implements RaftHandler {
+    private final RaftHandler delegate;
+    private final Division division;
+    private RequestVoteReplyProto lastGrant = RequestVoteReplyProto.getDefaultInstance();
+
+    VotesAcrossMemberships(RaftHandler delegate, Division division) {
+        this.delegate = delegate;
+        this.division = division;
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
@@ -26,10 +35,20 @@ record VotesAcrossMemberships(RaftHandler delegate, Division division) implement
         }
         synchronized (this) {
             RaftStorageMetadata stored = division.getRaftLog().loadMetadata();
-            return stored.getTerm() == request.getCandidateTerm()
-                            && !stored.getVotedFor().toByteString().isEmpty()
-                    ? RatisTypes.createVoteRefusal(request, stored.getTerm())
-                    : requestVoteAsKnownPeer(request);
+            if (stored.getTerm() == request.getCandidateTerm()
+                    && !stored.getVotedFor().toByteString().isEmpty()) {
+                boolean isRepeat = lastGrant.getTerm() == stored.getTerm()
+                        && lastGrant
+                                .getServerReply()
+                                .getRequestorId()
+                                .equals(request.getServerRequest().getRequestorId());
+                return isRepeat ? lastGrant : RatisTypes.createVoteRefusal(request, stored.getTerm());
+            }
+            RequestVoteReplyProto reply = requestVoteAsKnownPeer(request);
+            if (reply.getServerReply().getSuccess()) {
+                lastGrant = reply;
+            }
+            return reply;
         }
     }
 

@@ -28,9 +28,14 @@ public final class DirectorySync {
     /** Call after Ratis has stored {@code term}. */
     public void syncTerm(long term) throws IOException {
         if (term > syncedTerm.get()) {
-            syncRenames();
-            syncedTerm.accumulateAndGet(term, Math::max);
+            syncVote(term);
         }
+    }
+
+    /** Call after Ratis has stored a vote in {@code term}. The winner's first heartbeat then needs no fsync. */
+    public void syncVote(long term) throws IOException {
+        syncRenames();
+        syncedTerm.accumulateAndGet(term, Math::max);
     }
 
     /** Call on the log writer's thread before each flush. Fsyncs only when another segment has been opened. */

@@ -2,7 +2,6 @@ package com.finchpost.consensus.ratis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.finchpost.consensus.peer.Futures;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,12 +51,16 @@ class ReorderedCallsTest {
         }
     }
 
-    private static void attemptTransfer(RatisServer leader) {
-        try {
-            Futures.awaitResult(leader.transferLeadership(TRANSFER_TIMEOUT));
-        } catch (IOException _) {
-            // The network holds one of its calls.
-        }
+    /** Returns after at most {@link #TRANSFER_TIMEOUT}, so that the next fault overlaps the successor's election. */
+    private static void attemptTransfer(RatisServer leader) throws InterruptedException {
+        Thread transfer = Thread.ofPlatform().daemon().start(() -> {
+            try {
+                leader.transferLeadership(TRANSFER_TIMEOUT);
+            } catch (IOException | InterruptedException _) {
+                // The network holds one of its calls.
+            }
+        });
+        var _ = transfer.join(TRANSFER_TIMEOUT);
     }
 
     /** Returns the number of calls that arrived late. */
@@ -78,8 +81,9 @@ class ReorderedCallsTest {
                 attemptTransfer(group.awaitLeader());
                 network.isolateNode(group.awaitLeader().getLeaderId());
                 for (int write = 0; write < WRITES_PER_ROUND; write++) {
-                    for (RatisServer server :
-                            servers.stream().filter(RatisServer::isLeader).toList()) {
+                    for (RatisServer server : servers.stream()
+                            .filter(UnguardedGroup::hasLeaderRole)
+                            .toList()) {
                         String entry = round + "/" + write + "/" + servers.indexOf(server);
                         var _ = server.submitEntry(UnguardedGroup.encodeEntry(entry))
                                 .thenRun(() -> acknowledged.add(entry));

@@ -34,6 +34,9 @@ final class ReorderingNetwork implements RaftSender {
 
     private static final int CALL_TIMEOUT_MILLIS = 2_000;
 
+    /** About the time after which a candidate gives up on a silent voter. */
+    private static final int VOTE_TIMEOUT_MILLIS = 1_000;
+
     private record HeldCall(String receiverId, Runnable delivery) {}
 
     private final Map<String, RatisServer> servers = new ConcurrentHashMap<>();
@@ -86,7 +89,12 @@ final class ReorderingNetwork implements RaftSender {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         return Futures.awaitResult(sendCall(
-                request.getServerRequest(), ELECTION_HOLD_PROBABILITY, 0, 0, handler -> handler.requestVote(request)));
+                        request.getServerRequest(),
+                        ELECTION_HOLD_PROBABILITY,
+                        0,
+                        0,
+                        handler -> handler.requestVote(request))
+                .orTimeout(VOTE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
     }
 
     /** Heartbeats are so many that one would otherwise precede every late call. */

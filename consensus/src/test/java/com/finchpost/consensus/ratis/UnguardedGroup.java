@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,6 +52,12 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     /** Delays the reply to a vote, as a slow disk does. A pre-vote writes nothing. */
     volatile Duration voteDelay = Duration.ZERO;
 
+    /** Delays the reply to a repeated vote, which writes nothing either. */
+    volatile Duration repeatedVoteDelay = Duration.ZERO;
+
+    volatile boolean losesElectionStarts;
+
+    private final Set<String> storedVotes = ConcurrentHashMap.newKeySet();
     private final UUID historyId = UUID.randomUUID();
     private final Path root;
     private final List<Member> members;
@@ -89,11 +96,16 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
         return root.resolve(id, "ratis", historyId.toString(), "current");
     }
 
+    /** Also true during a transfer of leadership, in which {@link RatisServer#isLeader} is not. */
+    static boolean hasLeaderRole(RatisServer server) {
+        return server.getDivision().getInfo().isLeaderReady();
+    }
+
     RatisServer awaitLeader() {
         return awaitCondition()
                 .until(
                         () -> servers.values().stream()
-                                .filter(RatisServer::isLeader)
+                                .filter(UnguardedGroup::hasLeaderRole)
                                 .findAny(),
                         Optional::isPresent)
                 .orElseThrow();
@@ -154,9 +166,16 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         votesReleased.join();
-        RequestVoteReplyProto reply = getReceiver(request.getServerRequest()).requestVote(request);
-        Uninterruptibles.sleepUninterruptibly(request.getPreVote() ? Duration.ZERO : voteDelay);
-        return reply;
+        RatisServer receiver = getReceiver(request.getServerRequest());
+        if (request.getPreVote()) {
+            return receiver.requestVote(request);
+        }
+        boolean isNew = storedVotes.add(receiver.getDivision().getId() + " " + request.getCandidateTerm());
+        return receiver.getPreVoteFilter().trackVote(() -> {
+            RequestVoteReplyProto reply = receiver.requestVote(request);
+            Uninterruptibles.sleepUninterruptibly(isNew ? voteDelay : repeatedVoteDelay);
+            return reply;
+        });
     }
 
     @Override
@@ -175,6 +194,9 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
 
     @Override
     public StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request) throws IOException {
+        if (losesElectionStarts) {
+            throw new IOException("request lost");
+        }
         return getReceiver(request.getServerRequest()).startElection(request);
     }
 

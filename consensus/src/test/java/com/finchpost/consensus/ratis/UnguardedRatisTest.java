@@ -210,7 +210,7 @@ class UnguardedRatisTest {
             RatisServer leader = group.awaitLeader();
             CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
             RatisTransport transport =
-                    new RatisTransport(group, new DirectorySync(root), new PreVoteTieBreaker(), fatalError::complete);
+                    new RatisTransport(group, new DirectorySync(root), new PreVoteFilter(), fatalError::complete);
 
             assertThatThrownBy(() -> transport.newLogAppender(leader.getDivision(), null, null))
                     .hasMessageContaining("without a majority of votes");
