@@ -20,10 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** After a crash, the store must equal a replay of the number of commits that its metadata records. */
+@Tag("integration")
 class CrashRecoveryTest {
     private static final int BUCKET_BITS = 3;
 

@@ -27,12 +27,14 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Seeded random histories, compared with a sorted map, the reference tree and the protocol's verifier. */
+@Tag("integration")
 class MerkleStoreModelTest {
     private static final byte[] KEY_ALPHABET = {0, 1, 'a', 'b', (byte) 0x80, (byte) 0xFF};
     private static final int[] VALUE_LENGTHS = {0, 40, 160, 161, 700, 9000};

@@ -15,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("integration")
 class EmulatedNetworkTest {
     private static final int PORT = 8000;
     private static final String NEAR_HOST = EmulatedAddresses.getNodeHost(0, 0);
