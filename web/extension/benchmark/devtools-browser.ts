@@ -1,8 +1,9 @@
 import { type ChildProcess, spawn } from 'node:child_process';
-import { EventEmitter, once } from 'node:events';
+import { EventEmitter, once, setMaxListeners } from 'node:events';
 import { readFile } from 'node:fs/promises';
 import type { Readable, Writable } from 'node:stream';
 import type { CDPSession } from 'puppeteer-core';
+import { waitUntil } from '../../client/test/support/wait.js';
 import { CHROMIUM_ARGUMENTS, findChromium } from '../test/support/browser.js';
 
 interface Message {
@@ -22,12 +23,16 @@ export class DevToolsBrowser {
   readonly #process: ChildProcess;
   /** Emits responses by id, and events by session id and method. */
   readonly #messages = new EventEmitter();
+  readonly #exitController = new AbortController();
   #nextId = 1;
 
-  constructor(extraArguments: readonly string[]) {
+  /** @param commandPrefix a command that executes Chromium in its own process */
+  constructor(extraArguments: readonly string[], commandPrefix: readonly string[] = []) {
+    const [command, ...commandArguments] = [...commandPrefix, findChromium()];
     this.#process = spawn(
-      findChromium(),
+      command,
       [
+        ...commandArguments,
         '--headless',
         '--remote-debugging-pipe',
         ...CHROMIUM_ARGUMENTS,
@@ -36,6 +41,10 @@ export class DevToolsBrowser {
       ],
       { stdio: ['ignore', 'ignore', 'ignore', 'pipe', 'pipe'] },
     );
+    this.#process.on('exit', (exitCode) =>
+      this.#exitController.abort(new Error(`${command} exited with status ${String(exitCode)}`)),
+    );
+    setMaxListeners(0, this.#exitController.signal, this.#messages);
     let buffer = '';
     (this.#process.stdio[4] as Readable).setEncoding('utf8').on('data', (chunk: string) => {
       const texts = (buffer + chunk).split('\0');
@@ -69,6 +78,13 @@ export class DevToolsBrowser {
     return targetInfos.some(({ url }) => url.endsWith('/background.js'));
   }
 
+  async stopWorker(tab: Tab): Promise<void> {
+    await tab.send('ServiceWorker.enable');
+    await tab.send('ServiceWorker.stopAllWorkers');
+    await waitUntil(async () => !(await this.isWorkerRunning()));
+    await tab.send('ServiceWorker.disable');
+  }
+
   /** The CPU time of the processes that run extensions. */
   async readExtensionCpuMs(): Promise<number> {
     const { processInfo } = await this.send('SystemInfo.getProcessInfo');
@@ -81,8 +97,9 @@ export class DevToolsBrowser {
   }
 
   async close(): Promise<void> {
+    if (this.#exitController.signal.aborted) return;
     const exit = once(this.#process, 'exit');
-    void this.send('Browser.close');
+    this.send('Browser.close').catch(() => undefined); // The exit may precede the response.
     await exit;
   }
 
@@ -92,7 +109,9 @@ export class DevToolsBrowser {
       (this.#process.stdio[3] as Writable).write(
         `${JSON.stringify({ id, method, params, sessionId })}\0`,
       );
-      const [{ result, error }] = (await once(this.#messages, String(id))) as [Message];
+      const [{ result, error }] = (await once(this.#messages, String(id), {
+        signal: this.#exitController.signal,
+      })) as [Message];
       if (error) throw new Error(`${method} failed: ${error.message}`);
       return result as never;
     };

@@ -1,24 +1,20 @@
 import { existsSync } from 'node:fs';
-import { mkdir, readFile, writeFile } from 'node:fs/promises';
-import { dirname, join } from 'node:path';
+import { join } from 'node:path';
 import { setTimeout } from 'node:timers/promises';
 import { isDeepStrictEqual } from 'node:util';
-import type { ClientConfig } from '@finchpost/client';
-import { unzipSync } from 'fflate';
 import { createTemporaryDirectory } from '../../client/test/support/fixtures.js';
-import { runCommand } from '../../client/test/support/test-cluster.js';
-import { waitUntil } from '../../client/test/support/wait.js';
 import type { Diagnostics, SiteAnswer, SiteFailure } from '../src/messages.js';
 import { parseScore } from '../src/ui/record-format.js';
 import { CHROMIUM_ORIGIN } from '../test/support/extension-session.js';
 import { DevToolsBrowser, type Tab } from './devtools-browser.js';
+import { listTrustArguments } from './release-build.js';
 import { getPageUrl, type PageKind, SHOP_RESOLVER_ARGUMENT } from './shop-server.js';
 import type { Company, Testbed } from './testbed.js';
 
 const LOOKUP_TIMEOUT_MS = 30_000;
 
-/** The only additions to the release build. They observe, and change no behaviour. */
-const PRELUDES: Record<string, string> = {
+/** The only additions to the release build in a page scenario. They change no behaviour. */
+export const OBSERVERS: Record<string, string> = {
   // Notes when the score has been laid out, without polling.
   'content.js': `{
     const { attachShadow } = Element.prototype;
@@ -48,29 +44,6 @@ const PRELUDES: Record<string, string> = {
     }
   }`,
 };
-
-/** Returns the directory of the unpacked release build of `checkoutDirectory`. */
-export async function buildRelease(
-  checkoutDirectory: string,
-  config: ClientConfig,
-): Promise<string> {
-  const directory = createTemporaryDirectory();
-  const configPath = join(directory, 'client.json');
-  await writeFile(configPath, JSON.stringify(config));
-  const buildArguments = ['--release', '--config', configPath, '--output', directory];
-  await runCommand(
-    'npm',
-    ['run', 'build', '--', ...buildArguments],
-    join(checkoutDirectory, 'web'),
-  );
-  const files = unzipSync(await readFile(join(directory, 'finchpost-extension-chromium.zip')));
-  for (const [name, contents] of Object.entries(files)) {
-    const path = join(directory, 'unpacked', name);
-    await mkdir(dirname(path), { recursive: true });
-    await writeFile(path, Buffer.concat([Buffer.from(PRELUDES[name] ?? ''), contents]));
-  }
-  return join(directory, 'unpacked');
-}
 
 export interface BadgeTimes {
   readonly sinceNavigationMs: number;
@@ -111,11 +84,8 @@ export class ExtensionProfile {
     await this.#launchBrowser();
   }
 
-  async stopWorker(): Promise<void> {
-    await this.tab.send('ServiceWorker.enable');
-    await this.tab.send('ServiceWorker.stopAllWorkers');
-    await waitUntil(async () => !(await this.browser.isWorkerRunning()));
-    await this.tab.send('ServiceWorker.disable');
+  stopWorker(): Promise<void> {
+    return this.browser.stopWorker(this.tab);
   }
 
   async closeConnections(): Promise<void> {
@@ -183,7 +153,7 @@ export class ExtensionProfile {
       `--disable-extensions-except=${this.extensionDirectory}`,
       SHOP_RESOLVER_ARGUMENT,
       '--enable-net-benchmarking',
-      ...(await this.testbed.listTrustArguments()),
+      ...listTrustArguments(this.testbed.cluster.directory, this.testbed.cluster.config),
       ...this.testbed.options.chromiumOptions,
     ]);
     await setTimeout(2000); // The browser's own start-up would compete with the first sample.

@@ -1,12 +1,13 @@
-/** The measurements of `finchpost bench browser`; docs/performance/extension.md explains each key. */
+/** The page scenarios of `finchpost bench browser`; docs/performance/extension.md explains each key. */
 import assert from 'node:assert/strict';
 import { setTimeout } from 'node:timers/promises';
 import type { ClientConfig } from '@finchpost/client';
 import { createTemporaryDirectory } from '../../client/test/support/fixtures.js';
 import { DevToolsBrowser, type Tab } from './devtools-browser.js';
-import { type BadgeTimes, buildRelease, ExtensionProfile } from './extension-profile.js';
+import { type BadgeTimes, ExtensionProfile, OBSERVERS } from './extension-profile.js';
+import { buildRelease, getHost } from './release-build.js';
 import { getPageUrl, type PageKind, SHOP_RESOLVER_ARGUMENT } from './shop-server.js';
-import { BROWSER_REGION, getHost, runWithLinks, type Testbed } from './testbed.js';
+import { BROWSER_REGION, runWithLinks, type Testbed } from './testbed.js';
 
 export type Figures = Record<string, number>;
 type Scenario = (testbed: Testbed, sampleCount: number) => Promise<Figures>;
@@ -15,8 +16,6 @@ type Scenario = (testbed: Testbed, sampleCount: number) => Promise<Figures>;
 const IDLE_MS = 1200;
 const WORKER_IDLE_TIMEOUT_MS = 30_000;
 const WARMUP_LOOKUP_COUNT = 5;
-const LOSSY_BROWSER_COUNT = 5;
-const LOSSY_SAMPLE_FACTOR = 20;
 /** Samples that need a new profile or a long wait are this much rarer. */
 const SLOW_SAMPLE_DIVISOR = 10;
 /** So long that processing time cannot be mistaken for a round trip. */
@@ -41,7 +40,7 @@ async function collectSamples<Sample>(
 
 /** Returns a function that runs an action on a new profile, whose mirrors are already chosen. */
 async function prepareProfiles(testbed: Testbed, config: ClientConfig) {
-  const directory = await buildRelease(testbed.options.checkoutDirectory, config);
+  const directory = await buildRelease(testbed.options.checkoutDirectory, config, OBSERVERS);
   return <Result>(action: (profile: ExtensionProfile) => Promise<Result>) =>
     ExtensionProfile.runWith(testbed, directory, async (profile) => {
       await collectSamples(WARMUP_LOOKUP_COUNT, () => profile.measureBadge('shop'));
@@ -148,35 +147,6 @@ const measureOtherPages: Scenario = async (testbed, sampleCount) => {
       other_page_requests: (await profile.listRequests(() => measureScriptMs(profile.tab))).length,
     };
   }).finally(() => plainBrowser.close());
-};
-
-function collectWarmLookups(profile: ExtensionProfile, count: number): Promise<number[]> {
-  return collectSamples(count, () => setTimeout(IDLE_MS).then(() => profile.measureLookup()));
-}
-
-const measureWarmLookups: Scenario = async (testbed, sampleCount) => {
-  const runProfile = await prepareProfiles(testbed, testbed.cluster.config);
-  const samples = await runProfile((profile) => collectWarmLookups(profile, sampleCount));
-  return { warm_p50_ms: getQuantile(samples, 0.5), warm_p90_ms: getQuantile(samples, 0.9) };
-};
-
-const measureLossyLookups: Scenario = async (testbed, sampleCount) => {
-  const runProfile = await prepareProfiles(testbed, testbed.cluster.config);
-  const count = (sampleCount * LOSSY_SAMPLE_FACTOR) / LOSSY_BROWSER_COUNT;
-  const samplesByBrowser = await runWithLinks({ loss_percent: 1 }, () =>
-    Promise.all(
-      Array.from({ length: LOSSY_BROWSER_COUNT }, async (_, index) => {
-        await setTimeout(3000 * index); // Browsers that start together would delay each other.
-        return runProfile((profile) => collectWarmLookups(profile, count));
-      }),
-    ),
-  );
-  const samples = samplesByBrowser.flat();
-  return {
-    lossy_warm_p50_ms: getQuantile(samples, 0.5),
-    lossy_warm_p90_ms: getQuantile(samples, 0.9),
-    lossy_warm_p99_ms: getQuantile(samples, 0.99),
-  };
 };
 
 const countRoundTrips: Scenario = async (testbed, sampleCount) => {
@@ -299,8 +269,6 @@ export const SCENARIOS: Readonly<Record<string, Scenario>> = {
   badge: measureBadges,
   idle: measureIdleWorker,
   'other-pages': measureOtherPages,
-  warm: measureWarmLookups,
-  lossy: measureLossyLookups,
   'round-trips': countRoundTrips,
   reuse: countLookupsOfOneShop,
   failover: measureFailovers,

@@ -1,16 +1,14 @@
 import assert from 'node:assert/strict';
 import { randomInt } from 'node:crypto';
 import { readFile, rename, writeFile } from 'node:fs/promises';
-import { join } from 'node:path';
 import { setTimeout } from 'node:timers/promises';
-import type { ClientConfig, NodeAddress } from '@finchpost/client';
+import type { ClientConfig } from '@finchpost/client';
 import {
   FINCHPOST_COMMAND,
   type ImportRecord,
   runCommand,
   TestCluster,
 } from '../../client/test/support/test-cluster.js';
-import { hashPublicKey } from '../test/support/tls-server.js';
 
 export const BROWSER_REGION = 'region-1';
 const PAGE_SIZE = 20;
@@ -27,7 +25,6 @@ export interface Company {
 
 export interface LinkChanges {
   readonly round_trips?: { readonly regional_millis: number; readonly remote_millis: number };
-  readonly loss_percent?: number;
   readonly unreachable_hosts?: readonly string[];
 }
 
@@ -39,7 +36,7 @@ export interface TestbedOptions {
 
 /** A cluster with new data on the emulated network, and the tally of checked answers. */
 export class Testbed {
-  readonly tally = { checked_answers: 0, wrong_answers: 0, failed_lookups: 0 };
+  readonly tally = { page_answers: 0, wrong_answers: 0, page_failed_lookups: 0 };
   #companyIndex = 0;
 
   private constructor(
@@ -74,21 +71,9 @@ export class Testbed {
 
   /** Returns `durationMs`, or an infinite wait unless the outcome is `correct`. */
   recordOutcome(outcome: 'correct' | 'wrong' | 'failed', durationMs: number): number {
-    this.tally[outcome === 'failed' ? 'failed_lookups' : 'checked_answers']++;
+    this.tally[outcome === 'failed' ? 'page_failed_lookups' : 'page_answers']++;
     if (outcome === 'wrong') this.tally.wrong_answers++;
     return outcome === 'correct' ? durationMs : Infinity;
-  }
-
-  /** Makes the nodes' certificates valid, also for QUIC, which otherwise needs a public authority. */
-  async listTrustArguments(): Promise<string[]> {
-    const { directory, nodes } = this.cluster;
-    const pemFiles = await Promise.all(
-      nodes.map(({ id }) => readFile(join(directory, id, 'server.pem'))),
-    );
-    return [
-      `--ignore-certificate-errors-spki-list=${pemFiles.map(hashPublicKey).join(',')}`,
-      `--origin-to-force-quic-on=${nodes.map((node) => `${getHost(node)}:1`).join(',')}`,
-    ];
   }
 
   /** A directory of the target size. The added mirrors are in other regions, and do not run. */
@@ -114,10 +99,6 @@ export class Testbed {
     assert.ok(mirror, `${BROWSER_REGION} has no honest mirror`);
     return { ...config, region: BROWSER_REGION, origins: [], mirrors: [mirror] };
   }
-}
-
-export function getHost({ url }: Pick<NodeAddress, 'url'>): string {
-  return new URL(url).hostname;
 }
 
 /** Runs `action` while the links have `changes`. */

@@ -50,6 +50,8 @@ public final class RelayProcess {
             // For the namespaces of EmulatedHost.
             "net.ipv4.conf.default.rp_filter=0",
             "net.ipv4.ip_forward=1",
+            // The kernel does not forward a packet that it has already matched to a local socket.
+            "net.ipv4.ip_early_demux=0",
             "net.ipv4.conf." + DEVICE_NAME + ".rp_filter=0",
             // The emulated hosts share one kernel, but must not share its cached TCP metrics.
             "net.ipv4.tcp_no_metrics_save=1",

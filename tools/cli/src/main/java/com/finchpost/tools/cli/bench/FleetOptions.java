@@ -104,6 +104,13 @@ final class FleetOptions {
     @Option(names = "--json", description = "Print one JSON object. An infinite wait is null.")
     private boolean json;
 
+    private double defaultRateFactor = 1;
+
+    /** For a benchmark that needs processors for other clients too. */
+    void scaleDefaultRate(double factor) {
+        defaultRateFactor = factor;
+    }
+
     FleetSettings createSettingsAtReferenceRatios() {
         return createSettingsAtReferenceRatios(ReadTraffic.Pattern.REFERENCE);
     }
@@ -136,7 +143,7 @@ final class FleetOptions {
         FleetScale scale = preset == Preset.PEAK
                 ? FleetScale.PEAK
                 : FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
-        double lookupsPerSecond = requireNonNullElse(rate, scale.lookupsPerSecond());
+        double lookupsPerSecond = requireNonNullElse(rate, defaultRateFactor * scale.lookupsPerSecond());
         int defaultClientCount = (int) Math.min(Math.ceil(2 * lookupsPerSecond), MAX_DEFAULT_CLIENT_COUNT);
         return new FleetSettings(
                 requireNonNullElse(originCount, scale.originCount()),

@@ -1,4 +1,5 @@
-/** The body of `finchpost bench browser`, which runs it inside an emulated network. */
+/** The page scenarios of `finchpost bench browser`, which runs this inside an emulated network. */
+import { writeFile } from 'node:fs/promises';
 import { parseArgs } from 'node:util';
 import { type Figures, SCENARIOS } from './scenarios.js';
 import { startShopServer } from './shop-server.js';
@@ -6,21 +7,14 @@ import { Testbed } from './testbed.js';
 
 const { values } = parseArgs({
   options: {
-    scenario: { type: 'string', multiple: true, default: Object.keys(SCENARIOS) },
+    scenario: { type: 'string', multiple: true, default: [] },
     samples: { type: 'string' },
     checkout: { type: 'string', default: '..' },
     'cluster-option': { type: 'string', multiple: true, default: [] },
     'chromium-option': { type: 'string', multiple: true, default: [] },
-    json: { type: 'boolean' },
+    output: { type: 'string', default: '/dev/stdout' },
   },
 });
-const unknownName = values.scenario.find((name) => !Object.hasOwn(SCENARIOS, name));
-if (unknownName !== undefined) {
-  console.error(
-    `--scenarios has "${unknownName}", expected any of ${Object.keys(SCENARIOS).join(', ')}`,
-  );
-  process.exit(2);
-}
 
 const shopServer = await startShopServer();
 const testbed = await Testbed.start({
@@ -39,12 +33,4 @@ try {
   shopServer.close().closeAllConnections();
 }
 
-const entries = Object.entries({ ...figures, ...testbed.tally }).map(
-  ([key, value]) => [key, Math.round(10 * value) / 10] as const,
-);
-console.log(
-  values.json
-    ? JSON.stringify(Object.fromEntries(entries))
-    : entries.map(([key, value]) => `${key.padEnd(40)}${value}`).join('\n'),
-);
-process.exitCode = testbed.tally.wrong_answers === 0 ? 0 : 1;
+await writeFile(values.output, JSON.stringify({ ...figures, ...testbed.tally }));
