@@ -65,7 +65,7 @@ record ContentChecks(History history, RootRegistry roots, Replay replay, StolenK
     private void compareAnswer(Answer answer, Findings findings) {
         long version = answer.root().version();
         if (!answer.lookup().ranges().stream().allMatch(range -> replay.isCertain(range.company(), version))) {
-            findings.addCount("answers skipped because a write stayed unknown", 1);
+            findings.addCount("answers skipped because a write stayed unknown or was lost", 1);
             return;
         }
         findings.addChecks(1);

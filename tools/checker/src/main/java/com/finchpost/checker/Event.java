@@ -3,6 +3,7 @@ package com.finchpost.checker;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.DirectoryLookup.class, name = "directory_lookup"),
     @JsonSubTypes.Type(value = Event.DirectoryChange.class, name = "directory_change"),
     @JsonSubTypes.Type(value = Event.StolenKey.class, name = "stolen_key"),
+    @JsonSubTypes.Type(value = Event.Restore.class, name = "restore"),
+    @JsonSubTypes.Type(value = Event.AuditTrailRead.class, name = "audit_trail_read"),
     @JsonSubTypes.Type(value = Event.FailedLookup.class, name = "failed_lookup"),
     @JsonSubTypes.Type(value = Event.Probe.class, name = "probe"),
     @JsonSubTypes.Type(value = Event.Fault.class, name = "fault"),
@@ -101,6 +104,26 @@ public sealed interface Event {
 
     /** From {@code time}, an attacker has the online key of {@code epoch}, and signs versions from {@code firstVersion}. */
     record StolenKey(long epoch, long time, long firstVersion) implements Event {}
+
+    /**
+     * A restore from an archive, which recovered {@code version} and continued with {@code nextVersion}. The versions in
+     * between are lost. Their acknowledgements are void, and their writers must send those transactions again.
+     *
+     * @param signingTime the timestamp of {@code version}
+     * @param archiverStopped whether a fault kept the archive behind until the origin was lost
+     */
+    record Restore(long version, long signingTime, long nextVersion, boolean archiverStopped) implements Event {
+        boolean hasLost(long candidateVersion) {
+            return version < candidateVersion && candidateVersion < nextVersion;
+        }
+    }
+
+    /** A restored origin's audit trail, which must be complete after {@code afterVersion}, through {@code lastVersion}. */
+    record AuditTrailRead(long afterVersion, long lastVersion, Map<String, Long> versionById) implements Event {
+        boolean covers(long version) {
+            return afterVersion < version && version <= lastVersion;
+        }
+    }
 
     /** A lookup without an answer. {@code sources} are the nodes known to the client, or empty if it may fail. */
     record FailedLookup(String client, long start, long end, List<String> sources, String error) implements Event {}

@@ -29,10 +29,12 @@ public final class History {
     private final Map<Class<?>, List<Event>> eventsByType;
     private final long startTime;
     private final List<Event.TimeJump> jumps;
+    private final List<Event.Restore> restores;
 
     public History(List<Event> events) {
         eventsByType = events.stream().collect(Collectors.groupingBy(Event::getClass));
         jumps = listEvents(Event.TimeJump.class);
+        restores = listEvents(Event.Restore.class);
         startTime = listEvents(Event.Start.class).stream()
                 .mapToLong(Event.Start::time)
                 .min()
@@ -70,6 +72,17 @@ public final class History {
 
     boolean isExclusive() {
         return listEvents(Event.Start.class).stream().allMatch(Event.Start::exclusive);
+    }
+
+    boolean isLostVersion(long version) {
+        return restores.stream().anyMatch(restore -> restore.hasLost(version));
+    }
+
+    /** Returns the replies in file order, without the acknowledgements that a restore has voided. */
+    List<Event.Reply> listValidReplies() {
+        return listEvents(Event.Reply.class).stream()
+                .filter(reply -> !isLostVersion(reply.version()))
+                .toList();
     }
 
     String formatTime(long time) {

@@ -22,6 +22,7 @@ final class JournalReplay {
         Map<String, List<Event.JournalRecord>> recordsByPartition = new HashMap<>();
         reads.stream()
                 .flatMap(read -> read.records().stream())
+                .filter(record -> !history.isLostVersion(parseVersion(record)))
                 .sorted(Comparator.comparing(Event.JournalRecord::key))
                 .forEachOrdered(record -> addRecord(
                         record, recordsByPartition.computeIfAbsent(record.partition(), _ -> new ArrayList<>())));
@@ -35,9 +36,13 @@ final class JournalReplay {
         return version <= completeVersion;
     }
 
-    private void addRecord(Event.JournalRecord record, List<Event.JournalRecord> partition) {
-        long version = ByteBuffer.wrap(record.key().getBytes(StandardCharsets.ISO_8859_1))
+    private static long parseVersion(Event.JournalRecord record) {
+        return ByteBuffer.wrap(record.key().getBytes(StandardCharsets.ISO_8859_1))
                 .getLong();
+    }
+
+    private void addRecord(Event.JournalRecord record, List<Event.JournalRecord> partition) {
+        long version = parseVersion(record);
         if (!record.partition().startsWith("finchpost removals ")
                 && !partition.isEmpty()
                 && partition.getFirst().minute() != record.minute()) {

@@ -16,6 +16,7 @@ final class Replay {
     private static final int BUDGET_BYTES_PER_ROW = 8192;
     private static final int MAX_KEY_BYTES = 255;
 
+    private final History history;
     private final List<Event.Write> writes;
     private final Map<String, Event.Reply> decisionById = new HashMap<>();
     private final Map<String, NavigableMap<String, NavigableMap<Long, Change>>> changesByCompany = new HashMap<>();
@@ -32,8 +33,9 @@ final class Replay {
             @Nullable String writeId) {}
 
     Replay(History history) {
+        this.history = history;
         writes = history.listEvents(Event.Write.class);
-        for (Event.Reply reply : history.listEvents(Event.Reply.class)) {
+        for (Event.Reply reply : history.listValidReplies()) {
             if (reply.outcome() != Event.Outcome.UNKNOWN) {
                 decisionById.putIfAbsent(reply.id(), reply);
             }
@@ -71,13 +73,15 @@ final class Replay {
         return writesWithUnmetConditions;
     }
 
-    /** Returns whether no write that stayed unknown can have changed {@code company} by {@code version}. */
+    /** Returns whether {@code version} was not lost, and no write that stayed unknown can have changed {@code company} by then. */
     boolean isCertain(String company, long version) {
-        return version <= lastCertainVersionByCompany.getOrDefault(company, Long.MAX_VALUE);
+        return !history.isLostVersion(version)
+                && version <= lastCertainVersionByCompany.getOrDefault(company, Long.MAX_VALUE);
     }
 
     boolean isCertain(long version) {
-        return lastCertainVersionByCompany.values().stream().allMatch(last -> version <= last);
+        return !history.isLostVersion(version)
+                && lastCertainVersionByCompany.values().stream().allMatch(last -> version <= last);
     }
 
     /** Returns, in key order, the last change up to {@code version} of each key from {@code low} to {@code high}. */

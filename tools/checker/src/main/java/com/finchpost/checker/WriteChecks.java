@@ -64,6 +64,7 @@ record WriteChecks(History history, RootRegistry roots, Replay replay, Freshness
         findings.addChecks(auditedIds.size());
         checkSigningTimes(findings);
         checkSubmissionTimes(findings);
+        new RestoreCheck(history, roots, replay).checkRestores(findings);
         for (Event.Write write : replay.listWrites(Event.Outcome.ACKNOWLEDGED)) {
             findings.addCount("acknowledged writes", 1);
             if (!auditedIds.contains(write.id()) && !missingIds.contains(write.id())) {
@@ -79,7 +80,7 @@ record WriteChecks(History history, RootRegistry roots, Replay replay, Freshness
     /** A second application that reports the first one's version shows as a difference from the replay instead. */
     Findings checkRepeatedWrites() {
         Findings findings = new Findings(Promise.AT_MOST_ONCE);
-        for (Event.Reply reply : history.listEvents(Event.Reply.class)) {
+        for (Event.Reply reply : history.listValidReplies()) {
             Event.Reply first = replay.findDecision(reply.id());
             if (reply.outcome() == Event.Outcome.UNKNOWN) {
                 findings.addCount("unknown outcomes", 1);
