@@ -143,7 +143,7 @@ class DirectoryTest {
                     .keyEpochs()
                     .getLast();
             ForkEvidence evidence =
-                    createEvidence.apply(cluster.files.readClusterSecret().decryptOnlineKey(epoch));
+                    createEvidence.apply(cluster.files.readClusterSecret().getOnlineKey(epoch));
             forkEvidenceResponse = () -> Response.ofJson(200, Json.encode(evidence));
             await().atMost(TIMEOUT)
                     .untilAsserted(

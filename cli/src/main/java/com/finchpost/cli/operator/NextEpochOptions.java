@@ -39,6 +39,14 @@ final class NextEpochOptions {
             description = "With --trust-root: the private key that it names.")
     private @Nullable Path onlineKeyFile;
 
+    /** Returns the directories of the offline keys. */
+    List<Path> listKeyDirectories() {
+        return offlineKeyFiles.stream()
+                .map(file -> file.resolveSibling(".").normalize())
+                .distinct()
+                .toList();
+    }
+
     /** Reads the files, and returns the function from the current trust root to the next epoch. */
     Function<TrustRoot, NextEpoch> loadFactory() throws IOException {
         if (trustRootFile != null && onlineKeyFile != null && offlineKeyFiles.isEmpty() && !recovery) {

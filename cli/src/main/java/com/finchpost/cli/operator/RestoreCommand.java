@@ -1,17 +1,21 @@
 package com.finchpost.cli.operator;
 
 import com.finchpost.cli.terminal.PrintingCommand;
+import com.finchpost.cli.terminal.ProgressDisplay;
 import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.setup.KeyFiles;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.origin.setup.NetworkRestorer;
+import com.finchpost.origin.setup.RestoreOptions;
+import com.finchpost.origin.setup.RestorePlan;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.version.SignedRoot;
 import java.io.Console;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,14 +27,19 @@ import picocli.CommandLine.Option;
 @Command(
         name = "restore",
         description =
-                "Create new origin nodes from a backup, rolled forward from the mirrors. Stop the old nodes first.")
+                "Create new origin nodes from an archive or a backup, rolled forward from the mirrors. Stop the old nodes first.")
 public final class RestoreCommand extends PrintingCommand implements Callable<Integer> {
+    @Option(names = "--archive", paramLabel = "DIR", description = "The directory of 'finchpost archive run'.")
+    private @Nullable Path archiveDirectory;
+
+    @Mixin
+    private ArchiveKeyOption archiveKeyOption;
+
     @Option(
             names = "--backup",
-            required = true,
             paramLabel = "DIR",
-            description = "The result of 'finchpost backup', or a stopped node's data/store.")
-    private Path backupDirectory;
+            description = "The result of 'finchpost backup', or a stopped node's data/store. Optional with --archive.")
+    private @Nullable Path backupDirectory;
 
     @Option(
             names = "--spec",
@@ -45,13 +54,13 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     @Option(
             names = "--mirror",
             paramLabel = "URL",
-            description = "A mirror to ask besides those that the backup lists.")
+            description = "A mirror to ask besides those that the archive or backup lists.")
     private List<String> mirrorUrls = new ArrayList<>();
 
     @Option(
             names = "--accept-data-loss",
             description =
-                    "Do not roll forward. Writes since the backup are lost, and records removed since then return.")
+                    "Take nothing from mirrors. Writes after the archive or backup are lost, and records removed since then return.")
     private boolean acceptDataLoss;
 
     @Option(
@@ -64,7 +73,8 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     @Option(
             names = "--discard-after-version",
             paramLabel = "VERSION",
-            description = "Recover this version, and lose the later writes that mirrors or the survivor's log have.")
+            description =
+                    "Recover this version, and lose the later writes that the archive, mirrors or a survivor's log have.")
     private @Nullable Long discardAfterVersion;
 
     @Option(
@@ -91,27 +101,53 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     @Override
     public Integer call() throws IOException, InterruptedException {
         NetworkSpec network = JsonFiles.readFile(specFile, NetworkSpec.class);
-        NetworkRestorer.Result result = new NetworkRestorer(
-                        backupDirectory,
-                        network,
-                        mirrorUrls,
-                        !acceptDataLoss,
-                        minVersion,
-                        discardAfterVersion,
-                        minKeyEpoch,
-                        supersedeRunningOrigin,
-                        originRootFile == null ? null : readSignedRoot(originRootFile))
-                .restoreNetwork(directory, epochOptions.loadFactory(), RestoreCommand::confirmVersion);
-        getOutput()
-                .printf(
-                        "The backup has version %d. Recovered version %d, signed at %s. The next version is %d.%n",
-                        result.backupVersion(),
-                        result.recoveredVersion(),
-                        result.recoveredTime(),
-                        result.nextVersion());
-        getOutput().println("Earlier credentials and invitations are void; use the new admin.json.");
+        RestoreOptions options = new RestoreOptions(
+                backupDirectory,
+                archiveDirectory == null
+                        ? null
+                        : ArchiveReader.open(
+                                archiveDirectory, archiveKeyOption.readKey(epochOptions.listKeyDirectories())),
+                network,
+                mirrorUrls,
+                !acceptDataLoss,
+                minVersion,
+                discardAfterVersion,
+                minKeyEpoch,
+                supersedeRunningOrigin,
+                originRootFile == null ? null : readSignedRoot(originRootFile));
+        NetworkRestorer restorer = new NetworkRestorer(options, epochOptions.loadFactory());
+        RestorePlan appliedPlan;
+        try (ProgressDisplay progress = new ProgressDisplay()) {
+            appliedPlan = restorer.restoreNetwork(
+                    directory,
+                    plan -> {
+                        progress.close();
+                        return confirmPlan(plan);
+                    },
+                    (appliedCount, totalCount) -> progress.showProgress("Replaying the log", appliedCount, totalCount));
+        }
+        printResult(appliedPlan);
         NetworkCommand.printStartInstructions(network, new NetworkFiles(directory), getOutput());
         return 0;
+    }
+
+    private void printResult(RestorePlan plan) {
+        PrintWriter output = getOutput();
+        output.printf(
+                "Recovered version %d, signed at %s. The next version is %d.%n",
+                plan.version(), plan.signingTime(), plan.nextVersion());
+        if (plan.localVersion() < plan.version()) {
+            output.printf(
+                    "Mirrors supplied the versions after %d, without their audit trail and company names.%n",
+                    plan.localVersion());
+        }
+        if (!plan.credentials().isEmpty()) {
+            output.println("Earlier invitations and these credentials stay valid: "
+                    + String.join(", ", plan.credentials().keySet()) + ".");
+        } else {
+            output.println("Earlier credentials and invitations are void; use the new admin.json."
+                    + (archiveDirectory == null ? "" : " To resume archiving, run 'finchpost archive init' with it."));
+        }
     }
 
     private static SignedRoot readSignedRoot(Path file) throws IOException {
@@ -124,13 +160,13 @@ public final class RestoreCommand extends PrintingCommand implements Callable<In
     }
 
     @SuppressWarnings("SystemConsoleNull") // Since JDK 25 the console is again null without a terminal.
-    private static boolean confirmVersion(long version, Instant signingTime) {
+    private static boolean confirmPlan(RestorePlan plan) {
         Console console = System.console();
         String answer = console == null
                 ? null
                 : console.readLine(
                         "finchpost: recovered version %d, signed at %s. Any later write is lost. Continue? [y/N] ",
-                        version, signingTime);
+                        plan.version(), plan.signingTime());
         return answer != null && answer.strip().matches("(?i)y|yes");
     }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * The key that all origin nodes share. It encrypts the online key, so that the key can travel through the log to nodes
  * that are down during a rotation, and is useless in a backup.
  */
-public final class ClusterSecret {
+public final class ClusterSecret implements OnlineKeySource {
     /** AES key wrap with padding, RFC 5649: authenticated, and needs no nonce. */
     private static final String TRANSFORMATION = "AES/KWP/NoPadding";
 
@@ -63,7 +63,8 @@ public final class ClusterSecret {
                         runCipher(Cipher.ENCRYPT_MODE, key.encodePrivate().getBytes(UTF_8)));
     }
 
-    public SigningKey decryptOnlineKey(KeyEpoch epoch) {
+    @Override
+    public SigningKey getOnlineKey(KeyEpoch epoch) {
         byte[] ciphertext = Base64.getDecoder().decode(requireNonNull(epoch.encryptedOnlineKey()));
         return SigningKey.parsePrivate(new String(runCipher(Cipher.DECRYPT_MODE, ciphertext), UTF_8));
     }

@@ -106,6 +106,11 @@ public record ControlState(
                 keyEpochs, credentials, putOrRemove(invitations, id, invitation), mirrors, origins, sharding);
     }
 
+    public ControlState withAccess(
+            Map<String, Credential> newCredentials, Map<String, InvitationRecord> newInvitations) {
+        return new ControlState(keyEpochs, newCredentials, newInvitations, mirrors, origins, sharding);
+    }
+
     ControlState withMirror(String id, @Nullable MirrorRecord mirror) {
         return withMirrors(putOrRemove(mirrors, id, mirror));
     }

@@ -12,11 +12,11 @@ public final class BackupVerifier implements AutoCloseable {
     /** Running mirrors keep a version for about 30 s. Each attempt keeps the progress of the one before. */
     private static final int MAX_ROLL_FORWARD_ATTEMPTS = 20;
 
-    private final BackupCopy copy;
+    private final WorkingCopy copy;
 
     /** Copies {@code backupDirectory} into a new directory under {@code workDirectory}. */
     public BackupVerifier(Path backupDirectory, Path workDirectory) throws IOException {
-        copy = new BackupCopy(backupDirectory, workDirectory);
+        copy = WorkingCopy.copyBackup(backupDirectory, workDirectory);
     }
 
     /** Reads and hashes everything, and compares it with the signed root. Reports the completed and total buckets. */

@@ -1,63 +1,159 @@
 package com.finchpost.origin.setup;
 
 import com.finchpost.consensus.LogPosition;
-import com.finchpost.origin.control.ClusterSecret;
+import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.origin.state.LogEntry;
 import com.finchpost.origin.state.OriginStateMachine;
 import com.finchpost.origin.state.SealedVersion;
-import com.finchpost.protocol.version.VersionHeader;
+import com.finchpost.origin.state.StateHead;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.store.StoreSnapshot;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Applies a {@link SurvivorLog} to a copy of its store. The resulting signatures are not published. */
-final class LogReplay implements OriginStateMachine.Listener {
-    private final List<VersionHeader> headers = new ArrayList<>();
+/**
+ * Applies log entries to a copy of a store, which afterwards holds exactly the last version that they seal.
+ *
+ * <p>It needs no secret. It signs with a temporary key, because no hash covers a signature; so the store's signed root
+ * is invalid afterwards. Each seal has the manifest hash of its proposer, which shows that the replay reproduces the
+ * origin's history. Not thread-safe.
+ */
+public final class LogReplay implements AutoCloseable {
+    private final Path storeDirectory;
+    private final long maxVersion;
+    private final OriginStateMachine machine;
+
+    /** The manifest hashes of the versions from the last one that a seal has confirmed. */
+    private final NavigableMap<Long, Hash> manifestHashes = new TreeMap<>();
+
+    private long lastIndex;
+
+    /** The first version that a seal has contradicted since the last confirmation. One proposer can have diverged. */
+    private @Nullable Long disputedVersion;
+
     private volatile @Nullable Throwable fatalError;
 
-    private LogReplay() {}
+    /**
+     * Opens the store in {@code storeDirectory}, which must be closed.
+     *
+     * @param maxVersion the last version to seal. Later entries affect only {@link #getControl}
+     * @param versionListener receives each sealed version, on the thread of {@link #applyEntry}
+     */
+    public LogReplay(Path storeDirectory, long maxVersion, Consumer<SealedVersion> versionListener) throws IOException {
+        this.storeDirectory = storeDirectory;
+        this.maxVersion = maxVersion;
+        machine = new OriginStateMachine(storeDirectory, LogReplay::generateKey, new MachineListener(versionListener));
+        StateHead head = machine.getStore().orElseThrow().readHead();
+        lastIndex = head.position().index();
+        manifestHashes.put(head.version(), head.manifestHash());
+    }
 
-    /** Returns the versions that {@code log} seals, oldest first. The store in {@code storeDirectory} must be closed. */
-    static List<VersionHeader> replayLog(SurvivorLog log, Path storeDirectory, ClusterSecret secret)
-            throws IOException {
-        LogReplay replay = new LogReplay();
-        try (OriginStateMachine machine = new OriginStateMachine(storeDirectory, secret, replay)) {
+    /** Returns the index of the last applied entry, which is at first that of the store. */
+    public long getLastIndex() {
+        return lastIndex;
+    }
+
+    /** Returns the last sealed version. */
+    public long getVersion() {
+        return manifestHashes.lastKey();
+    }
+
+    /** Returns the state after every command so far, also those that no version of the store includes. */
+    public ControlState getControl() {
+        return machine.getControl();
+    }
+
+    /** Applies the next entry. {@code encoded} is null for an entry that is not for the state machine. */
+    public void applyEntry(long index, byte @Nullable [] encoded) {
+        lastIndex = index;
+        if (encoded == null) {
+            return;
+        }
+        LogEntry entry = decodeEntry(index, encoded);
+        boolean isComplete = getVersion() >= maxVersion;
+        if (entry instanceof LogEntry.Seal seal && !(isComplete && seal.proposerVersion() > getVersion())) {
+            compareSeal(seal);
+        }
+        if (!isComplete || entry instanceof LogEntry.Control || entry instanceof LogEntry.IdentifiedControl) {
             // A restore resets the log position, so the terms are irrelevant.
-            log.readContiguousEntries((index, entry) -> {
-                if (entry != null) {
-                    var _ = machine.apply(new LogPosition(0, index), entry);
-                }
-            });
-            if (machine.isDisputed()) {
-                throw new IOException("the survivor's log has the manifest hash of another history than its store;"
-                        + " pass another node's data/store or a backup as --backup");
-            }
-            List<VersionHeader> sealedHeaders = List.copyOf(replay.headers);
-            // The other nodes can have sealed and acknowledged the entries after this log's last seal.
-            LogPosition endPosition = new LogPosition(0, log.getLastIndex() + 1);
-            var _ = machine.apply(endPosition, machine.createSeal(0).encode());
-            if (!machine.makeDurable().equals(endPosition) || replay.fatalError != null) {
-                throw new IOException("cannot commit the survivor's log to " + storeDirectory, replay.fatalError);
-            }
-            return sealedHeaders;
+            var _ = machine.apply(new LogPosition(0, index), encoded);
+        }
+    }
+
+    /** Makes a version of the entries after the last seal. The origin may have signed another one with its number. */
+    void sealRemainingEntries() {
+        applyEntry(lastIndex + 1, LogEntry.Seal.withoutManifest(0).encode());
+    }
+
+    /** Makes the last sealed version durable, or throws if the log is of another history than the store. */
+    public void commitVersions() throws IOException {
+        if (disputedVersion != null) {
+            throw new IOException("the log has the manifest hash of another history than its store at version "
+                    + disputedVersion + "; use another node's data/store, backup or archive");
+        }
+        var _ = machine.makeDurable();
+        if (fatalError != null || machine.getStore().orElseThrow().readHead().version() != getVersion()) {
+            throw new IOException("cannot commit the replayed log to " + storeDirectory, fatalError);
         }
     }
 
     @Override
-    public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
-        headers.add(version.root().header());
-        snapshot.close();
+    public void close() {
+        machine.close();
     }
 
-    @Override
-    public byte[] handlePeerRequest(byte[] request) {
-        throw new UnsupportedOperationException("a replay has no peers");
+    /** A manifest has the hash of the previous one, so a seal that confirms a version confirms all before it. */
+    private void compareSeal(LogEntry.Seal seal) {
+        long version = seal.proposerVersion();
+        if (seal.proposerManifestHash().equals(manifestHashes.get(version))) {
+            manifestHashes.headMap(version, false).clear();
+            disputedVersion = disputedVersion != null && disputedVersion > version ? disputedVersion : null;
+        } else if (version >= manifestHashes.firstKey() && disputedVersion == null) {
+            disputedVersion = Math.min(version, getVersion() + 1);
+        }
     }
 
-    @Override
-    public void handleFatalError(Throwable cause) {
-        fatalError = cause;
+    private static LogEntry decodeEntry(long index, byte[] encoded) {
+        try {
+            return LogEntry.decode(encoded);
+        } catch (VerificationException e) {
+            throw new IllegalStateException("this release cannot read log entry " + index + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static SigningKey generateKey(KeyEpoch epoch) {
+        return SigningKey.generate(epoch.decodeTrustRoot().policy().networkId());
+    }
+
+    private final class MachineListener implements OriginStateMachine.Listener {
+        private final Consumer<SealedVersion> versionListener;
+
+        MachineListener(Consumer<SealedVersion> versionListener) {
+            this.versionListener = versionListener;
+        }
+
+        @Override
+        public void handleSeal(SealedVersion version, StoreSnapshot snapshot) {
+            snapshot.close();
+            manifestHashes.put(version.root().getVersion(), version.manifest().computeHash());
+            versionListener.accept(version);
+        }
+
+        @Override
+        public byte[] handlePeerRequest(byte[] request) {
+            throw new UnsupportedOperationException("a replay has no peers");
+        }
+
+        @Override
+        public void handleFatalError(Throwable cause) {
+            fatalError = cause;
+        }
     }
 }

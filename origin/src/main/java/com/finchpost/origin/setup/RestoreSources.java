@@ -102,7 +102,7 @@ final class RestoreSources implements AutoCloseable {
         return transport;
     }
 
-    /** Returns the backup's trust roots, and the later ones that a mirror has sent. */
+    /** Returns the trust roots of the backup or archive, and the later ones that a mirror has sent. */
     List<TrustRoot> getTrustRoots() {
         return trustRoots;
     }
@@ -118,11 +118,14 @@ final class RestoreSources implements AutoCloseable {
                                 .map(DirectoryEntry::url))
                 .distinct()
                 .toList();
+        return addTrustRoots(store.readControlState().listTrustRoots()) || added;
+    }
+
+    /** Adopts the trusted {@code chain} if it is longer, asks the mirrors for more, and returns whether that adds an epoch. */
+    boolean addTrustRoots(List<TrustRoot> chain) throws InterruptedException {
         int knownEpochCount = trustRoots.size();
-        List<TrustRoot> storedRoots = store.readControlState().listTrustRoots();
-        trustRoots =
-                createFanOutClient().extendTrustChain(storedRoots.size() > knownEpochCount ? storedRoots : trustRoots);
-        return added || trustRoots.size() > knownEpochCount;
+        trustRoots = createFanOutClient().extendTrustChain(chain.size() > knownEpochCount ? chain : trustRoots);
+        return trustRoots.size() > knownEpochCount;
     }
 
     static List<DirectoryEntry> readDirectory(StateStore store, Hash partition) {
@@ -264,8 +267,13 @@ final class RestoreSources implements AutoCloseable {
         return expectedUrls.stream().filter(url -> !offeringUrls.contains(url)).toList();
     }
 
+    void checkOriginStopped() throws IOException, InterruptedException {
+        checkOriginNodesStopped();
+        checkSigningStopped();
+    }
+
     /** Throws if an origin node answers. One that does not sign now can regain its majority. */
-    void checkOriginNodesStopped() throws IOException, InterruptedException {
+    private void checkOriginNodesStopped() throws IOException, InterruptedException {
         List<String> running = new FanOutClient(transport, List.copyOf(originUrls)).findOriginNodes();
         if (!running.isEmpty()) {
             throw createRunningOriginError("the old origin still runs at " + String.join(", ", running));
@@ -273,7 +281,7 @@ final class RestoreSources implements AutoCloseable {
     }
 
     /** Throws if new versions reach the mirrors. A single rise can be a mirror that has just started or caught up. */
-    void checkSigningStopped() throws IOException, InterruptedException {
+    private void checkSigningStopped() throws IOException, InterruptedException {
         if (trustRoots.isEmpty()) {
             return;
         }

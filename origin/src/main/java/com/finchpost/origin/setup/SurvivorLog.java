@@ -1,5 +1,7 @@
 package com.finchpost.origin.setup;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.consensus.LogReader;
 import com.finchpost.origin.state.LogEntry;
 import com.finchpost.origin.state.OutcomeJournal;
@@ -29,7 +31,7 @@ final class SurvivorLog {
     /** Each value of {@code replayedMillis} after a seal. */
     private final Set<Long> sealTimestamps = new HashSet<>();
 
-    private final Path logDirectory;
+    private final @Nullable Path logDirectory;
     private final StateHead head;
 
     /** The index of the last entry before the first gap. */
@@ -53,8 +55,8 @@ final class SurvivorLog {
     private long replayedMillis;
     private boolean hasGap;
 
-    /** Reads the log beside {@code storeDirectory}, whose state is {@code head}. A backup has no log. */
-    SurvivorLog(Path storeDirectory, StateHead head) throws IOException {
+    /** Reads the log beside {@code storeDirectory}, whose state is {@code head}. The log is empty for a backup or null. */
+    SurvivorLog(@Nullable Path storeDirectory, StateHead head) throws IOException {
         lastIndex = head.position().index();
         sealedMillis = head.timestampMillis();
         committedVersion = head.version();
@@ -62,8 +64,8 @@ final class SurvivorLog {
         replayedMillis = head.timestampMillis();
         this.head = head;
         contiguousIndex = lastIndex;
-        logDirectory = storeDirectory.resolve("../log");
-        if (Files.exists(logDirectory.resolve("identity.json"))) {
+        logDirectory = storeDirectory == null ? null : storeDirectory.resolve("../log");
+        if (logDirectory != null && Files.exists(logDirectory.resolve("identity.json"))) {
             LogReader.readEntries(logDirectory, lastIndex, this::addEntry);
         }
     }
@@ -75,7 +77,7 @@ final class SurvivorLog {
 
     /** Visits the entries between the store and the first gap. */
     void readContiguousEntries(LogReader.EntryVisitor visitor) throws IOException {
-        LogReader.readEntries(logDirectory, head.position().index(), (index, entry) -> {
+        LogReader.readEntries(requireNonNull(logDirectory), head.position().index(), (index, entry) -> {
             if (index <= contiguousIndex) {
                 visitor.visitEntry(index, entry);
             }
@@ -84,10 +86,6 @@ final class SurvivorLog {
 
     boolean hasGap() {
         return hasGap;
-    }
-
-    long getLastIndex() {
-        return lastIndex;
     }
 
     /** Whether {@code version}, whose records {@code store} has, may lack a change of the log. */
@@ -134,8 +132,8 @@ final class SurvivorLog {
     }
 
     /** Counts uncommitted seals too. */
-    boolean reachesVersion(long version) {
-        return version <= replayedVersion;
+    long getReplayedVersion() {
+        return replayedVersion;
     }
 
     long getCommittedVersion() {

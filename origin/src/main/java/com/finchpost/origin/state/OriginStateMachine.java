@@ -7,8 +7,8 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.StateMachine;
 import com.finchpost.origin.control.Authenticator;
-import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.OnlineKeySource;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.tree.TreeLayout;
@@ -31,7 +31,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private static final byte[] EMPTY_REPLY = {};
 
     private final Path directory;
-    private final ClusterSecret secret;
+    private final OnlineKeySource keySource;
     private final Listener listener;
     private final StoreReplacement replacement;
     private final StoreHealth storeHealth;
@@ -61,9 +61,9 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         void handleFatalError(Throwable cause);
     }
 
-    public OriginStateMachine(Path directory, ClusterSecret secret, Listener listener) throws IOException {
+    public OriginStateMachine(Path directory, OnlineKeySource keySource, Listener listener) throws IOException {
         this.directory = directory;
-        this.secret = secret;
+        this.keySource = keySource;
         this.listener = listener;
         replacement = new StoreReplacement(directory);
         replacement.checkReplaceable();
@@ -212,7 +212,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
         StateStore opened = StateStore.open(directory);
         try {
             builder = new VersionBuilder(
-                    opened, RemovalIndex.open(opened.records()), new VersionCommitter(opened, listener), secret);
+                    opened, RemovalIndex.open(opened.records()), new VersionCommitter(opened, listener), keySource);
         } catch (RuntimeException e) {
             opened.close();
             throw e;

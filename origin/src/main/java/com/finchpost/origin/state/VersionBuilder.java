@@ -1,9 +1,9 @@
 package com.finchpost.origin.state;
 
 import com.finchpost.consensus.LogPosition;
-import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.control.OnlineKeySource;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -47,7 +47,7 @@ final class VersionBuilder {
 
     private final StateStore store;
     private final VersionCommitter committer;
-    private final ClusterSecret secret;
+    private final OnlineKeySource keySource;
     private final CommandLedger commandLedger;
     private final TakedownGuard takedownGuard;
     private final RemovalIndex removalIndex;
@@ -83,18 +83,18 @@ final class VersionBuilder {
     private int logFormat;
     private @Nullable LogPosition pendingPurge;
 
-    VersionBuilder(StateStore store, RemovalIndex removalIndex, VersionCommitter committer, ClusterSecret secret) {
+    VersionBuilder(StateStore store, RemovalIndex removalIndex, VersionCommitter committer, OnlineKeySource keySource) {
         this.committer = committer;
         this.store = store;
         this.removalIndex = removalIndex;
-        this.secret = secret;
+        this.keySource = keySource;
         commandLedger = new CommandLedger(committer);
         takedownGuard = new TakedownGuard(
                 committer::getTransaction, this::readCurrentRecords, unsealedDeletions, this::getLogFormat);
         sealedControl = store.readControlState();
         control = sealedControl;
         layout = control.sharding().getLayout(store.initialLayout());
-        signer = OnlineSigner.of(control, secret);
+        signer = OnlineSigner.of(control, keySource);
         head = StateHead.read(committer.getTransaction());
         logFormat = LogFormat.read(committer.getTransaction());
         sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
@@ -388,7 +388,7 @@ final class VersionBuilder {
         mutations.forEach(mutation -> transaction.apply(TreeId.DIRECTORY, mutation));
         ControlTables.writeChanges(transaction, sealedControl, control);
         if (!control.keyEpochs().equals(sealedControl.keyEpochs())) {
-            signer = OnlineSigner.of(control, secret);
+            signer = OnlineSigner.of(control, keySource);
         }
         sealedControl = control;
         return mutations;

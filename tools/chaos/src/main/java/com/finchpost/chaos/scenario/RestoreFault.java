@@ -17,6 +17,7 @@ import com.finchpost.origin.control.NextEpoch;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.origin.setup.NetworkRestorer;
+import com.finchpost.origin.setup.RestoreOptions;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.tree.TreeLayout;
@@ -171,20 +172,19 @@ record RestoreFault(
             NetworkFiles target)
             throws IOException, InterruptedException {
         List<SigningKey> offlineKeys = KeyScenarios.readOfflineKeys(run);
-        return new NetworkRestorer(
-                        getBackupDirectory(run),
-                        createSpec(run, nodes),
-                        extraUrls,
-                        !recovery,
-                        minimum == null || recovery ? null : minimum.version(),
-                        null,
-                        minimum == null ? null : minimum.keyEpoch(),
-                        false,
-                        null)
-                .restoreNetwork(
-                        target.directory(),
-                        current -> NextEpoch.generate(current, offlineKeys, recovery),
-                        (_, _) -> true)
+        var options = new RestoreOptions(
+                getBackupDirectory(run),
+                null,
+                createSpec(run, nodes),
+                extraUrls,
+                !recovery,
+                minimum == null || recovery ? null : minimum.version(),
+                null,
+                minimum == null ? null : minimum.keyEpoch(),
+                false,
+                null);
+        return new NetworkRestorer(options, current -> NextEpoch.generate(current, offlineKeys, recovery))
+                .restoreNetwork(target.directory(), _ -> true, (_, _) -> {})
                 .nextVersion();
     }
 

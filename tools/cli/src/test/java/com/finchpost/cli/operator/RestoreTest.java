@@ -235,6 +235,28 @@ class RestoreTest {
     }
 
     @Test
+    void mirrorsSupplyWhatTheArchiveLacksButNoCredentials() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        runCommand("review add shop.example --id 11 --value fair --reason archived-reason" + ADMIN);
+        origin.stopNodes();
+        var archivedEntries = LogArchives.readLog(directory.resolve("network/origin"));
+        LogArchives.createArchive(directory, List.of(archivedEntries), directory.resolve("backup"))
+                .close();
+        origin.startNodes(spec);
+        long takedownVersion = writeEdit("takedown", DELETE, ADMIN);
+        awaitMirror("first", takedownVersion);
+        origin.stopNodes();
+
+        assertThat(runCommand(CONFIRMED_RESTORE.replace("--backup @backup", "--archive @archive")))
+                .contains("Mirrors supplied the versions after", "are void", "archive init");
+
+        assertThat(startRestoredOriginAndLookUp()).contains("fair").doesNotContain("defamatory");
+        assertThat(writeEdit("takedown", DELETE, RESTORED_ADMIN)).isEqualTo(takedownVersion);
+        assertThat(runCommand("audit" + RESTORED_ADMIN)).contains("archived-reason");
+        OriginFixture.assertFails(executeCommand("audit" + ADMIN), "credential");
+    }
+
+    @Test
     void failedRepairRequestsAreRetried() throws Exception {
         startMirrorProxy();
         loseOriginAfterTakedown();

@@ -3,14 +3,13 @@ package com.finchpost.origin.setup;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.files.DurableFiles;
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
-import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.state.RemovalJournal;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoreVerifier;
+import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TreeId;
@@ -19,10 +18,12 @@ import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.engine.ManifestCheck;
 import com.google.common.io.MoreFiles;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,56 +31,91 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A temporary copy of a backup, which can be rolled forward from mirrors. The backup itself is only read. */
-final class BackupCopy implements AutoCloseable {
-    private final Path backupDirectory;
+/** A temporary copy of a store, which a log or the mirrors bring to a later version. Its source is only read. */
+final class WorkingCopy implements Closeable {
+    private final Path parent;
     private final StagingDirectory staging;
     private StateStore store;
-    private final StateHead backupHead;
-    private final TrustRoot backupTrustRoot;
+    private final StateHead initialHead;
+    private final TrustRoot initialTrustRoot;
     private @Nullable VersionHeader recovered;
 
     /** If not null, the only version that {@link #rollForward} may adopt. */
     private @Nullable VersionHeader trustedHeader;
 
-    /** The versions that {@link #replayLog} has sealed, oldest first. */
+    /** The versions that {@link #replaySurvivorLog} has sealed, oldest first. */
     private List<VersionHeader> replayedHeaders = List.of();
 
     /** The records before the unfinished {@link #rollForward}, or null if there is none. */
     private @Nullable StoreSnapshot baseSnapshot;
 
-    /** Copies {@code backupDirectory} into a new directory under {@code parent}. */
-    BackupCopy(Path backupDirectory, Path parent) throws IOException {
-        StateStore.checkComplete(backupDirectory);
-        this.backupDirectory = backupDirectory;
+    /** Writes the files of a store into an empty directory. */
+    interface StoreSource {
+        void writeStore(Path directory) throws IOException;
+    }
+
+    /** Creates the copy in a new directory under {@code parent}. */
+    WorkingCopy(StoreSource source, Path parent) throws IOException {
+        this.parent = parent;
         staging = new StagingDirectory(parent);
         try {
-            copyFiles(backupDirectory, staging.getPath());
+            source.writeStore(staging.getPath());
             ManifestCheck.checkTableFilesListed(staging.getPath());
             store = StateStore.open(staging.getPath());
-            backupHead = store.readHead();
-            backupTrustRoot = store.readControlState().listTrustRoots().getLast();
+            initialHead = store.readHead();
+            initialTrustRoot = store.readControlState().listTrustRoots().getLast();
         } catch (IOException | RuntimeException e) {
             staging.close();
             throw e;
         }
     }
 
+    static WorkingCopy copyBackup(Path backupDirectory, Path parent) throws IOException {
+        StateStore.checkComplete(backupDirectory);
+        return new WorkingCopy(directory -> copyFiles(backupDirectory, directory), parent);
+    }
+
+    /** Returns an independent copy of the present store. Its files are hard links, so this takes little time or space. */
+    WorkingCopy createFork() throws IOException {
+        return new WorkingCopy(
+                directory -> {
+                    Files.delete(directory);
+                    store.createCheckpoint(directory);
+                },
+                parent);
+    }
+
     StateStore getStore() {
         return store;
     }
 
-    long getBackupVersion() {
-        return backupHead.version();
+    /** Returns the version of the source, before any roll-forward. */
+    long getInitialVersion() {
+        return initialHead.version();
     }
 
     /** Returns the version of the records. */
     long getVersion() {
-        return recovered == null ? backupHead.version() : recovered.version();
+        return recovered == null ? initialHead.version() : recovered.version();
     }
 
     Instant getSigningTime() {
-        return Instant.ofEpochMilli(recovered == null ? backupHead.timestampMillis() : recovered.timestampMillis());
+        return Instant.ofEpochMilli(recovered == null ? initialHead.timestampMillis() : recovered.timestampMillis());
+    }
+
+    boolean isLaterThan(WorkingCopy other) {
+        return getKeyEpoch() == other.getKeyEpoch()
+                ? getVersion() > other.getVersion()
+                : getKeyEpoch() > other.getKeyEpoch();
+    }
+
+    /** Returns the last version that the store has sealed. A roll-forward does not change it. */
+    Optional<VersionHeader> readSealedHeader() {
+        try (StoreSnapshot snapshot = store.records().openSnapshot()) {
+            return StoredVersion.read(snapshot).map(version -> version.root().header());
+        } catch (VerificationException e) {
+            throw new IllegalStateException("this release cannot read the stored root: " + e.getMessage(), e);
+        }
     }
 
     /** Call it before the roll-forward, which reads only the buckets that have changed. */
@@ -92,10 +128,10 @@ final class BackupCopy implements AutoCloseable {
     }
 
     void checkNetwork(NetworkSpec spec) {
-        String networkId = backupTrustRoot.policy().networkId();
+        String networkId = initialTrustRoot.policy().networkId();
         checkArgument(
                 networkId.equals(spec.networkId()),
-                "network_id is '%s', but the backup is of '%s'",
+                "network_id is '%s', but the backup or archive is of '%s'",
                 spec.networkId(),
                 networkId);
     }
@@ -126,30 +162,34 @@ final class BackupCopy implements AutoCloseable {
         rollForward(sources, null);
     }
 
-    /** Applies {@code log} up to its first gap. {@link #getVersion} advances only with {@link #adoptCommittedVersion}. */
-    void replayLog(SurvivorLog log, ClusterSecret secret) throws IOException {
+    /**
+     * Applies {@code log} up to its first gap, and returns the versions that it seals. {@link #getVersion} advances only
+     * with {@link #adoptCommittedVersion}.
+     */
+    List<VersionHeader> replaySurvivorLog(SurvivorLog log) throws IOException {
         store.close();
-        replayedHeaders = LogReplay.replayLog(log, staging.getPath(), secret);
-        store = StateStore.open(staging.getPath());
-    }
-
-    /** Returns the versions that a restart of the survivor would sign. The copy can only be closed afterwards. */
-    List<VersionHeader> computeLogHeaders(SurvivorLog log, ClusterSecret secret) throws IOException {
-        closeBaseSnapshot();
-        store.close();
-        // A roll-forward has changed the records.
-        for (Path file : MoreFiles.listFiles(staging.getPath())) {
-            DurableFiles.deleteRecursively(file);
+        List<VersionHeader> headers = new ArrayList<>();
+        try (LogReplay replay = new LogReplay(
+                staging.getPath(),
+                Long.MAX_VALUE,
+                version -> headers.add(version.root().header()))) {
+            log.readContiguousEntries(replay::applyEntry);
+            replayedHeaders = List.copyOf(headers);
+            // The other nodes can have sealed and acknowledged the entries after this log's last seal.
+            replay.sealRemainingEntries();
+            replay.commitVersions();
         }
-        copyFiles(backupDirectory, staging.getPath());
-        return LogReplay.replayLog(log, staging.getPath(), secret);
+        store = StateStore.open(staging.getPath());
+        return replayedHeaders;
     }
 
     /** Adopts the newest replayed version that is known to be committed. Another leader can have reused later numbers. */
-    void adoptCommittedVersion(SurvivorLog log, RestoreSources sources) {
+    void adoptCommittedVersion(SurvivorLog log, RestoreSources sources, @Nullable VersionHeader committedHeader) {
         List<VersionHeader> offeredHeaders = sources.listHeadersSinceKeyEpoch(getKeyEpoch());
         recovered = replayedHeaders.reversed().stream()
-                .filter(header -> header.version() <= log.getCommittedVersion() || offeredHeaders.contains(header))
+                .filter(header -> header.version() <= log.getCommittedVersion()
+                        || header.equals(committedHeader)
+                        || offeredHeaders.contains(header))
                 .findFirst()
                 .orElse(recovered);
     }
@@ -172,21 +212,23 @@ final class BackupCopy implements AutoCloseable {
 
     /**
      * After a failed {@link #rollForward}, returns the newest version other than {@code failed} that {@code sources} can
-     * complete, or else {@link #getVersion}. It repairs the store to each candidate, so the copy can only be closed afterwards.
+     * complete, or else {@link #getVersion}. It repairs a fork to each candidate.
      */
-    long findRecoverableVersion(RestoreSources sources, VersionHeader failed) throws InterruptedException {
+    long findRecoverableVersion(RestoreSources sources, VersionHeader failed) throws IOException, InterruptedException {
         Set<List<Hash>> attemptedRoots = new HashSet<>(Set.of(listRoots(failed)));
-        long maxVersion = Long.MAX_VALUE;
-        while (true) {
-            VersionHeader candidate = findNewerOffer(sources.fetchOlderOffers(maxVersion), maxVersion)
-                    .orElse(null);
-            if (candidate == null) {
-                return getVersion();
+        try (WorkingCopy fork = createFork()) {
+            long maxVersion = Long.MAX_VALUE;
+            while (true) {
+                VersionHeader candidate = findNewerOffer(sources.fetchOlderOffers(maxVersion), maxVersion)
+                        .orElse(null);
+                if (candidate == null) {
+                    return getVersion();
+                }
+                if (attemptedRoots.add(listRoots(candidate)) && tryRestoreVersion(sources, fork.store, candidate)) {
+                    return candidate.version();
+                }
+                maxVersion = candidate.version() - 1;
             }
-            if (attemptedRoots.add(listRoots(candidate)) && tryRestoreVersion(sources, candidate)) {
-                return candidate.version();
-            }
-            maxVersion = candidate.version() - 1;
         }
     }
 
@@ -219,7 +261,7 @@ final class BackupCopy implements AutoCloseable {
 
     /** Returns the key epoch of {@link #getVersion}. */
     private long getKeyEpoch() {
-        return recovered == null ? backupTrustRoot.getKeyEpoch() : recovered.keyEpoch();
+        return recovered == null ? initialTrustRoot.getKeyEpoch() : recovered.keyEpoch();
     }
 
     private boolean isNewerVersion(VersionHeader header) {
@@ -241,22 +283,24 @@ final class BackupCopy implements AutoCloseable {
         return List.of(header.dataRoot(), header.directoryRoot());
     }
 
-    private boolean tryRestoreVersion(RestoreSources sources, VersionHeader target) throws InterruptedException {
+    private boolean tryRestoreVersion(RestoreSources sources, StateStore destination, VersionHeader target)
+            throws InterruptedException {
         try {
-            restoreVersion(sources, target);
+            restoreVersion(sources, destination, target);
             return true;
         } catch (IOException _) {
             return false;
         }
     }
 
-    private void restoreVersion(RestoreSources sources, VersionHeader target) throws IOException, InterruptedException {
+    private void restoreVersion(RestoreSources sources, StateStore destination, VersionHeader target)
+            throws IOException, InterruptedException {
         RestoreSources.Offers offers = sources.getOffers();
         List<VersionHeader> laterHeaders = selectTrustedHeaders(offers).reversed().stream()
                 .filter(header -> header.version() > target.version())
                 .toList();
         new StoreRestorer(sources.getTransport(), offers.sourceUrls())
-                .restoreVersion(store.records(), target, requireNonNull(baseSnapshot), laterHeaders);
+                .restoreVersion(destination.records(), target, requireNonNull(baseSnapshot), laterHeaders);
     }
 
     private void recoverNewestOffer(RestoreSources sources, @Nullable Long maxVersion)
@@ -274,7 +318,7 @@ final class BackupCopy implements AutoCloseable {
                 return;
             }
             try {
-                restoreVersion(sources, target);
+                restoreVersion(sources, store, target);
                 recovered = target;
                 if (!sources.addListedNodes(store)) {
                     return;

@@ -1,0 +1,393 @@
+package com.finchpost.cli.operator;
+
+import static com.finchpost.cli.operator.OriginFixture.assertFails;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.finchpost.cli.CommandResult;
+import com.finchpost.consensus.CommittedEntry;
+import com.finchpost.consensus.LogPosition;
+import com.finchpost.files.DurableFiles;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.OriginCluster;
+import com.finchpost.origin.TestSpecs;
+import com.finchpost.origin.archive.ArchiveWriter;
+import com.finchpost.origin.archive.Timeline;
+import com.finchpost.origin.config.NetworkSpec;
+import com.finchpost.origin.config.OriginSettings;
+import com.finchpost.origin.control.ControlCommand;
+import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.OperatorCommand;
+import com.finchpost.origin.state.LogEntry;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.trust.TrustRoot;
+import com.finchpost.protocol.write.Operation;
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores of one origin node without mirrors. After the base backup, a review is added and taken down. */
+@Tag("integration")
+@Execution(ExecutionMode.CONCURRENT)
+class ArchiveRestoreTest {
+    private static final String ADMIN = " --config @network/admin.json";
+    private static final String RESTORED_ADMIN = " --config @restored/admin.json";
+    private static final String OFFLINE_KEYS =
+            " --offline-key @network/offline/offline-1.key --offline-key @network/offline/offline-2.key";
+    private static final String RESTORE =
+            "restore --archive @archive --spec @network.json --directory @restored" + OFFLINE_KEYS;
+    private static final String CONFIRMED_RESTORE = RESTORE + " --min-version 1";
+    private static final String SURVIVOR = " --backup @network/origin/data/store";
+    private static final Operation PUT = Operation.ofPut("new.example", "review/10", "defamatory");
+
+    private NetworkSpec spec;
+    private OriginCluster origin;
+    private long putVersion;
+    private long takedownVersion;
+
+    @TempDir
+    private Path directory;
+
+    @BeforeEach
+    void createNetwork() throws Exception {
+        spec = TestSpecs.createNetworkSpec(
+                List.of(TestSpecs.createNodeSpec("origin", directory.resolve("run"))),
+                List.of(),
+                true,
+                new OriginSettings(100, 0, 0, null));
+        JsonFiles.writeFile(directory.resolve("network.json"), spec);
+        origin = OriginCluster.start(directory.resolve("network"), spec);
+        runCommand("backup --output @base" + ADMIN);
+        putVersion = writeEdit("put", ADMIN, PUT, Operation.ofPut("new.example", "score", "3"));
+        takedownVersion = parseVersion(runCommand("review takedown new.example 10 --reason case-4711" + ADMIN));
+    }
+
+    @AfterEach
+    void stopNetwork() throws IOException {
+        origin.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void archiveAloneRestoresTheWholeState(boolean isRecovery) throws Exception {
+        for (String name : List.of("kept", "revoked")) {
+            JsonFiles.writeFile(
+                    directory.resolve(name + ".json"), origin.admin.createCredential(name, Credential.Role.MODERATOR));
+        }
+        origin.admin.executeCommand(new OperatorCommand.RevokeCredential("revoked"));
+        List<TrustRoot> trustRoots = rotateKey();
+        long lastVersion = writeEdit("last", ADMIN, Operation.ofPut("last.example", "score", "1"));
+        createArchive(stopOrigin()).close();
+        DurableFiles.deleteRecursively(directory.resolve("network/origin"));
+        DurableFiles.deleteRecursively(directory.resolve("network/offline/node-template"));
+        String restore = RESTORE + (isRecovery ? " --recovery" : "");
+
+        assertFails(executeCommand(restore), "confirm with --min-version");
+        assertFails(executeCommand(restore + " --min-version 1000000"), "but --min-version is");
+        String output = runCommand(restore + " --min-key-epoch 2 --min-version " + lastVersion);
+
+        assertThat(startRestoredOrigin())
+                .contains("new.example", "last.example")
+                .doesNotContain("defamatory");
+        assertThat(origin.admin.fetchOverview().decodeTrustRoots().subList(0, 2))
+                .extracting(TrustRoot::getEncoded)
+                .containsExactlyElementsOf(Iterables.transform(trustRoots, TrustRoot::getEncoded));
+        assertThat(runCommand("audit" + RESTORED_ADMIN)).contains("case-4711");
+        assertThat(writeEdit("put", RESTORED_ADMIN, PUT, Operation.ofPut("new.example", "score", "3")))
+                .isEqualTo(putVersion);
+        assertFails(executeCommand("review add new.example --id 10 --value x" + RESTORED_ADMIN), "--allow-reused-id");
+        assertFails(executeCommand("audit --config @revoked.json"), "credential");
+        for (String config : List.of("@kept.json", "@network/admin.json")) {
+            assertThat(executeCommand("audit --config " + config).exitCode()).isEqualTo(isRecovery ? 1 : 0);
+        }
+        assertThat(output).contains(isRecovery ? "are void" : "stay valid: kept, operator.");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void gapInTheLogIsNamedAndPassedOnlyExplicitly(boolean isFileMissing) throws Exception {
+        List<CommittedEntry> log = stopOrigin();
+        int endIndex = findEndOfVersion(log, putVersion);
+        Path segmentFile;
+        try (ArchiveWriter writer = LogArchives.createArchive(
+                directory,
+                List.of(log.subList(0, endIndex), log.subList(endIndex, log.size())),
+                directory.resolve("base"))) {
+            segmentFile = directory
+                    .resolve("archive")
+                    .resolve(writer.listTimelines()
+                            .getLast()
+                            .segments()
+                            .getLast()
+                            .getFileName());
+        }
+        if (isFileMissing) {
+            Files.delete(segmentFile);
+        } else {
+            flipLastBit(segmentFile);
+        }
+        String gap = "log entries %d to %d"
+                .formatted(
+                        log.get(endIndex).position().index(),
+                        log.getLast().position().index());
+
+        assertGapNeedsConsent(gap);
+    }
+
+    @Test
+    void timelineWithoutABaseIsAGap() throws Exception {
+        List<CommittedEntry> log = stopOrigin();
+        try (ArchiveWriter writer = createArchive(log.subList(0, findEndOfVersion(log, putVersion)))) {
+            writer.startTimeline(LogArchives.HISTORY_ID, 1_000_000);
+        }
+
+        assertGapNeedsConsent("to 999999 are missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void olderBaseReplacesADamagedOneIfTheLogReachesThat(boolean isLogBehind) throws Exception {
+        runCommand("backup --output @newer-base" + ADMIN);
+        List<CommittedEntry> log = stopOrigin();
+        Timeline timeline;
+        try (ArchiveWriter writer = LogArchives.createArchive(
+                directory,
+                List.of(isLogBehind ? log.subList(0, findEndOfVersion(log, putVersion)) : log),
+                directory.resolve("base"),
+                directory.resolve("newer-base"))) {
+            timeline = writer.listTimelines().getLast();
+        }
+        String fileName = timeline.bases().getLast().getFileName();
+        flipLastBit(directory.resolve("archive").resolve(fileName));
+
+        if (isLogBehind) {
+            assertGapNeedsConsent(fileName);
+        } else {
+            runCommand(CONFIRMED_RESTORE);
+            assertThat(startRestoredOrigin()).contains("new.example").doesNotContain("defamatory");
+        }
+    }
+
+    @Test
+    void earlierVersionIsRestoredAfterTheLastKeyEpoch() throws Exception {
+        rotateKey();
+        createArchive(stopOrigin()).close();
+
+        assertFails(executeCommand(RESTORE + " --discard-after-version 0"), "the archive starts at version");
+        assertThat(runCommand(RESTORE + " --discard-after-version " + putVersion))
+                .contains("are void");
+
+        assertThat(startRestoredOrigin()).contains("defamatory");
+        assertThat(origin.admin.fetchOverview().trustRoots()).hasSize(3);
+        assertFails(executeCommand("review spread " + takedownVersion + RESTORED_ADMIN), "was lost in a restore");
+    }
+
+    @Test
+    void rotationThatNoArchivedSealFollowsIsKept() throws Exception {
+        rotateKey();
+        List<CommittedEntry> log = stopOrigin();
+        int rotationIndex = findEntry(
+                log,
+                entry -> (entry instanceof LogEntry.IdentifiedControl identified ? identified.control() : entry)
+                                instanceof LogEntry.Control control
+                        && control.command() instanceof ControlCommand.RotateKey);
+        createArchive(log.subList(0, rotationIndex + 1)).close();
+
+        runCommand(CONFIRMED_RESTORE + " --min-key-epoch 2");
+
+        assertThat(startRestoredOrigin()).doesNotContain("defamatory");
+        assertThat(origin.admin.fetchOverview().trustRoots()).hasSize(3);
+    }
+
+    @Test
+    void logOfAnotherHistoryIsRefused() throws Exception {
+        List<CommittedEntry> log = new ArrayList<>(stopOrigin());
+        int batchIndex = findEntry(log, LogEntry.Batch.class::isInstance);
+        log.set(batchIndex, new CommittedEntry(log.get(batchIndex).position(), null));
+        createArchive(log).close();
+
+        assertFails(executeCommand(CONFIRMED_RESTORE), "another history", "at version " + putVersion);
+    }
+
+    @Test
+    void sealOfADivergedLeaderIsOverruledByALaterOne() throws Exception {
+        var _ = writeEdit("last", ADMIN, Operation.ofPut("last.example", "score", "1"));
+        List<CommittedEntry> log = new ArrayList<>(stopOrigin());
+        int sealIndex = findEndOfVersion(log, putVersion) - 1;
+        var seal = (LogEntry.Seal) LogEntry.decode(log.get(sealIndex).content());
+        LogPosition position = log.get(sealIndex).position();
+        byte[] diverged =
+                new LogEntry.Seal(seal.timestampMillis(), seal.proposerVersion(), Hash.digest(new byte[1])).encode();
+        log.set(sealIndex, new CommittedEntry(position, diverged));
+        createArchive(log).close();
+
+        runCommand(RESTORE + " --min-version " + takedownVersion);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"base", "later-backup"})
+    void laterOfTheArchiveAndTheBackupIsRestored(String backupName) throws Exception {
+        runCommand("backup --output @later-backup" + ADMIN);
+        List<CommittedEntry> log = stopOrigin();
+        createArchive(backupName.equals("base") ? log : log.subList(0, findEndOfVersion(log, putVersion)))
+                .close();
+
+        runCommand(CONFIRMED_RESTORE + " --backup @" + backupName);
+
+        assertThat(startRestoredOrigin()).contains("new.example").doesNotContain("defamatory");
+        assertThat(runCommand("audit" + RESTORED_ADMIN)).contains("case-4711");
+    }
+
+    @Test
+    void survivorsLogBeyondTheArchiveIsReplayedOrRefused() throws Exception {
+        List<CommittedEntry> log = stopOrigin();
+        createArchive(log.subList(0, findEndOfVersion(log, putVersion))).close();
+        replaceSurvivorsStoreWithBase();
+
+        assertFails(
+                executeCommand(CONFIRMED_RESTORE + SURVIVOR),
+                "has writes after version " + putVersion,
+                "override-gate");
+        runCommand(CONFIRMED_RESTORE + SURVIVOR + " --recovery");
+
+        assertThat(startRestoredOrigin()).contains("new.example").doesNotContain("defamatory");
+    }
+
+    @Test
+    void recoveryPrefersTheArchiveToASurvivorThatLags() throws Exception {
+        origin.stopNodes();
+        Path logDirectory = directory.resolve("network/origin/data/log");
+        copyDirectory(logDirectory, directory.resolve("lagging-log"));
+        origin.startNodes(spec);
+        long lastVersion = writeEdit("last", ADMIN, Operation.ofPut("last.example", "score", "1"));
+        createArchive(stopOrigin()).close();
+        replaceSurvivorsStoreWithBase();
+        DurableFiles.deleteRecursively(logDirectory);
+        Files.move(directory.resolve("lagging-log"), logDirectory);
+
+        runCommand(RESTORE + SURVIVOR + " --recovery --min-version " + lastVersion);
+
+        assertThat(startRestoredOrigin()).contains("last.example").doesNotContain("defamatory");
+    }
+
+    @Test
+    void missingSourceOrKeyIsNamed() throws Exception {
+        createArchive(stopOrigin()).close();
+        Files.move(directory.resolve("network/offline/archive.key"), directory.resolve("moved.key"));
+
+        assertFails(executeCommand(CONFIRMED_RESTORE.replace(" --archive @archive", "")), "pass --archive, --backup");
+        assertFails(executeCommand(CONFIRMED_RESTORE), "pass --archive-key");
+        runCommand(CONFIRMED_RESTORE + " --archive-key @moved.key");
+    }
+
+    /** For an archive that is readable through {@link #putVersion}. */
+    private void assertGapNeedsConsent(String gap) throws IOException {
+        String option = " --discard-after-version " + putVersion;
+        for (String options : List.of(" --min-version 1", " --accept-data-loss", " --recovery --min-version 1")) {
+            assertFails(executeCommand(RESTORE + options), "the archive is incomplete", gap, option);
+        }
+        assertFails(executeCommand(RESTORE + " --discard-after-version 1000000"), gap);
+        assertThat(directory.resolve("restored")).isEmptyDirectory();
+
+        runCommand(RESTORE + option);
+
+        assertThat(startRestoredOrigin()).contains("defamatory");
+    }
+
+    private ArchiveWriter createArchive(List<CommittedEntry> entries) throws IOException {
+        return LogArchives.createArchive(directory, List.of(entries), directory.resolve("base"));
+    }
+
+    /** Returns the log. */
+    private List<CommittedEntry> stopOrigin() throws IOException {
+        origin.stopNodes();
+        return LogArchives.readLog(directory.resolve("network/origin"));
+    }
+
+    /** Returns the exported records. */
+    private String startRestoredOrigin() throws IOException {
+        origin.close();
+        origin = new OriginCluster(directory.resolve("restored"));
+        origin.startNodes(spec);
+        return runCommand("export" + RESTORED_ADMIN);
+    }
+
+    /** Returns the trust roots once a version has the new key epoch. */
+    private List<TrustRoot> rotateKey() throws IOException, InterruptedException {
+        runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
+        var _ = writeEdit("after-rotation", ADMIN, Operation.ofPut("shop.example", "score", "4"));
+        return origin.admin.fetchOverview().decodeTrustRoots();
+    }
+
+    private void replaceSurvivorsStoreWithBase() throws IOException {
+        Path store = directory.resolve("network/origin/data/store");
+        DurableFiles.deleteRecursively(store);
+        Files.move(directory.resolve("base"), store);
+    }
+
+    /** Returns the index in {@code log} after the seal of {@code version}. Each version here has a seal entry. */
+    private static int findEndOfVersion(List<CommittedEntry> log, long version) {
+        long[] sealCount = {0};
+        return findEntry(log, entry -> entry instanceof LogEntry.Seal && ++sealCount[0] == version) + 1;
+    }
+
+    private static int findEntry(List<CommittedEntry> log, Predicate<LogEntry> predicate) {
+        int index = Iterables.indexOf(log, entry -> entry.content() != null && predicate.test(decodeEntry(entry)));
+        assertThat(index).isNotNegative();
+        return index;
+    }
+
+    private static LogEntry decodeEntry(CommittedEntry entry) {
+        try {
+            return LogEntry.decode(entry.content());
+        } catch (VerificationException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private static void flipLastBit(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 1] ^= 1;
+        Files.write(file, content);
+    }
+
+    private static void copyDirectory(Path source, Path target) throws IOException {
+        for (Path path : MoreFiles.fileTraverser().depthFirstPreOrder(source)) {
+            Files.copy(path, target.resolve(source.relativize(path)));
+        }
+    }
+
+    /** Returns the version of the acknowledgement. */
+    private long writeEdit(String idPrefix, String adminOption, Operation... operations) throws IOException {
+        Files.writeString(directory.resolve("edit.jsonl"), OriginFixture.formatEdit(operations));
+        return parseVersion(runCommand("write --id-prefix " + idPrefix + " @edit.jsonl" + adminOption));
+    }
+
+    private static long parseVersion(String output) {
+        return Long.parseLong(output.replaceFirst("(?s).*version\\D+(\\d+).*", "$1"));
+    }
+
+    private String runCommand(String commandLine) {
+        CommandResult execution = executeCommand(commandLine);
+        assertThat(execution.exitCode()).as(execution.toString()).isZero();
+        return execution.output();
+    }
+
+    private CommandResult executeCommand(String commandLine) {
+        return CommandResult.runInDirectory(directory, commandLine);
+    }
+}
