@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
             OverloadBenchCommand.class,
             PolicyBenchCommand.class,
             RepairBenchCommand.class,
+            RestoreBenchCommand.class,
             StoreBenchCommand.class,
             ShardBenchCommand.class,
             TransferBenchCommand.class,
