@@ -52,8 +52,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -70,6 +72,10 @@ public final class OriginNode implements AutoCloseable {
 
     private static final Duration REGION_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
+    /** Covers the queueing delay that backpressure allows. A stalled log gets no more. */
+    private static final int MAX_PENDING_SEAL_COUNT = 4;
+
+    private final Semaphore sealPermits = new Semaphore(MAX_PENDING_SEAL_COUNT);
     private final OriginConfig config;
     private final NodeRuntime runtime;
     private final Closer resources;
@@ -172,9 +178,9 @@ public final class OriginNode implements AutoCloseable {
     private void transferLeadership() {
         try {
             // Writers would otherwise wait for up to two version intervals.
-            proposeSeal();
+            proposeSeal().get();
             state.log().transferLeadership();
-        } catch (HttpException _) {
+        } catch (HttpException | ExecutionException _) {
             // Without a majority or cluster time, no successor could seal either.
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
@@ -193,7 +199,9 @@ public final class OriginNode implements AutoCloseable {
         tasks.startTask("store", StoreSupervisor.INTERVAL, new StoreSupervisor(state)::superviseStore);
         tasks.startTask("log-format", LogFormatUpgrader.INTERVAL, new LogFormatUpgrader(state)::upgradeIfSupported);
         tasks.startTask("clock", ClusterTime.SAMPLE_INTERVAL, time::sampleClocks);
-        tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), this::proposeSeal);
+        tasks.startTask("sealer", Duration.ofMillis(config.settings().versionIntervalMillis()), () -> {
+            var _ = proposeSeal();
+        });
         if (config.settings().versionIntervalMillis() > MAX_ENTRY_INTERVAL.toMillis()) {
             tasks.startTask("barrier", MAX_ENTRY_INTERVAL, () -> {
                 if (state.log().isLeader()) {
@@ -280,10 +288,15 @@ public final class OriginNode implements AutoCloseable {
         server.start();
     }
 
-    private void proposeSeal() throws InterruptedException {
-        if (state.log().isLeader() && !state.machine().isDisputed()) {
-            state.commitEntry(state.machine().createSeal(time.requireMillis()));
+    /** Does not wait for earlier seals, so the log's queue delays versions without spreading them out. */
+    private CompletableFuture<?> proposeSeal() {
+        if (!state.log().isLeader() || state.machine().isDisputed()) {
+            return CompletableFuture.allOf();
         }
+        byte[] seal = state.machine().createSeal(time.requireMillis()).encode();
+        return sealPermits.tryAcquire()
+                ? state.log().append(seal).whenComplete((_, _) -> sealPermits.release())
+                : CompletableFuture.allOf();
     }
 
     private final class MachineListener implements OriginStateMachine.Listener {

@@ -68,7 +68,10 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
             description = "Derive missing ids from TEXT, so that running the same file again applies nothing twice.")
     private @Nullable String idPrefix;
 
-    @Option(names = "--retry-seconds", paramLabel = "SECONDS", description = "How long to retry each batch.")
+    @Option(
+            names = "--retry-seconds",
+            paramLabel = "SECONDS",
+            description = "How long to retry a batch without progress.")
     private long retrySeconds = WriteClient.DEFAULT_RETRY_DURATION.toSeconds();
 
     @Option(names = "--allow-missing", description = "Accept deletes that match nothing.")

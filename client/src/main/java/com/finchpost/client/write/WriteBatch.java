@@ -55,6 +55,10 @@ final class WriteBatch {
         return selectUndecided().isEmpty();
     }
 
+    int countUndecided() {
+        return selectUndecided().size();
+    }
+
     /** Returns the JSON of a {@link WriteRequest} with the undecided transactions. */
     byte[] encodeRequest() {
         ByteWriter body = new ByteWriter(Math.toIntExact(REQUEST_PREFIX.length + encodedBytes + entries.size() + 2))

@@ -31,6 +31,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +44,9 @@ import java.util.function.Supplier;
  * {@code REFUSED} is reported only if the log says so, or if no request that could have reached the log ever carried
  * the id. The client cannot know that of an id that the caller chose, which may be a retry, and reports
  * {@code UNKNOWN} instead.
+ *
+ * <p>In an overload the client slows down: it backs off after status 429, and keeps waiting for a node that still signs
+ * versions.
  */
 public final class WriteClient implements AutoCloseable {
     public static final Duration DEFAULT_RETRY_DURATION = Duration.ofSeconds(20);
@@ -57,13 +62,14 @@ public final class WriteClient implements AutoCloseable {
 
     private static final int FIRST_TIMEOUT_SECONDS = 4;
     private static final int MAX_TIMEOUT_SECONDS = 30;
-    private static final int BYTES_PER_TIMEOUT_SECOND = 256 * 1024;
     private static final int MAX_RESPONSE_BYTES = 32 * 1024 * 1024;
     private static final int MAX_RETRY_DELAY_MILLIS = 300;
     private static final int MAX_QUOTED_LENGTH = 500;
 
-    /** The mean delay is the {@code Retry-After} of status 429. */
-    private static final int MAX_OVERLOAD_DELAY_MILLIS = 2_000;
+    /** The mean delay after a first status 429 is its {@code Retry-After}. The limit doubles after each further one. */
+    private static final int FIRST_OVERLOAD_DELAY_MILLIS = 2_000;
+
+    private static final int MAX_OVERLOAD_DELAY_MILLIS = 8_000;
 
     private final AdminConfig config;
     private final HttpTransport transport;
@@ -73,7 +79,7 @@ public final class WriteClient implements AutoCloseable {
     /** The node that responded last, which the next batch tries first. */
     private volatile int originIndex;
 
-    /** Creates a client that owns {@code transport}, and retries each batch for {@code retryDuration}. */
+    /** Creates a client that owns {@code transport}, and retries a batch until none of its transactions was decided for {@code retryDuration}. */
     public WriteClient(AdminConfig config, HttpTransport transport, Duration retryDuration) {
         this(config, transport, retryDuration, Guard.DEFAULTS);
     }
@@ -155,28 +161,44 @@ public final class WriteClient implements AutoCloseable {
     }
 
     private void submitBatch(WriteBatch batch) throws InterruptedException {
+        boolean hasProgressed = true;
+        while (hasProgressed && !batch.isDecided()) {
+            hasProgressed = retryUntilProgress(batch);
+        }
+    }
+
+    /** Returns whether an attempt has decided a transaction of {@code batch}. */
+    private boolean retryUntilProgress(WriteBatch batch) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + retryDuration.toNanos();
         int nodeCount = config.origins().size();
         int firstIndex = originIndex;
+        int undecidedCount = batch.countUndecided();
         int permanentFailureCount = 0;
+        int overloadDelayMillis = FIRST_OVERLOAD_DELAY_MILLIS;
         int status = 0;
         for (int attempt = 0; attempt < nodeCount || System.nanoTime() - deadlineNanos < 0; attempt++) {
             int index = (firstIndex + attempt) % nodeCount;
-            if (attempt >= nodeCount) {
-                Thread.sleep(ThreadLocalRandom.current()
-                        .nextInt(status == 429 ? MAX_OVERLOAD_DELAY_MILLIS : MAX_RETRY_DELAY_MILLIS));
+            if (status == 429) {
+                long remainingMillis = TimeUnit.NANOSECONDS.toMillis(deadlineNanos - System.nanoTime());
+                Thread.sleep(Math.clamp(
+                        remainingMillis, 0, ThreadLocalRandom.current().nextInt(overloadDelayMillis)));
+                overloadDelayMillis = Math.min(2 * overloadDelayMillis, MAX_OVERLOAD_DELAY_MILLIS);
+            } else if (attempt >= nodeCount) {
+                Thread.sleep(ThreadLocalRandom.current().nextInt(MAX_RETRY_DELAY_MILLIS));
             }
             int timeoutSeconds = Math.min(FIRST_TIMEOUT_SECONDS * (1 + attempt / nodeCount), MAX_TIMEOUT_SECONDS);
             status = sendUndecided(batch, config.origins().get(index), timeoutSeconds);
-            if (batch.isDecided()) {
-                originIndex = index;
-                return;
+            if (batch.countUndecided() < undecidedCount) {
+                // A node that left part of the batch undecided may be failing.
+                originIndex = batch.isDecided() ? index : (index + 1) % nodeCount;
+                return true;
             }
             // Other nodes are still asked: one that lags may not know a new credential yet.
             if (PERMANENT_STATUSES.contains(status) && ++permanentFailureCount == nodeCount) {
-                return;
+                return false;
             }
         }
+        return false;
     }
 
     /** Records one request's outcome in {@code batch}, and returns its HTTP status, or 0 without a response. */
@@ -187,11 +209,16 @@ public final class WriteClient implements AutoCloseable {
                 .withHeader("content-type", "application/json")
                 .withHeader(Guard.HEADER, Guard.formatHeader(guards))
                 .withMaxResponseBytes(MAX_RESPONSE_BYTES)
-                .withTimeout(Duration.ofSeconds((long) timeoutSeconds + body.length / BYTES_PER_TIMEOUT_SECOND));
+                .withTimeout(WriteRequest.computeProposalTimeout(body.length).plusSeconds(MAX_TIMEOUT_SECONDS));
         try {
-            HttpResponse response = transport.send(request).get();
+            HttpResponse response = new PendingWrite(transport, origin, request)
+                    .awaitResponse(Duration.ofSeconds(
+                            (long) timeoutSeconds + body.length / WriteRequest.BYTES_PER_TIMEOUT_SECOND));
             recordResponse(batch, origin, response);
             return response.status();
+        } catch (TimeoutException e) {
+            batch.recordUnknown(String.valueOf(e.getMessage()));
+            return 0;
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof TransportException failure)) {
                 batch.recordUnknown(e.toString());

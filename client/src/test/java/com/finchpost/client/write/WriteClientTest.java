@@ -50,6 +50,18 @@ class WriteClientTest {
     }
 
     @Test
+    void progressRenewsTheRetryDuration() throws InterruptedException {
+        List<WriteResult> results = writeTo(
+                1,
+                List.of(PUT, PUT, PUT),
+                replyWith(ACKNOWLEDGED, UNKNOWN, UNKNOWN),
+                replyWith(ACKNOWLEDGED, UNKNOWN),
+                replyWithStatus(429));
+        assertThat(results).extracting(WriteResult::outcome).containsExactly(ACKNOWLEDGED, ACKNOWLEDGED, UNKNOWN);
+        assertThat(requestIds).extracting(List::size).containsExactly(3, 2, 1);
+    }
+
+    @Test
     void refusalOutsideTheLogAfterATimeoutIsUnknown() throws InterruptedException {
         assertThat(writeTo(List.of(PUT), failWith(Reason.TIMEOUT), replyWithStatus(503), replyWithStatus(401)))
                 .extracting(WriteResult::outcome)
@@ -95,9 +107,14 @@ class WriteClientTest {
         assertThat(requestIds).isEmpty();
     }
 
-    /** Writes to one origin node per reply, asking each at most once. */
+    /** Writes to one origin node per reply. Without progress, each is asked at most once. */
     private List<WriteResult> writeTo(List<Transaction> transactions, Reply... replies) throws InterruptedException {
-        List<String> origins = IntStream.range(0, replies.length)
+        return writeTo(replies.length, transactions, replies);
+    }
+
+    private List<WriteResult> writeTo(int nodeCount, List<Transaction> transactions, Reply... replies)
+            throws InterruptedException {
+        List<String> origins = IntStream.range(0, nodeCount)
                 .mapToObj(index -> "https://origin-" + index + ".test")
                 .toList();
         HttpTransport transport = new HttpTransport() {

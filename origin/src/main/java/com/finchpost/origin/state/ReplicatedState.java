@@ -53,6 +53,11 @@ public record ReplicatedState(OriginStateMachine machine, ReplicatedLog log, Sha
         }
     }
 
+    /** Completes with whether this node has applied a barrier that was proposed after this call. */
+    public CompletableFuture<Boolean> requestSharedBarrier() {
+        return sharedBarrier.requestBarrier();
+    }
+
     /** Returns a snapshot, which the caller closes, of the latest sealed version. Call {@link #authenticateAfterBarrier} first. */
     public StoreSnapshot openCurrentSnapshot() {
         return requireStore().records().openSnapshot();

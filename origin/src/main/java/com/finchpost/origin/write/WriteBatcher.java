@@ -7,123 +7,111 @@ import com.finchpost.origin.state.LogEntry;
 import com.finchpost.origin.state.LogFormat;
 import com.finchpost.origin.state.Outcome;
 import com.finchpost.origin.state.ReplicatedState;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.Iterator;
+import com.finchpost.origin.write.ProposalQueue.Entry;
+import com.finchpost.origin.write.ProposalQueue.Prefix;
+import com.finchpost.origin.write.ProposalQueue.Submission;
+import com.finchpost.server.HttpException;
+import com.google.common.base.Ticker;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Merges concurrent requests into few log entries, because an entry costs an fsync and a replication round whatever its
- * size. An idle node adds no delay: batches form only while {@link #MAX_CONCURRENT_APPENDS} are in progress.
- */
+/** Appends the entries that a {@link ProposalQueue} forms, and refuses what waits too long. Thread-safe. */
 final class WriteBatcher {
-    /** An entry exceeds this only if a single transaction does. */
-    static final int TARGET_ENTRY_BYTES = 2 << 20;
-
-    private static final int MAX_CONCURRENT_APPENDS = 4;
-
-    /** An append lasts until its entry is applied. This many full entries keep replication busy during a seal. */
-    private static final int MAX_CONCURRENT_FULL_APPENDS = 16;
+    static final String OVERLOAD_MESSAGE =
+            "the origin is committing as many writes as it can; repeat the request later";
 
     private final ReplicatedState state;
     private final Executor executor;
-
-    @GuardedBy("this")
-    private final Deque<Submission> queue = new ArrayDeque<>();
-
-    @GuardedBy("this")
-    private int appendCount;
-
-    @GuardedBy("this")
-    private long queuedBytes;
-
-    private record Submission(
-            String tokenHash,
-            List<EncodedTransaction> transactions,
-            int byteCount,
-            CompletableFuture<List<Outcome>> outcomes) {}
+    private final ProposalQueue queue = new ProposalQueue(Ticker.systemTicker());
 
     WriteBatcher(ReplicatedState state, Executor executor) {
         this.state = state;
         this.executor = executor;
     }
 
-    /** Appends {@code transactions} within one entry. The future fails with an {@link AppendException}. */
-    CompletableFuture<List<Outcome>> submitTransactions(String tokenHash, List<EncodedTransaction> transactions) {
-        Submission submission = new Submission(
-                tokenHash, transactions, EncodedTransaction.sumEncodedBytes(transactions), new CompletableFuture<>());
-        synchronized (this) {
-            queue.add(submission);
-            queuedBytes += submission.byteCount();
-            if (appendCount < getAppendLimit()) {
-                appendCount++;
-                executor.execute(this::appendNextBatch);
-            }
-        }
-        return submission.outcomes();
+    /**
+     * Appends a prefix of {@code transactions} within one entry, and returns its outcomes. The future fails with an {@link
+     * AppendException}, or with status 429 if nothing was proposed within {@code queueTimeout}.
+     */
+    CompletableFuture<List<Outcome>> submitTransactions(
+            String tokenHash, List<EncodedTransaction> transactions, Duration queueTimeout) {
+        Submission submission = new Submission(tokenHash, transactions);
+        queue.addSubmission(submission);
+        proposeEntries();
+        var _ = submission
+                .outcomes
+                .copy()
+                .orTimeout(queueTimeout.toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((_, _) -> {
+                    if (queue.removeSubmission(submission)) {
+                        executor.execute(() -> {
+                            submission.outcomes.completeExceptionally(new HttpException(429, OVERLOAD_MESSAGE));
+                            proposeEntries();
+                        });
+                    }
+                });
+        return submission.outcomes;
     }
 
-    private void appendNextBatch() {
-        List<Submission> batch = takeBatch();
-        if (batch.isEmpty()) {
-            return;
+    private void proposeEntries() {
+        for (Optional<Entry> next = queue.takeEntry(); next.isPresent(); next = queue.takeEntry()) {
+            Entry entry = next.get();
+            executor.execute(() -> appendEntry(entry));
         }
-        LogEntry.Transactions entry = new LogEntry.Transactions(
-                batch.getFirst().tokenHash(),
-                batch.stream()
-                        .flatMap(submission -> submission.transactions().stream())
-                        .toList());
-        byte[] encoded = (state.machine().getLogFormat() > LogFormat.INITIAL
-                        ? new AnnotatedBatch(entry, entry.transactions())
-                        : entry)
-                .encode();
-        var _ = state.log()
-                .append(encoded)
+    }
+
+    private void appendEntry(Entry entry) {
+        var _ = CompletableFuture.completedFuture(entry)
+                .thenApply(this::encodeEntry)
+                .thenCompose(state.log()::append)
                 .thenApply(Outcome::decodeAll)
-                // whenCompleteAsync skips its action if the pool fails to start a thread, which would leak the append
-                // slot.
-                .whenComplete((outcomes, failure) -> executor.execute(() -> {
-                    int offset = 0;
-                    for (Submission submission : batch) {
-                        int end = offset + submission.transactions().size();
-                        if (failure == null) {
-                            submission.outcomes().complete(outcomes.subList(offset, end));
-                        } else {
-                            submission.outcomes().completeExceptionally(failure);
-                        }
-                        offset = end;
+                // whenCompleteAsync skips its action if the pool fails to start a thread, which would leak the entry.
+                .whenComplete((outcomes, failure) -> executor.execute(() -> completeEntry(entry, outcomes, failure)));
+    }
+
+    private byte[] encodeEntry(Entry entry) {
+        var batch = new LogEntry.Transactions(entry.getTokenHash(), entry.listTransactions());
+        boolean isAnnotated = state.machine().getLogFormat() > LogFormat.INITIAL;
+        return (isAnnotated ? new AnnotatedBatch(batch, batch.transactions()) : batch).encode();
+    }
+
+    private void completeEntry(Entry entry, List<Outcome> outcomes, @Nullable Throwable failure) {
+        int offset = 0;
+        for (Prefix prefix : entry.prefixes()) {
+            int end = offset + prefix.transactions().size();
+            if (failure == null) {
+                prefix.submission().outcomes.complete(outcomes.subList(offset, end));
+            } else {
+                prefix.submission().outcomes.completeExceptionally(failure);
+            }
+            offset = end;
+        }
+        if (failure == null || failure.getCause() instanceof AppendException.Refused) {
+            releaseEntry(entry, failure == null);
+        } else {
+            releaseAfterBarrier(entry);
+        }
+    }
+
+    /** An entry whose append timed out can still occupy the link, until a later entry has committed. */
+    private void releaseAfterBarrier(Entry entry) {
+        var _ = state.requestSharedBarrier()
+                .thenAccept(isCommitted -> executor.execute(() -> {
+                    if (isCommitted) {
+                        releaseEntry(entry, /* isCommitted= */ false);
+                    } else {
+                        releaseAfterBarrier(entry);
                     }
-                    appendNextBatch();
                 }));
     }
 
-    /** Returns the next entry's submissions, all of one credential, or none after giving up the caller's append slot. */
-    private synchronized List<Submission> takeBatch() {
-        List<Submission> batch = new ArrayList<>();
-        int byteCount = 0;
-        for (Iterator<Submission> waiting = queue.iterator(); waiting.hasNext() && appendCount <= getAppendLimit(); ) {
-            Submission next = waiting.next();
-            if (batch.isEmpty()
-                    || (next.tokenHash().equals(batch.getFirst().tokenHash())
-                            && byteCount + next.byteCount() <= TARGET_ENTRY_BYTES)) {
-                byteCount += next.byteCount();
-                batch.add(next);
-                waiting.remove();
-            }
-        }
-        queuedBytes -= byteCount;
-        if (batch.isEmpty()) {
-            appendCount--;
-        }
-        return batch;
-    }
-
-    @GuardedBy("this")
-    private int getAppendLimit() {
-        return queuedBytes >= TARGET_ENTRY_BYTES ? MAX_CONCURRENT_FULL_APPENDS : MAX_CONCURRENT_APPENDS;
+    private void releaseEntry(Entry entry, boolean isCommitted) {
+        queue.releaseEntry(entry, isCommitted);
+        proposeEntries();
     }
 }

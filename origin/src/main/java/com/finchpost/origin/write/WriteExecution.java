@@ -13,6 +13,7 @@ import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResult;
 import com.finchpost.server.HttpException;
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,8 @@ final class WriteExecution {
     private final Map<Integer, String> validationErrors = new HashMap<>();
     private final List<EncodedTransaction> validTransactions = new ArrayList<>();
     private final List<Outcome> outcomes = new ArrayList<>();
+    private final Stopwatch stopwatch = Stopwatch.createStarted();
+    private final Duration proposalTimeout;
     private String appendFailure = "";
 
     /** Throws status 400 if a transaction has no id. */
@@ -66,6 +69,7 @@ final class WriteExecution {
             }
             ids.add(id);
         }
+        proposalTimeout = WriteRequest.computeProposalTimeout(EncodedTransaction.sumEncodedBytes(validTransactions));
     }
 
     boolean isBulk() {
@@ -74,7 +78,7 @@ final class WriteExecution {
     }
 
     /**
-     * The future fails, with status 401 or 503, only if this request applied nothing.
+     * The future fails, with status 401, 429 or 503, only if this request applied nothing.
      *
      * @param onAppended runs before the wait for the seal
      */
@@ -89,7 +93,16 @@ final class WriteExecution {
         if (outcomes.size() == validTransactions.size() || !appendFailure.isEmpty()) {
             return CompletableFuture.allOf();
         }
-        return batcher.submitTransactions(credential.tokenHash(), selectNextChunk())
+        Duration queueTimeout =
+                outcomes.isEmpty() ? CommitWindow.TARGET_DELAY : proposalTimeout.minus(stopwatch.elapsed());
+        if (queueTimeout.isNegative()) {
+            appendFailure = WriteBatcher.OVERLOAD_MESSAGE;
+            return CompletableFuture.allOf();
+        }
+        return batcher.submitTransactions(
+                        credential.tokenHash(),
+                        validTransactions.subList(outcomes.size(), validTransactions.size()),
+                        queueTimeout)
                 .thenApply(WriteExecution::checkAuthorized)
                 .exceptionally(this::recordFailure)
                 .thenCompose(chunkOutcomes -> {
@@ -98,18 +111,6 @@ final class WriteExecution {
                             .forEach(outcomes::add);
                     return appendRemaining();
                 });
-    }
-
-    private List<EncodedTransaction> selectNextChunk() {
-        int end = outcomes.size() + 1;
-        int byteCount = validTransactions.get(outcomes.size()).getEncodedBytes();
-        for (; end < validTransactions.size(); end++) {
-            byteCount += validTransactions.get(end).getEncodedBytes();
-            if (byteCount > WriteBatcher.TARGET_ENTRY_BYTES) {
-                break;
-            }
-        }
-        return validTransactions.subList(outcomes.size(), end);
     }
 
     private static List<Outcome> checkAuthorized(List<Outcome> chunkOutcomes) {
@@ -121,8 +122,8 @@ final class WriteExecution {
 
     private List<Outcome> recordFailure(Throwable failure) {
         Throwable cause = failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
-        if (cause instanceof HttpException unauthorized && outcomes.isEmpty()) {
-            throw unauthorized;
+        if (cause instanceof HttpException refusal && outcomes.isEmpty()) {
+            throw refusal;
         }
         if (cause instanceof AppendException.Refused && outcomes.isEmpty()) {
             throw new HttpException(503, cause.getMessage());

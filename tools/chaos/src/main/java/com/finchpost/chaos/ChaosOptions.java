@@ -3,6 +3,7 @@ package com.finchpost.chaos;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.chaos.scenario.Scenario;
+import com.finchpost.harness.network.EmulatedNetwork;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,6 +42,9 @@ public record ChaosOptions(
             }
             if (scenario.hasTrait(Scenario.Trait.BREAKPOINTS) && !breakpoints) {
                 return Optional.of("--breakpoints");
+            }
+            if (scenario.hasTrait(Scenario.Trait.EMULATED_NETWORK) && !EmulatedNetwork.isActive()) {
+                return Optional.of("to run under 'finchpost emulate-network'");
             }
             return scenario.hasTrait(Scenario.Trait.FIVE_ORIGINS) && originCount < 5
                     ? Optional.of("--origins 5")

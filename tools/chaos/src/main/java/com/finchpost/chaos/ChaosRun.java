@@ -16,6 +16,7 @@ import com.finchpost.checker.Report;
 import com.finchpost.checker.Value;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.network.EmulatedNetwork;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyRecord;
@@ -141,6 +142,8 @@ public final class ChaosRun implements Closeable {
     private static ClusterSpec createSpec(ChaosOptions options, List<CompanyRecord> records) {
         String lines = records.stream().map(Json.MAPPER::writeValueAsString).collect(Collectors.joining("\n"));
         return new ClusterSpec()
+                // Peers need TLS on any link but loopback.
+                .tls(EmulatedNetwork.isActive())
                 .origins(options.originCount())
                 .mirrors(options.mirrorCount())
                 .mirrorsPerProcess(Math.min(MIRRORS_PER_PROCESS, Math.ceilDiv(options.mirrorCount(), 2)))

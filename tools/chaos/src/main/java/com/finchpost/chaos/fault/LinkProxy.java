@@ -3,7 +3,6 @@ package com.finchpost.chaos.fault;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -14,18 +13,19 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** A loopback TCP proxy for the connections that one origin node opens to another. Thread-safe. */
+/** A TCP proxy for the connections that one origin node opens to another. Thread-safe. */
 final class LinkProxy implements Closeable {
     private static final int CHUNK_BYTES = 16 * 1024;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
     private final InetSocketAddress target;
-    private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    private final ServerSocket listener;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private volatile LinkMode mode = LinkMode.OPEN;
 
-    LinkProxy(InetSocketAddress target) throws IOException {
+    LinkProxy(InetSocketAddress address, InetSocketAddress target) throws IOException {
+        listener = new ServerSocket(address.getPort(), 50, address.getAddress());
         this.target = target;
         var _ = executor.submit(this::acceptConnections);
     }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.finchpost.consensus.Member;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.network.EmulatedAddresses;
+import com.finchpost.harness.network.EmulatedNetwork;
 import com.finchpost.origin.config.OriginConfig;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
@@ -12,6 +14,7 @@ import com.google.common.collect.TreeBasedTable;
 import com.google.common.net.HostAndPort;
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,7 +38,9 @@ public final class PeerLinks implements Closeable {
                     proxies.put(
                             source.id(),
                             target.id(),
-                            new LinkProxy(new InetSocketAddress(address.getHost(), address.getPort())));
+                            new LinkProxy(
+                                    allocateProxyAddress(),
+                                    new InetSocketAddress(address.getHost(), address.getPort())));
                 }
             }
         }
@@ -92,6 +97,15 @@ public final class PeerLinks implements Closeable {
         for (LinkProxy proxy : proxies.values()) {
             proxy.close();
         }
+    }
+
+    /** In an emulated network, the path from a node to its proxy is a link between regions. */
+    private InetSocketAddress allocateProxyAddress() {
+        return EmulatedNetwork.isActive()
+                ? new InetSocketAddress(
+                        InetAddress.ofLiteral(EmulatedAddresses.getNodeHost(0, proxies.size())),
+                        EmulatedAddresses.REMOTE_PORT)
+                : new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     }
 
     private Path getConfigFile(String id) {

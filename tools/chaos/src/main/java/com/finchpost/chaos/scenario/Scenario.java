@@ -14,6 +14,7 @@ public enum Scenario {
     PARTITION(OriginScenarios::partitionLeader),
     FULL_PARTITION(OriginScenarios::isolateEveryNode),
     FLAPPING_LINKS(OriginScenarios::flapLinks),
+    LOSSY_LINKS(run -> new LossyLinkScenario(run).injectFaults(), Trait.EMULATED_NETWORK),
     LONG_MAJORITY_LOSS(OriginScenarios::loseMajorityPastExpiry, Trait.LONG),
     CLUSTER_CRASH(OriginScenarios::crashAllNodes),
     MAJORITY_RESTART(OriginScenarios::restartOnlyMajority),
@@ -106,6 +107,7 @@ public enum Scenario {
         LONG,
         LOOP_DISKS,
         BREAKPOINTS,
+        EMULATED_NETWORK,
         FIVE_ORIGINS
     }
 

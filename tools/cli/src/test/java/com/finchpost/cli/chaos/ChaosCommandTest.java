@@ -2,10 +2,15 @@ package com.finchpost.cli.chaos;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.harness.cluster.JvmCommand;
+import com.finchpost.harness.network.EmulatedNetwork;
+import com.finchpost.harness.network.LinkConditions;
 import com.finchpost.tools.cli.ToolCommands;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -35,6 +40,25 @@ class ChaosCommandTest {
         assertThat(executeCommand(
                         "chaos", "check", directory.resolve("history.jsonl.gz").toString()))
                 .isEqualTo(report);
+    }
+
+    @Test
+    void leadersKeepSigningWhileLossyLinksAreOverloaded() throws IOException, InterruptedException {
+        List<String> command = JvmCommand.buildCommand(
+                List.of(),
+                List.of(
+                        ToolCommands.class.getName(),
+                        "chaos",
+                        "--directory=" + directory,
+                        "--mirrors=3",
+                        "--scenarios=lossy-links"));
+
+        int exitCode = EmulatedNetwork.runCommand(command, LinkConditions.REFERENCE, null);
+
+        String report = executeCommand(
+                "chaos", "check", directory.resolve("history.jsonl.gz").toString());
+        assertThat(report).contains("a stable leader's versions are at most 5 s apart", "PASSED");
+        assertThat(exitCode).isZero();
     }
 
     private static String executeCommand(String... arguments) {
