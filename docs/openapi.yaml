@@ -811,6 +811,7 @@ components:
         preconditions: {type: array, items: {$ref: '#/components/schemas/Precondition'}}
         operations: {type: array, minItems: 1, items: {$ref: '#/components/schemas/Operation'}}
         reason: {type: string, maxLength: 1000, description: For the audit trail}
+        ignore_deletions_through: {type: integer, description: "A version. Replaces the takedowns guard: a put is refused only if its record or company was deleted later (origin.md)"}
     Operation:
       description: put needs key and value, delete needs key, and delete_company takes neither.
       type: object

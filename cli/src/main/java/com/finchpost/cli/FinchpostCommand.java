@@ -18,6 +18,7 @@ import com.finchpost.cli.operator.KeysCommand;
 import com.finchpost.cli.operator.NetworkCommand;
 import com.finchpost.cli.operator.OriginCommand;
 import com.finchpost.cli.operator.RestoreCommand;
+import com.finchpost.cli.operator.RevertCommand;
 import com.finchpost.cli.operator.ReviewCommand;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
@@ -62,7 +63,8 @@ public final class FinchpostCommand {
             ReviewCommand.class,
             AuditCommand.class,
             ExportCommand.class,
-            DiffCommand.class);
+            DiffCommand.class,
+            RevertCommand.class);
 
     private FinchpostCommand() {}
 

@@ -198,7 +198,9 @@ public final class WriteCommand extends PrintingCommand implements Callable<Inte
                         .findRefusedOperation(edit.transaction(), result)
                         .map(put -> CompanyId.parse(put.company()) + " has no '" + put.key()
                                 + "' since a takedown, so the line changed nothing, and none of its deletes applied"
-                                + " (--allow-reused-id puts it back, under a new transaction id)"))
+                                + (edit.transaction().ignoreDeletionsThrough() == null
+                                        ? " (--allow-reused-id puts it back, under a new transaction id)"
+                                        : " (run 'finchpost revert' again for its other records)")))
                 .or(() -> Guard.EMPTY_COMPANIES
                         .findRefusedOperation(edit.transaction(), result)
                         .map(delete -> CompanyId.parse(delete.company())

@@ -85,7 +85,7 @@ public record ArchiveReplay(
     }
 
     /** Returns the damage of the newest base if an older one was extracted instead, and throws it if none is intact. */
-    private static @Nullable ArchiveDamageException extractNewestBase(
+    public static @Nullable ArchiveDamageException extractNewestBase(
             ArchiveReader archive, Timeline timeline, long maxVersion, Path storeDirectory) throws IOException {
         ArchiveDamageException newestDamage = null;
         for (Base base : timeline.bases().reversed()) {

@@ -11,6 +11,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.store.StoreSnapshot;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.NavigableMap;
@@ -70,11 +71,17 @@ public final class LogReplay implements AutoCloseable {
         return machine.getControl();
     }
 
-    /** Applies the next entry. {@code encoded} is null for an entry that is not for the state machine. */
-    public void applyEntry(long index, byte @Nullable [] encoded) {
+    /** Returns the records of the last sealed version. The caller closes them. */
+    public StoreSnapshot openSnapshot() {
+        return machine.getStore().orElseThrow().records().openSnapshot();
+    }
+
+    /** Applies the next entry, and returns its reply. {@code encoded} is null for an entry that is not for the state machine. */
+    @CanIgnoreReturnValue
+    public byte[] applyEntry(long index, byte @Nullable [] encoded) {
         lastIndex = index;
         if (encoded == null) {
-            return;
+            return new byte[0];
         }
         LogEntry entry = decodeEntry(index, encoded);
         boolean isComplete = getVersion() >= maxVersion;
@@ -83,8 +90,9 @@ public final class LogReplay implements AutoCloseable {
         }
         if (!isComplete || entry instanceof LogEntry.Control || entry instanceof LogEntry.IdentifiedControl) {
             // A restore resets the log position, so the terms are irrelevant.
-            var _ = machine.apply(new LogPosition(0, index), encoded);
+            return machine.apply(new LogPosition(0, index), encoded);
         }
+        return new byte[0];
     }
 
     /** Makes a version of the entries after the last seal. The origin may have signed another one with its number. */

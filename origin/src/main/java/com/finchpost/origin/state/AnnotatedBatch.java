@@ -29,7 +29,8 @@ public record AnnotatedBatch(LogEntry.Batch plain, List<EncodedTransaction> tran
         byte[] plainEntry = plain.encode();
         ByteWriter annotations = new ByteWriter();
         boolean isGuarded = transactions.stream()
-                .anyMatch(transaction -> !transaction.getGuards().isEmpty());
+                .anyMatch(
+                        transaction -> requireNonNull(transaction.annotation()).isGuarded());
         for (EncodedTransaction transaction : transactions) {
             Annotation annotation = requireNonNull(transaction.annotation());
             annotation.write(annotations);

@@ -14,16 +14,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a transaction's hashed keys do not tell: why it was made, the names of its companies, and its guards.
  *
  * <pre>
- * annotation = varint length || reason || varint name_count || (u8 length || name)... || [u8 guard_bits]
+ * annotation = varint length || reason || varint name_count || (u8 length || name)... || [u8 guard_bits || [u64 ignore_deletions_through]]
  * </pre>
  */
-public record Annotation(Bytes reason, List<Bytes> companyNames, Set<Guard> guards) {
+public record Annotation(
+        Bytes reason,
+        List<Bytes> companyNames,
+        Set<Guard> guards,
+        @Nullable Long ignoreDeletionsThrough) {
     private static final List<Guard> GUARDS_BY_BIT = List.of(Guard.TAKEDOWNS, Guard.EMPTY_COMPANIES);
+
+    /** The guard bit that announces {@link #ignoreDeletionsThrough}. Needs {@link LogFormat#DELETION_VERSIONS}. */
+    private static final int VERSION_BIT = 1 << GUARDS_BY_BIT.size();
 
     /** For a valid {@code transaction}. */
     public static Annotation of(Transaction transaction) {
@@ -36,23 +44,37 @@ public record Annotation(Bytes reason, List<Bytes> companyNames, Set<Guard> guar
                         .filter(Objects::nonNull)
                         .map(Bytes::ofUtf8)
                         .toList(),
-                Set.of());
+                Set.of(),
+                transaction.ignoreDeletionsThrough());
     }
 
     /** Any guard needs {@link LogFormat#GUARDS}. */
     public Annotation withGuards(Set<Guard> newGuards) {
-        return new Annotation(reason, companyNames, newGuards);
+        return new Annotation(reason, companyNames, newGuards, ignoreDeletionsThrough);
+    }
+
+    boolean isGuarded() {
+        return !guards.isEmpty() || ignoreDeletionsThrough != null;
     }
 
     Annotation readGuards(ByteReader reader) throws VerificationException {
-        int bits = reader.readVarint((1 << GUARDS_BY_BIT.size()) - 1);
-        return withGuards(GUARDS_BY_BIT.stream()
-                .filter(guard -> (bits & getBit(guard)) != 0)
-                .collect(Sets.toImmutableEnumSet()));
+        int bits = reader.readVarint(2 * VERSION_BIT - 1);
+        return new Annotation(
+                reason,
+                companyNames,
+                GUARDS_BY_BIT.stream()
+                        .filter(guard -> (bits & getBit(guard)) != 0)
+                        .collect(Sets.toImmutableEnumSet()),
+                (bits & VERSION_BIT) == 0 ? null : reader.readLong());
     }
 
     void writeGuards(ByteWriter writer) {
-        writer.writeU8(guards.stream().mapToInt(Annotation::getBit).sum());
+        int bits = guards.stream().mapToInt(Annotation::getBit).sum();
+        if (ignoreDeletionsThrough == null) {
+            writer.writeU8(bits);
+        } else {
+            writer.writeU8(bits | VERSION_BIT).writeLong(ignoreDeletionsThrough);
+        }
     }
 
     private static int getBit(Guard guard) {
@@ -60,7 +82,7 @@ public record Annotation(Bytes reason, List<Bytes> companyNames, Set<Guard> guar
     }
 
     static Annotation read(ByteReader reader) throws VerificationException {
-        return new Annotation(reader.readVarintPrefixed(reader.getRemaining()), readNames(reader), Set.of());
+        return new Annotation(reader.readVarintPrefixed(reader.getRemaining()), readNames(reader), Set.of(), null);
     }
 
     static List<Bytes> readNames(ByteReader reader) throws VerificationException {

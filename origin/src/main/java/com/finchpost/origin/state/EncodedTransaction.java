@@ -13,14 +13,12 @@ import com.finchpost.protocol.tree.MutationCodec;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
-import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.trie.TrieLeaf;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,10 +95,6 @@ public record EncodedTransaction(
 
     public EncodedTransaction withAnnotation(Annotation newAnnotation) {
         return new EncodedTransaction(id, contentHash, conditions, mutations, contentBytes, newAnnotation);
-    }
-
-    Set<Guard> getGuards() {
-        return annotation == null ? Set.of() : annotation.guards();
     }
 
     void write(ByteWriter writer) {

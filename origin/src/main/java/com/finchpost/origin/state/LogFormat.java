@@ -31,6 +31,9 @@ public final class LogFormat {
     /** From this format, the takedown of a text id also holds for its converted form, and the reverse. */
     public static final int TEXT_ID_FORMS = ARCHIVE;
 
+    /** From this format, each deletion's version is recorded, and a transaction can ignore those up to a version. */
+    public static final int DELETION_VERSIONS = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

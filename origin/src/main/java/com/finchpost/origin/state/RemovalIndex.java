@@ -1,10 +1,11 @@
 package com.finchpost.origin.state;
 
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.AscendingIds;
-import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.Durability;
 import com.finchpost.store.MerkleStore;
@@ -13,16 +14,20 @@ import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.WriteTransaction;
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
 /**
- * Rules out a takedown in two reads, where the {@link TakedownGuard} needs up to 47. It has a row for each deleted company and
+ * Rules out a takedown in two batched reads, where the {@link TakedownGuard} needs up to 47 serial ones. It has a row for each deleted company and
  * for the canonical id of each deleted key. It never rules out a key that the guard refuses, so it changes no outcome and is not
- * part of the log format.
+ * part of the log format. Not thread-safe.
  */
 final class RemovalIndex {
     private static final Bytes PREFIX = Bytes.ofUtf8("removal-index/");
@@ -34,6 +39,11 @@ final class RemovalIndex {
 
     /** Sorted. A restore from mirrors recovers only the digests of removed keys, which yield no canonical id. */
     private final long[] unindexedDigests;
+
+    /** The two rows of each prefetched key, and those of them that exist. */
+    private Map<RecordKey, List<Bytes>> rowsByKey = Map.of();
+
+    private Set<Bytes> existingRows = new HashSet<>();
 
     private RemovalIndex(long[] unindexedDigests) {
         this.unindexedDigests = unindexedDigests;
@@ -66,31 +76,43 @@ final class RemovalIndex {
     }
 
     /** An empty sort key denotes a whole company. */
-    static void recordRemoval(WriteTransaction store, RecordKey key) {
-        store.putMetadata(encodeKey(digestCanonicalKey(key)), Bytes.EMPTY);
+    void recordRemoval(WriteTransaction store, RecordKey key) {
+        Bytes row = encodeRowKey(key);
+        store.putMetadata(row, Bytes.EMPTY);
+        existingRows.add(row);
     }
 
     static void recordVersion(WriteTransaction store, long version) {
         store.putMetadata(VERSION_KEY, Bytes.wrap(Longs.toByteArray(version)));
     }
 
-    /** Returns false only if neither the company of {@code key} nor any form of its review id was ever deleted. */
-    boolean mightBeTakenDown(StoreReader store, RecordKey key) {
-        Hash company = key.partitionHash();
-        byte[] companyDigest = digestKey(company, "");
-        if (store.getMetadata(encodeKey(companyDigest)) != null || isUnindexed(companyDigest)) {
-            return true;
-        }
-        String sortKey = key.sortKey().toUtf8();
-        return sortKey.startsWith(CompanyKeys.REVIEW_PREFIX)
-                && (store.getMetadata(encodeKey(digestCanonicalKey(key))) != null
-                        || (unindexedDigests.length > 0
-                                && AscendingIds.listForms(sortKey).stream()
-                                        .anyMatch(form -> isUnindexed(digestKey(company, form)))));
+    /** Reads the rows of {@code keys} on several threads. They replace those of the previous call. */
+    void prefetchRows(StoreReader store, List<RecordKey> keys) {
+        rowsByKey = keys.parallelStream()
+                .collect(Collectors.toConcurrentMap(
+                        key -> key,
+                        key -> List.of(encodeRowKey(toCompanyKey(key)), encodeRowKey(key)),
+                        (first, _) -> first));
+        existingRows = new HashSet<>(store.getAllMetadata(
+                        rowsByKey.values().stream().flatMap(List::stream).toList())
+                .keySet());
     }
 
-    private boolean isUnindexed(byte[] digest) {
-        return Arrays.binarySearch(unindexedDigests, Longs.fromByteArray(digest)) >= 0;
+    /** Returns false only if neither the company of the prefetched {@code key} nor any form of it was ever deleted. */
+    boolean mightBeTakenDown(RecordKey key) {
+        return requireNonNull(rowsByKey.get(key)).stream().anyMatch(existingRows::contains)
+                || (unindexedDigests.length > 0
+                        && (isUnindexed(toCompanyKey(key))
+                                || AscendingIds.listForms(key.sortKey().toUtf8()).stream()
+                                        .anyMatch(form ->
+                                                isUnindexed(new RecordKey(key.partitionHash(), Bytes.ofUtf8(form))))));
+    }
+
+    private boolean isUnindexed(RecordKey key) {
+        return Arrays.binarySearch(
+                        unindexedDigests,
+                        Longs.fromByteArray(RemovedKeys.digestKey(key).array()))
+                >= 0;
     }
 
     /** Indexes the rows whose keys are {@code prefix} and a suffix that starts with a company's hash. */
@@ -102,7 +124,9 @@ final class RemovalIndex {
                 page -> commitRows(store, transaction -> {
                     for (byte[] suffix : page) {
                         Hash company = Hash.read(suffix, 0);
-                        recordRemoval(transaction, new RecordKey(company, Bytes.wrap(sortKeyReader.apply(suffix))));
+                        transaction.putMetadata(
+                                encodeRowKey(new RecordKey(company, Bytes.wrap(sortKeyReader.apply(suffix)))),
+                                Bytes.EMPTY);
                     }
                 }));
     }
@@ -129,14 +153,12 @@ final class RemovalIndex {
         }
     }
 
-    private static byte[] digestCanonicalKey(RecordKey key) {
-        return digestKey(
-                key.partitionHash(), AscendingIds.canonicalizeKey(key.sortKey().toUtf8()));
+    private static RecordKey toCompanyKey(RecordKey key) {
+        return new RecordKey(key.partitionHash(), Bytes.EMPTY);
     }
 
-    private static byte[] digestKey(Hash company, String sortKey) {
-        return RemovedKeys.digestKey(new RecordKey(company, Bytes.ofUtf8(sortKey)))
-                .array();
+    private static Bytes encodeRowKey(RecordKey key) {
+        return encodeKey(RemovedKeys.digestCanonicalKey(key).array());
     }
 
     private static Bytes encodeKey(byte[] digest) {

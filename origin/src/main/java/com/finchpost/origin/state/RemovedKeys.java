@@ -5,14 +5,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The keys that were ever deleted, for the {@link TakedownGuard}. An empty sort key
@@ -23,6 +26,7 @@ public final class RemovedKeys {
 
     static final byte[] PREFIX = "removed/".getBytes(UTF_8);
     static final byte[] DIGEST_PREFIX = "removed-digest/".getBytes(UTF_8);
+    private static final byte[] VERSION_PREFIX = "removed-version/".getBytes(UTF_8);
     private static final Bytes REINSTATED = Bytes.ofUtf8("reinstated");
 
     private RemovedKeys() {}
@@ -77,6 +81,24 @@ public final class RemovedKeys {
         store.putMetadata(encodeDigestKey(digest), Bytes.EMPTY);
     }
 
+    static void recordVersion(WriteTransaction store, RecordKey key, long version) {
+        store.putMetadata(encodeVersionKey(key), Bytes.wrap(Longs.toByteArray(version)));
+    }
+
+    /** Returns whether {@link #recordVersion} has a version after {@code version} for a form of {@code key}, or its company. */
+    static boolean wasRemovedAfter(StoreReader store, RecordKey key, long version) {
+        return Stream.of(key, new RecordKey(key.partitionHash(), Bytes.EMPTY))
+                .map(removed -> store.getMetadata(encodeVersionKey(removed)))
+                .anyMatch(row -> row != null && Longs.fromByteArray(row.array()) > version);
+    }
+
+    /** Returns a digest that all forms of a review's id share. */
+    static Bytes digestCanonicalKey(RecordKey key) {
+        return digestKey(new RecordKey(
+                key.partitionHash(),
+                Bytes.ofUtf8(AscendingIds.canonicalizeKey(key.sortKey().toUtf8()))));
+    }
+
     static Bytes digestKey(RecordKey key) {
         return Bytes.wrap(Arrays.copyOf(Hash.digest(encodeKey(key).array()).toByteArray(), DIGEST_BYTES));
     }
@@ -86,6 +108,13 @@ public final class RemovedKeys {
                 .writeBytes(PREFIX)
                 .writeHash(key.partitionHash())
                 .writeBytes(key.sortKey().array())
+                .toByteArray());
+    }
+
+    private static Bytes encodeVersionKey(RecordKey key) {
+        return Bytes.wrap(new ByteWriter()
+                .writeBytes(VERSION_PREFIX)
+                .writeBytes(digestCanonicalKey(key).array())
                 .toByteArray());
     }
 

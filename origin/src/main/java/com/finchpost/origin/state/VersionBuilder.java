@@ -138,6 +138,7 @@ final class VersionBuilder {
                 control.findCredential(batch.tokenHash()).orElseThrow().name();
         Map<Bytes, Bytes> sealedOutcomes = head.outcomes()
                 .findEntries(committer.getTransaction(), Lists.transform(candidates, EncodedTransaction::id));
+        removalIndex.prefetchRows(committer.getTransaction(), listGuardedPuts(candidates));
         List<Outcome> outcomes = new ArrayList<>();
         for (EncodedTransaction candidate : candidates) {
             if (deletionHeapBytes >= OriginStateMachine.MAX_VERSION_BYTES) {
@@ -287,9 +288,12 @@ final class VersionBuilder {
         }
         for (Mutation mutation : candidate.mutations()) {
             RemovedKeys.findRemovedKey(mutation).ifPresent(removed -> {
-                RemovalIndex.recordRemoval(committer.getTransaction(), removed);
+                removalIndex.recordRemoval(committer.getTransaction(), removed);
                 if (logFormat >= LogFormat.REMOVAL_JOURNAL) {
                     journalRemoval(removed);
+                }
+                if (logFormat >= LogFormat.DELETION_VERSIONS) {
+                    RemovedKeys.recordVersion(committer.getTransaction(), removed, head.version() + 1);
                 }
             });
             addMutation(mutation);
@@ -299,27 +303,47 @@ final class VersionBuilder {
 
     /** Like preconditions, guards see the state before the transaction, so it may delete and put a record to replace it. */
     private @Nullable Outcome findGuardViolation(EncodedTransaction candidate) {
-        Set<Guard> guards = candidate.getGuards();
-        if (guards.isEmpty()) {
+        Annotation annotation = candidate.annotation();
+        if (annotation == null || !annotation.isGuarded()) {
             return null;
         }
         Set<Hash> changedCompanies = new HashSet<>();
         for (int index = 0; index < candidate.mutations().size(); index++) {
             Mutation mutation = candidate.mutations().get(index);
-            if (guards.contains(Guard.TAKEDOWNS)
-                    && mutation instanceof Mutation.Put put
-                    && removalIndex.mightBeTakenDown(committer.getTransaction(), put.key())
-                    && takedownGuard.isTakenDown(put.key())) {
+            if (mutation instanceof Mutation.Put put && isPutRefused(put.key(), annotation)) {
                 return new Outcome(Outcome.Kind.TAKEN_DOWN, index);
             }
             if (changedCompanies.add(mutation.partitionHash())
-                    && guards.contains(Guard.EMPTY_COMPANIES)
+                    && annotation.guards().contains(Guard.EMPTY_COMPANIES)
                     && mutation instanceof Mutation.DeletePartition
                     && readCurrentRecords().findPartition(TreeId.DATA, mutation.partitionHash()) == null) {
                 return new Outcome(Outcome.Kind.EMPTY_COMPANY, index);
             }
         }
         return null;
+    }
+
+    private static List<RecordKey> listGuardedPuts(List<EncodedTransaction> candidates) {
+        return candidates.stream()
+                .filter(candidate -> candidate.annotation() != null
+                        && candidate.annotation().guards().contains(Guard.TAKEDOWNS))
+                .flatMap(candidate -> candidate.mutations().stream())
+                .<RecordKey>mapMulti((mutation, keys) -> {
+                    if (mutation instanceof Mutation.Put put) {
+                        keys.accept(put.key());
+                    }
+                })
+                .toList();
+    }
+
+    private boolean isPutRefused(RecordKey key, Annotation annotation) {
+        Long ignoredVersion = annotation.ignoreDeletionsThrough();
+        if (ignoredVersion != null) {
+            return RemovedKeys.wasRemovedAfter(committer.getTransaction(), key, ignoredVersion);
+        }
+        return annotation.guards().contains(Guard.TAKEDOWNS)
+                && removalIndex.mightBeTakenDown(key)
+                && takedownGuard.isTakenDown(key);
     }
 
     private WriteTransaction readCurrentRecords() {

@@ -97,6 +97,9 @@ public final class WriteEndpoint {
      */
     private CompletableFuture<List<WriteResult>> executeRequest(
             WriteRequest request, Set<Guard> guards, Credential credential) {
+        if (request.transactions().stream().anyMatch(transaction -> transaction.ignoreDeletionsThrough() != null)) {
+            state.requireLogFormat(LogFormat.DELETION_VERSIONS);
+        }
         WriteExecution execution = new WriteExecution(request, guards, credential, batcher, signedVersions);
         if (!execution.isBulk()) {
             return execution.execute(() -> {}, executor);

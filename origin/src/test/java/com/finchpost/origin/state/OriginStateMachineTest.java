@@ -19,6 +19,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
@@ -31,6 +32,7 @@ import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.ShardDelta;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
+import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -208,6 +210,36 @@ class OriginStateMachineTest {
                 .hasToString("f4848f236b9139f79120315d0114e22e4fd95a84deb7497ee5661ec05e213bfa");
     }
 
+    @Test
+    void takedownHoldsAgainstALaterPutInTheSameEntry() throws IOException {
+        List<EncodedTransaction> transactions = Stream.of(
+                        Operation.ofDelete("shop.example", "review/07"),
+                        Operation.ofPut("shop.example", AscendingIds.complementKey("review/7"), "text"),
+                        Operation.ofDeleteCompany("gone.example"),
+                        Operation.ofPut("gone.example", "score", "4"),
+                        Operation.ofPut("shop.example", "review/8", "text"))
+                .map(Transaction::of)
+                .map(transaction -> EncodedTransaction.of("id-" + Hash.digest(Json.encode(transaction)), transaction)
+                        .withAnnotation(Annotation.of(transaction).withGuards(Guard.DEFAULTS)))
+                .toList();
+
+        applyLog(
+                "node",
+                List.of(
+                        new LogEntry.FormatUpgrade(LogFormat.GUARDS),
+                        new AnnotatedBatch(new LogEntry.Transactions(WRITER.tokenHash(), transactions), transactions),
+                        createSeal(1_000)));
+
+        try (StateStore store = StateStore.open(directory.resolve("node"));
+                StoreSnapshot snapshot = store.records().openSnapshot()) {
+            assertThat(transactions)
+                    .flatMap(EncodedTransaction::mutations)
+                    .filteredOn(mutation ->
+                            mutation instanceof Mutation.Put put && snapshot.findLeaf(TreeId.DATA, put.key()) != null)
+                    .containsExactlyElementsOf(transactions.getLast().mutations());
+        }
+    }
+
     /** Release 0.6.0 leaves a store without the index, and a restore from mirrors adds only digests. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -240,13 +272,14 @@ class OriginStateMachineTest {
             }
             RemovalIndex index = RemovalIndex.open(store.records());
             try (StoreSnapshot snapshot = store.records().openSnapshot()) {
+                index.prefetchRows(snapshot, keys);
                 assertThat(keys)
                         .filteredOn(key -> !RemovedKeys.wasRemoved(snapshot, key))
                         .hasSize(5)
-                        .noneMatch(key -> index.mightBeTakenDown(snapshot, key));
+                        .noneMatch(index::mightBeTakenDown);
                 assertThat(keys)
                         .filteredOn(key -> RemovedKeys.wasRemoved(snapshot, key))
-                        .allMatch(key -> index.mightBeTakenDown(snapshot, key));
+                        .allMatch(index::mightBeTakenDown);
             }
         }
     }

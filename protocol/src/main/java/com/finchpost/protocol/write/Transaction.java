@@ -18,18 +18,30 @@ import org.jspecify.annotations.Nullable;
  * Operations that apply atomically, at most once per {@code id}. It is also one line of {@code edits.jsonl}, where the
  * id is optional; the write API requires it. {@code reason} goes to the audit trail, and does not distinguish two
  * transactions.
+ *
+ * @param ignoreDeletionsThrough a version. It replaces {@link Guard#TAKEDOWNS}: a put is refused only if its record or
+ *     company was deleted in a later version
  */
 public record Transaction(
         @Nullable String id,
         @Nullable List<Precondition> preconditions,
         List<Operation> operations,
-        @Nullable String reason) {
+        @Nullable String reason,
+        @Nullable Long ignoreDeletionsThrough) {
     private static final CharMatcher ID_CHARACTERS = CharMatcher.inRange('!', '~');
     private static final int MAX_ID_LENGTH = 128;
     private static final int MAX_REASON_LENGTH = 1000;
 
     public Transaction(@Nullable String id, @Nullable List<Precondition> preconditions, List<Operation> operations) {
-        this(id, preconditions, operations, null);
+        this(id, preconditions, operations, null, null);
+    }
+
+    public Transaction(
+            @Nullable String id,
+            @Nullable List<Precondition> preconditions,
+            List<Operation> operations,
+            @Nullable String reason) {
+        this(id, preconditions, operations, reason, null);
     }
 
     public static Transaction of(Operation... operations) {
@@ -37,16 +49,23 @@ public record Transaction(
     }
 
     public Transaction withId(String newId) {
-        return new Transaction(newId, preconditions, operations, reason);
+        return new Transaction(newId, preconditions, operations, reason, ignoreDeletionsThrough);
     }
 
     /** Returns this transaction with {@code defaultReason}, unless it has a reason. */
     public Transaction withDefaultReason(@Nullable String defaultReason) {
-        return reason != null ? this : new Transaction(id, preconditions, operations, defaultReason);
+        return reason != null
+                ? this
+                : new Transaction(id, preconditions, operations, defaultReason, ignoreDeletionsThrough);
     }
 
     public Transaction withSteps(List<Precondition> newPreconditions, List<Operation> newOperations) {
-        return new Transaction(id, newPreconditions.isEmpty() ? null : newPreconditions, newOperations, reason);
+        return new Transaction(
+                id,
+                newPreconditions.isEmpty() ? null : newPreconditions,
+                newOperations,
+                reason,
+                ignoreDeletionsThrough);
     }
 
     /** Returns the precondition whose failure {@code result}, an outcome of this transaction, reports. */

@@ -242,6 +242,9 @@ class HttpApiContractTest {
         assertThat(runSuccessfully("admin", "shards", "status", config)).startsWith("Shards: 16 (at most 128)");
         runSuccessfully("admin", "purge", config);
         fetchText("origin-0", "/v1/purge");
+        sendRequest(HttpRequest.get(cluster.getNode("origin-0").url() + "/v1/admin/log-format")
+                .withHeader(
+                        "authorization", "Bearer " + cluster.getAdminConfig().token()));
         runSuccessfully(
                 "mirror",
                 "join",

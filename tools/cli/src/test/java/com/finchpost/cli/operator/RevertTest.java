@@ -1,0 +1,243 @@
+package com.finchpost.cli.operator;
+
+import static com.finchpost.cli.operator.OriginFixture.assertFails;
+import static com.finchpost.cli.operator.OriginFixture.formatEdit;
+import static com.finchpost.cli.operator.OriginFixture.formatRecord;
+import static com.finchpost.protocol.write.Operation.ofDelete;
+import static com.finchpost.protocol.write.Operation.ofDeleteCompany;
+import static com.finchpost.protocol.write.Operation.ofPut;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.finchpost.cli.CommandResult;
+import com.finchpost.origin.archive.Archiver;
+import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.AscendingIds;
+import com.finchpost.protocol.write.Operation;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.EventLoops;
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** An origin node and its archiver. The credential {@code worker} makes the mistakes. Each test has its own companies. */
+@Tag("integration")
+@Execution(ExecutionMode.SAME_THREAD)
+class RevertTest {
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final int LARGE_REVIEW_COUNT = 4500;
+
+    @TempDir
+    static Path directory;
+
+    private static OriginFixture origin;
+    private static NodeRuntime runtime;
+    private static Archiver archiver;
+
+    @BeforeAll
+    static void startNetwork() throws Exception {
+        origin = new OriginFixture(directory)
+                .startNetwork(IntStream.range(0, LARGE_REVIEW_COUNT)
+                        .mapToObj(id -> formatRecord("large.test", "review/r" + id, "text " + id))
+                        .collect(Collectors.joining()));
+        origin.runSuccessfully("admin", "add-credential", "worker", "--output", directory.resolve("worker.json"));
+        Path archiverFile = directory.resolve("archiver.json");
+        origin.runSuccessfully("archive", "init", "--archive", directory.resolve("archive"), "--output", archiverFile);
+        runtime = NodeRuntime.create(EventLoops.create(1));
+        archiver = Archiver.start(archiverFile, runtime);
+        await().atMost(TIMEOUT).until(() -> runRevert("worker", 0).errors().contains("has the edits from"));
+    }
+
+    @AfterAll
+    static void stopNetwork() throws Exception {
+        archiver.close();
+        runtime.close();
+        origin.close();
+    }
+
+    @Test
+    void revertRestoresEveryKindOfEditAndAppliesOnce() throws IOException {
+        writeAsOperator(
+                ofPut("kinds.test", "score", "4"),
+                ofPut("kinds.test", "review/a", "größer"),
+                ofPut("kinds.test", "review/b", "b"),
+                ofPut("converted.test", "review/R1", "text"));
+        List<String> expected = exportRecords("");
+        long firstVersion = writeAsWorker(
+                formatEdit(ofPut("kinds.test", "score", "1"), ofPut("kinds.test", "review/new", "added")),
+                formatEdit(ofPut("kinds.test", "score", "2"), ofDelete("kinds.test", "review/a")),
+                formatEdit(
+                        ofDelete("converted.test", "review/R1"),
+                        ofPut("converted.test", AscendingIds.complementKey("review/R1"), "text")),
+                formatEdit(ofPut("large.test", "review/r1", "changed"), ofDeleteCompany("large.test")));
+
+        CommandResult revert = revertWorker(firstVersion);
+        Path edits = origin.writeFile(revert.output());
+        String outcomes = origin.runSuccessfully("write", edits);
+
+        assertThat(revert.errors()).contains("undoing 5 transactions restores 4503 records and deletes 2; skipped 0");
+        assertThat(exportRecords("")).isEqualTo(expected);
+        assertThat(origin.runSuccessfully("write", edits)).isEqualTo(outcomes);
+        CommandResult repeat = revertWorker(firstVersion);
+        assertThat(repeat.output()).isEmpty();
+        assertThat(repeat.errors()).contains("skipped 0");
+        // A restored review is no longer taken down.
+        origin.runSuccessfully("write", origin.writeFile(formatEdit(ofPut("large.test", "review/r2", "corrected"))));
+    }
+
+    @Test
+    void editsOfOthersAndOutsideTheRangeStay() throws IOException {
+        writeAsOperator(Stream.of("corrected", "removed", "removed-twice", "between", "17", "after-range")
+                .map(id -> ofPut("others.test", "review/" + id, "original"))
+                .toArray(Operation[]::new));
+        writeAsOperator(ofPut("others-gone.test", "review/a", "original"));
+        writeAsWorker(formatEdit(ofPut("others.test", "score", "3")));
+        long firstVersion = writeAsWorker(formatEdit(
+                ofPut("others.test", "score", "1"),
+                ofPut("others.test", "review/corrected", "mistake"),
+                ofPut("others.test", "review/removed", "mistake"),
+                ofDelete("others.test", "review/removed-twice"),
+                ofPut("others.test", "review/between", "mistake"),
+                ofDelete("others.test", "review/17"),
+                ofPut("others.test", "review/after-range", "mistake"),
+                ofDeleteCompany("others-gone.test")));
+        writeAsOperator(
+                ofPut("others.test", "review/corrected", "correction"),
+                ofDelete("others.test", "review/removed"),
+                ofDelete("others.test", "review/removed-twice"),
+                ofPut("others.test", "review/between", "correction"),
+                ofDelete("others.test", AscendingIds.complementKey("review/17")),
+                ofDeleteCompany("others-gone.test"));
+        long lastVersion = writeAsWorker(formatEdit(ofPut("others.test", "review/between", "second mistake")));
+        writeAsWorker(formatEdit(ofPut("others.test", "review/after-range", "later")));
+
+        CommandResult revert = revertWorker(firstVersion, "--to-version", lastVersion);
+        origin.runSuccessfully("write", origin.writeFile(revert.output()));
+
+        assertThat(revert.errors())
+                .contains("restores 2 records and deletes 0; skipped 6")
+                .containsPattern("skipped 'review/removed-twice' of others.test: \\w+ removed it in version")
+                .contains("skipped 'review/after-range' of others.test: worker edited it");
+        assertThat(exportRecords("others"))
+                .containsExactly(
+                        formatRecord("others.test", "review/after-range", "later")
+                                .strip(),
+                        formatRecord("others.test", "review/between", "correction")
+                                .strip(),
+                        formatRecord("others.test", "review/corrected", "correction")
+                                .strip(),
+                        formatRecord("others.test", "score", "3").strip());
+    }
+
+    /** A new id stands for a repeat after the origin has forgotten the first outcome. */
+    @Test
+    void editsAfterTheOutputWasPrintedStay() throws IOException {
+        List<String> companies = List.of("late-a.test", "late-b.test", "late-c.test", "late-d.test");
+        writeAsOperator(companies.stream()
+                .map(company -> ofPut(company, "review/a", "original"))
+                .toArray(Operation[]::new));
+        long firstVersion = writeAsWorker(formatEdit(
+                companies.stream().map(company -> ofDelete(company, "review/a")).toArray(Operation[]::new)));
+        String edits = revertWorker(firstVersion).output();
+        writeAsOperator(
+                ofDelete("late-a.test", "review/a"),
+                ofDeleteCompany("late-b.test"),
+                ofPut("late-c.test", "review/a", "correction"));
+
+        assertFails(
+                origin.runCommand("write", "--allow-reused-id", origin.writeFile(edits)),
+                "late-a.test has no 'review/a' since a takedown",
+                "late-b.test has no 'review/a' since a takedown",
+                "already exists");
+        assertThat(exportRecords("late-")).hasSize(2);
+
+        origin.runSuccessfully("review", "takedown", "late-d.test", "a");
+        assertFails(
+                origin.runCommand("write", origin.writeFile(edits.replace("revert-", "repeat-"))),
+                "late-d.test has no");
+        assertThat(exportRecords("late-"))
+                .containsExactly(
+                        formatRecord("late-c.test", "review/a", "correction").strip());
+    }
+
+    @Test
+    void rangeOutsideTheArchiveAndUnknownCredentialAreNamed() throws IOException {
+        long version = waitForArchive();
+
+        assertFails(runRevert("worker", 0), "the archive has the edits from version", "not those of version 0");
+        assertFails(runRevert("worker", version, "--to-version", version + 1_000_000), "the archive ends at version");
+        assertFails(runRevert("worker", version, "--to-version", version - 1), "is after the last");
+        assertFails(runRevert("wroker", version), "'wroker' applied no transaction", "[worker]");
+    }
+
+    private static CommandResult revertWorker(long firstVersion, Object... options) throws IOException {
+        waitForArchive();
+        CommandResult result = runRevert("worker", firstVersion, options);
+        assertThat(result.exitCode()).as(result.errors()).isZero();
+        return result;
+    }
+
+    private static CommandResult runRevert(String credential, long firstVersion, Object... options) {
+        Object[] arguments = {
+            "revert",
+            "--archive",
+            directory.resolve("archive"),
+            "--credential",
+            credential,
+            "--from-version",
+            firstVersion
+        };
+        return origin.runCommand(ObjectArrays.concat(arguments, options, Object.class));
+    }
+
+    /** Returns a version that follows every earlier write, once the archive has it. Its edit changes nothing. */
+    private static long waitForArchive() throws IOException {
+        long version = writeAsWorker(formatEdit(ofDelete("barrier.test", "score")));
+        await().atMost(TIMEOUT).until(() -> runRevert("worker", version).exitCode() == 0);
+        return version;
+    }
+
+    private static void writeAsOperator(Operation... operations) throws IOException {
+        writeEdits(origin.getConfigFile(), formatEdit(operations));
+    }
+
+    private static long writeAsWorker(String... lines) throws IOException {
+        return writeEdits(directory.resolve("worker.json"), String.join("", lines));
+    }
+
+    /** Returns the version of the first line. */
+    private static long writeEdits(Path configFile, String lines) throws IOException {
+        String outcomes = CommandResult.runSuccessfully(
+                "write",
+                "--config",
+                configFile,
+                "--yes",
+                "--allow-missing",
+                "--allow-reused-id",
+                "--allow-unordered-ids",
+                origin.writeFile(lines));
+        return Json.MAPPER
+                .readTree(outcomes.lines().findFirst().orElseThrow())
+                .get("version")
+                .longValue();
+    }
+
+    private static List<String> exportRecords(String companyPrefix) {
+        return origin.runSuccessfully("export")
+                .lines()
+                .filter(line -> line.contains("\"company\":\"" + companyPrefix))
+                .toList();
+    }
+}
