@@ -15,8 +15,8 @@ needs the peer port before Ratis can start.
 
 **Ratis's transport extension point (chosen).** `RatisTransport` sends Ratis's own protobuf messages through unary gRPC calls.
 Every guard is then a small decorator, which a test can leave out to show the loss (`UnguardedRatisTest`). The price is
-`FollowerReplicator`, a sending loop of our own. It has one batch in flight per follower, so under load an entry can wait
-an extra round trip. Current figures are in docs/performance/consensus.md.
+`FollowerReplicator`, a sending loop of our own. It had one batch in flight per follower until
+[lossy links](wide-area-replication.md) required pipelining. Current figures are in docs/performance/consensus.md.
 
 Ratis's snapshot installation is not used. Stopping Ratis, replacing the state and starting again leaves one recovery path,
 for crashes and checkpoints alike.

@@ -41,7 +41,8 @@ public interface ReplicatedLog extends AutoCloseable {
      * Proposes an entry through the leader, from any node, and never retries it. Concurrent appends are unordered.
      *
      * @return the reply of the leader's state machine, once a majority has fsynced the entry (this node may apply it
-     *     later); fails with {@link AppendException} only, and within {@link #APPEND_TIMEOUT}
+     *     later); fails with {@link AppendException} only, and within {@link #APPEND_TIMEOUT} of its arrival at the
+     *     leader
      */
     CompletableFuture<byte[]> append(byte[] entry);
 
