@@ -1,5 +1,12 @@
 package com.finchpost.origin.archive;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import static java.util.Objects.requireNonNull;
+
 import com.finchpost.files.DiskUsage;
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.admin.AdminClient;
@@ -28,6 +35,8 @@ final class BaseScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(BaseScheduler.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(15);
 
     /** Stays free for the log when a base is stored. */
     private static final long RESERVED_BYTES = 64L << 20;
@@ -105,16 +114,12 @@ final class BaseScheduler {
         if (sources.isEmpty() || !timeline.historyId().equals(majority.historyId())) {
             return;
         }
-        String url = sources.get(attemptCount++ % sources.size()).link().getUrl();
-        AdminConfig source = new AdminConfig(
-                AdminConfig.FORMAT,
-                List.of(url),
-                config.origin().token(),
-                config.origin().caCertificate());
-        try (StagingDirectory staging = new StagingDirectory(workDirectory);
-                AdminClient client = new AdminClient(source)) {
+        OriginLink source = sources.get(attemptCount++ % sources.size()).link();
+        String url = source.getUrl();
+        try (StagingDirectory staging = new StagingDirectory(workDirectory)) {
             Path backup = staging.getPath().resolve("backup");
-            client.downloadBackup(backup, (_, _) -> {});
+            group.restartSealRecording();
+            downloadBackup(source, backup);
             StateHead head = confirmBackup(backup, url);
             if (head.position().index() < timeline.getLastIndex() || head.version() < cutoff.version()) {
                 throw new IOException("the backup from %s has the outdated version %d".formatted(url, head.version()));
@@ -122,6 +127,36 @@ final class BaseScheduler {
             freeSpace(DiskUsage.measureBytes(backup) + RESERVED_BYTES);
             writer.addBase(timeline, backup, head, cutoff);
             LOGGER.info("Archived a base backup of version {} from {}", head.version(), url);
+        }
+    }
+
+    /** A download outlasts a cut link, but is abandoned for another node if only its source stays silent. */
+    private void downloadBackup(OriginLink source, Path backup) throws IOException, InterruptedException {
+        AdminConfig sourceConfig = new AdminConfig(
+                AdminConfig.FORMAT, List.of(source.getUrl()), config.origin().token(), config.origin().caCertificate());
+        try (AdminClient client = new AdminClient(sourceConfig);
+                ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            AtomicBoolean isTransferred = new AtomicBoolean();
+            Future<?> download = thread.submit(() -> {
+                client.downloadBackup(backup, (completed, total) -> isTransferred.set(completed == total));
+                return null;
+            });
+            try {
+                Stopwatch silence = Stopwatch.createStarted();
+                while (!download.isDone()) {
+                    if (isTransferred.get() || source.getObservation().isPresent() || group.findMajority().isEmpty()) {
+                        silence.reset().start();
+                    } else if (silence.elapsed().compareTo(SOURCE_TIMEOUT) > 0) {
+                        throw new IOException(source.getUrl() + " has not responded for " + SOURCE_TIMEOUT.toSeconds() + " s");
+                    }
+                    Thread.sleep(POLL_INTERVAL);
+                }
+                download.get();
+            } catch (ExecutionException e) {
+                throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+            } finally {
+                download.cancel(true);
+            }
         }
     }
 

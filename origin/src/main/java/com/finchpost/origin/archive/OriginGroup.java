@@ -56,6 +56,11 @@ final class OriginGroup implements AutoCloseable {
                         selectRank(states, ArchiveApi.NodeState::purgeVersion, size)));
     }
 
+    /** Call it just before the request for a backup, whose seal {@link #confirmsSeal} can then check at any later time. */
+    void restartSealRecording() {
+        links.values().forEach(OriginLink::restartSealRecording);
+    }
+
     boolean confirmsSeal(ArchiveApi.Seal seal) {
         return links.values().stream().filter(link -> link.confirmsSeal(seal)).count() >= getMajoritySize();
     }

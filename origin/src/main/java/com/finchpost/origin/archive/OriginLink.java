@@ -1,5 +1,8 @@
 package com.finchpost.origin.archive;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
@@ -22,14 +25,17 @@ final class OriginLink implements AutoCloseable {
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
     private static final int MAX_STATE_BYTES = 1 << 20;
 
-    /** Three days of versions, which outlast the download of a base. */
-    private static final int MAX_SEAL_COUNT = 260_000;
+    /** A checkpoint is created within this many versions of its request. */
+    private static final int MAX_SEAL_COUNT = 4096;
 
     private final String url;
     private final OriginGroup.Context context;
-    private final NavigableMap<Long, ArchiveApi.Seal> seals = Maps.synchronizedNavigableMap(new TreeMap<>());
+    private final Set<ArchiveApi.Seal> seals = ConcurrentHashMap.newKeySet();
     private final RetryLoop reporter;
     private volatile @Nullable Observation observation;
+
+    /** Of the last reported seal. Used only by the reporter. */
+    private long knownVersion;
 
     /** The node's {@code state}, as received at {@code nanos}. */
     record Observation(OriginLink link, ArchiveApi.NodeState state, long nanos) {
@@ -62,8 +68,13 @@ final class OriginLink implements AutoCloseable {
         return Optional.ofNullable(observation);
     }
 
+    /** Makes {@link #confirmsSeal} cover the next versions. */
+    void restartSealRecording() {
+        seals.clear();
+    }
+
     boolean confirmsSeal(ArchiveApi.Seal seal) {
-        return seal.equals(seals.get(seal.version()));
+        return seals.contains(seal);
     }
 
     /** Requests a range, of which the node can return a prefix. Pass the response to {@link #decodeBatch}. */
@@ -92,7 +103,7 @@ final class OriginLink implements AutoCloseable {
     private void exchangeProgress() throws IOException, InterruptedException {
         ArchiveApi.Report progress = context.reports().get();
         ArchiveApi.Report report =
-                new ArchiveApi.Report(progress.historyId(), progress.progress(), seals.isEmpty() ? 0 : seals.lastKey());
+                new ArchiveApi.Report(progress.historyId(), progress.progress(), knownVersion);
         ArchiveApi.NodeState state;
         try {
             HttpRequest request = authorizeRequest(
@@ -105,9 +116,12 @@ final class OriginLink implements AutoCloseable {
             observation = null;
             throw e;
         }
-        state.seals().forEach(seal -> seals.put(seal.version(), seal));
-        while (seals.size() > MAX_SEAL_COUNT) {
-            seals.pollFirstEntry();
+        knownVersion = Math.min(knownVersion, state.version());
+        for (ArchiveApi.Seal seal : state.seals()) {
+            knownVersion = seal.version();
+            if (seals.size() < MAX_SEAL_COUNT) {
+                seals.add(seal);
+            }
         }
         observation = new Observation(this, state, System.nanoTime());
         Thread.sleep(REPORT_INTERVAL);

@@ -6,6 +6,7 @@ import picocli.CommandLine.Command;
         name = "bench",
         description = "Run a benchmark; see docs/performance.md.",
         subcommands = {
+            ArchiveBenchCommand.class,
             DisseminationBenchCommand.class,
             NetworkBenchCommand.class,
             BrowserBenchCommand.class,
