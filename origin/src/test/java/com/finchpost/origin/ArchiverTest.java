@@ -83,19 +83,18 @@ class ArchiverTest {
     }
 
     @Test
-    void rootWaitsForTheArchiveOncePerOutage() throws Exception {
+    void rootsWaitForAStoppedArchiverUntilTheTimeout() throws Exception {
         startNetwork(1, SETTINGS);
         OriginNode node = cluster.nodes.get("origin-0");
         stopArchiver();
-        Stopwatch sinceWrite = Stopwatch.createStarted();
-        long version = writeReview("origin-0", "unarchived");
-        awaitCondition(() -> node.getStatus().version() >= version);
-        // The first version that the archiver missed can precede the write.
-        assertThat(sinceWrite.elapsed()).isGreaterThan(Duration.ofSeconds(1));
+        await().atMost(OriginCluster.TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> node.getStatus().archiveWarning() != null);
+
+        // The first unarchived root was not released before its timeout.
+        assertThat(cluster.sendGet("origin-0", "/metrics").getBodyText())
+                .containsPattern("\nfinchpost_origin_archive_lag_seconds ([2-9]|[1-9][0-9])");
+        assertThat(cluster.readCompany("origin-0", writeReview("origin-0", "unarchived"))).containsEntry("review/7", "unarchived");
         assertThat(node.getStatus().archiveWarning()).contains("behind");
         assertThat(node.getStatus().ready()).isTrue();
-        assertThat(cluster.sendGet("origin-0", "/metrics").getBodyText())
-                .containsPattern("\nfinchpost_origin_archive_lag_seconds [1-9]");
 
         startArchiver();
         assertThat(readArchivedLog()).contains("unarchived");

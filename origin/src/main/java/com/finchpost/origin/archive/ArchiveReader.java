@@ -1,5 +1,7 @@
 package com.finchpost.origin.archive;
 
+import java.util.ArrayList;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.CommittedEntry;
@@ -20,6 +22,10 @@ import java.util.List;
 public final class ArchiveReader {
     private final ArchiveDirectory directory;
     private final Catalog catalog;
+
+    private interface OutputFactory {
+        OutputStream openOutput(String fileName) throws IOException;
+    }
 
     private ArchiveReader(ArchiveDirectory directory) throws IOException {
         this.directory = directory;
@@ -63,13 +69,38 @@ public final class ArchiveReader {
     public void extractBase(Timeline timeline, Base base, Path targetDirectory) throws IOException {
         checkArgument(timeline.bases().contains(base), "the timeline has no base %s", base.getFileName());
         Files.createDirectories(targetDirectory);
+        readBase(base, name -> Files.newOutputStream(targetDirectory.resolve(name), StandardOpenOption.CREATE_NEW));
+    }
+
+    /** Reads every base and segment, and describes each that is damaged. */
+    public List<String> listDamage() throws IOException {
+        List<String> problems = new ArrayList<>();
+        for (Timeline timeline : listTimelines()) {
+            for (Base base : timeline.bases()) {
+                try {
+                    readBase(base, _ -> OutputStream.nullOutputStream());
+                } catch (ArchiveDamageException e) {
+                    problems.add(e.getMessage());
+                }
+            }
+            for (Segment segment : timeline.segments()) {
+                try {
+                    readSegment(segment, Long.MAX_VALUE, (_, _) -> {});
+                } catch (ArchiveDamageException e) {
+                    problems.add(e.getMessage());
+                }
+            }
+        }
+        return problems;
+    }
+
+    private void readBase(Base base, OutputFactory outputs) throws IOException {
         String content = "the base backup of version " + base.version();
         try (FrameFile file = openFile(base.getFileName(), content)) {
             for (BaseContents.StoredFile stored : Json.decode(
                             readFrame(file, base.getFileName(), content), BaseContents.class)
                     .files()) {
-                try (OutputStream output =
-                        Files.newOutputStream(targetDirectory.resolve(stored.name()), StandardOpenOption.CREATE_NEW)) {
+                try (OutputStream output = outputs.openOutput(stored.name())) {
                     for (long offset = 0; offset < stored.byteCount(); offset += BaseContents.CHUNK_BYTES) {
                         output.write(readFrame(file, base.getFileName(), content));
                     }
@@ -85,13 +116,16 @@ public final class ArchiveReader {
                     .formatted(directory.path(), appliedIndex + 1, timeline.getFirstIndex() - 1));
         }
         for (Segment segment : timeline.segments()) {
-            if (segment.lastIndex() > appliedIndex && segment.byteCount() > 0) {
+            if (segment.lastIndex() > appliedIndex) {
                 readSegment(segment, appliedIndex, visitor);
             }
         }
     }
 
     private void readSegment(Segment segment, long appliedIndex, LogReader.EntryVisitor visitor) throws IOException {
+        if (segment.byteCount() == 0) {
+            return;
+        }
         long nextIndex = segment.firstIndex();
         try (FrameFile file = openFile(segment.getFileName(), describeEntries(nextIndex, segment))) {
             while (nextIndex <= segment.lastIndex()) {

@@ -128,13 +128,15 @@ public final class ArchiveWriter implements AutoCloseable {
      */
     public void addBase(Timeline expected, Path backupDirectory, StateHead head, Base.Cutoff cutoff)
             throws IOException {
-        Base base = new Base(reserveFile(), head.position().index(), head.version(), head.timestampMillis(), cutoff);
+        long fileNumber = reserveFile();
+        long byteCount;
         try {
-            writeBase(base, backupDirectory);
+            byteCount = writeBase(Base.formatFileName(fileNumber), backupDirectory);
         } catch (IOException | RuntimeException e) {
-            deleteFiles(Set.of(base.getFileName()));
+            deleteFiles(Set.of(Base.formatFileName(fileNumber)));
             throw e;
         }
+        Base base = new Base(fileNumber, byteCount, head.position().index(), head.version(), head.timestampMillis(), cutoff);
         synchronized (this) {
             Timeline timeline = listTimelines().getLast();
             long segmentNumber = expected.segments().getLast().fileNumber();
@@ -171,13 +173,13 @@ public final class ArchiveWriter implements AutoCloseable {
                 catalog.listFileNames()));
     }
 
-    /** Returns whether the newest base of {@code timeline} exists, and every later segment has its listed size. */
+    /** Returns whether the newest base of {@code timeline} and every later segment have their listed sizes. */
     boolean isComplete(Timeline timeline) {
         if (timeline.bases().isEmpty()) {
             return false;
         }
         Base base = timeline.bases().getLast();
-        return Files.exists(directory.path().resolve(base.getFileName()))
+        return measureFile(base.getFileName()) >= base.byteCount()
                 && timeline.segments().stream()
                         .filter(segment -> segment.lastIndex() > base.index())
                         .allMatch(this::isSegmentComplete);
@@ -197,8 +199,12 @@ public final class ArchiveWriter implements AutoCloseable {
     }
 
     private boolean isSegmentComplete(Segment segment) {
-        // File.length() is 0 for a missing file.
-        return directory.path().resolve(segment.getFileName()).toFile().length() >= segment.byteCount();
+        return measureFile(segment.getFileName()) >= segment.byteCount();
+    }
+
+    /** Returns 0 for a missing file. */
+    private long measureFile(String fileName) {
+        return directory.path().resolve(fileName).toFile().length();
     }
 
     private synchronized long reserveFile() throws IOException {
@@ -206,13 +212,14 @@ public final class ArchiveWriter implements AutoCloseable {
         return catalog.nextFileNumber() - 1;
     }
 
-    private void writeBase(Base base, Path backupDirectory) throws IOException {
+    /** Returns the size of the file. */
+    private long writeBase(String fileName, Path backupDirectory) throws IOException {
         List<BaseContents.StoredFile> files = new ArrayList<>();
         for (Path file : MoreFiles.listFiles(backupDirectory)) {
             files.add(new BaseContents.StoredFile(file.getFileName().toString(), Files.size(file)));
         }
         try (FrameFile output = directory.openFile(
-                catalog, base.getFileName(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+                catalog, fileName, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             output.writeFrame(Json.encode(new BaseContents(files)));
             for (BaseContents.StoredFile file : files) {
                 try (InputStream input = Files.newInputStream(backupDirectory.resolve(file.name()))) {
@@ -224,8 +231,9 @@ public final class ArchiveWriter implements AutoCloseable {
                 output.syncFrames();
             }
             output.syncFrames();
+            DurableFiles.syncPath(directory.path());
+            return output.getOffset();
         }
-        DurableFiles.syncPath(directory.path());
     }
 
     /** The copy comes last, so it never lists what the catalog lacks. */

@@ -5,11 +5,15 @@ package com.finchpost.origin.archive;
  *
  * @param cutoff what neither this base nor the segments that follow it hold any more
  */
-public record Base(long fileNumber, long index, long version, long timestampMillis, Cutoff cutoff) {
+public record Base(long fileNumber, long byteCount, long index, long version, long timestampMillis, Cutoff cutoff) {
     /** Covers the text that was removed through {@code version}, which was current at the archiver's {@code timeMillis}. */
     public record Cutoff(long version, long timeMillis) {}
 
     public String getFileName() {
+        return formatFileName(fileNumber);
+    }
+
+    static String formatFileName(long fileNumber) {
         return "%08d.base".formatted(fileNumber);
     }
 }

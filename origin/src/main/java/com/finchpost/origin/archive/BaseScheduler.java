@@ -38,8 +38,8 @@ final class BaseScheduler {
 
     private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(15);
 
-    /** Stays free for the log when a base is stored. */
-    private static final long RESERVED_BYTES = 64L << 20;
+    /** This fraction of a base's size stays free for the log. */
+    private static final int RESERVE_DIVISOR = 4;
 
     private final ArchiverConfig config;
     private final Path archiveDirectory;
@@ -78,6 +78,7 @@ final class BaseScheduler {
             boolean isComplete = writer.isComplete(timeline);
             if (isComplete) {
                 deleteExpiredBases(majority.purgeVersion(), nowMillis);
+                var _ = freeSpace(timeline.bases().getLast().byteCount() / RESERVE_DIVISOR);
             }
             if (!isComplete
                     || !BaseRetention.isCurrent(
@@ -124,7 +125,10 @@ final class BaseScheduler {
             if (head.position().index() < timeline.getLastIndex() || head.version() < cutoff.version()) {
                 throw new IOException("the backup from %s has the outdated version %d".formatted(url, head.version()));
             }
-            freeSpace(DiskUsage.measureBytes(backup) + RESERVED_BYTES);
+            long byteCount = DiskUsage.measureBytes(backup);
+            if (!freeSpace(byteCount + byteCount / RESERVE_DIVISOR)) {
+                throw new IOException("%s lacks the space for a base backup of %d bytes".formatted(archiveDirectory, byteCount));
+            }
             writer.addBase(timeline, backup, head, cutoff);
             LOGGER.info("Archived a base backup of version {} from {}", head.version(), url);
         }
@@ -185,19 +189,18 @@ final class BaseScheduler {
         return head;
     }
 
-    /** Gives up older bases before it lets a new one fill the disk, which would stop the log. */
-    private void freeSpace(long byteCount) throws IOException {
+    /** Deletes the oldest bases, but never the newest, until {@code byteCount} bytes are free. Returns whether they are. */
+    private boolean freeSpace(long byteCount) throws IOException {
         FileStore disk = Files.getFileStore(archiveDirectory);
-        for (Timeline timeline : writer.listTimelines()) {
-            for (Base base : timeline.bases()) {
-                if (disk.getUsableSpace() < byteCount && writer.isComplete(timeline)) {
-                    writer.deleteBefore(base);
-                }
+        List<Base> bases = writer.listTimelines().stream().flatMap(timeline -> timeline.bases().stream()).toList();
+        for (int index = 1; index < bases.size() && disk.getUsableSpace() < byteCount; index++) {
+            Base next = bases.get(index);
+            // Only a later base that can be restored replaces one.
+            if (writer.listTimelines().stream().dropWhile(timeline -> !timeline.bases().contains(next)).anyMatch(writer::isComplete)) {
+                LOGGER.warn("{} is nearly full; deleting the history before version {}", archiveDirectory, next.version());
+                writer.deleteBefore(next);
             }
         }
-        if (disk.getUsableSpace() < byteCount) {
-            throw new IOException("%s has %d bytes free, but a base backup needs %d"
-                    .formatted(archiveDirectory, disk.getUsableSpace(), byteCount));
-        }
+        return disk.getUsableSpace() >= byteCount;
     }
 }

@@ -138,9 +138,10 @@ final class LogCopier {
                 if (batch == null) {
                     return;
                 }
-                long rangeEnd = ranges.removeFirst().lastIndex();
-                if (batch.getLastIndex() < rangeEnd) {
-                    ranges.addFirst(requestRange(link, batch.getLastIndex() + 1, rangeEnd));
+                if (batch.getLastIndex() < ranges.removeFirst().lastIndex()) {
+                    // The later ranges are too long as well, and their remainders would be fetched one at a time.
+                    cancelRanges(ranges);
+                    requestedIndex = batch.getLastIndex();
                 }
                 writer.appendBatch(batch);
                 refusingUrls.clear();
@@ -152,8 +153,13 @@ final class LogCopier {
                         batch.entries().size() * (LogBatch.TARGET_BYTES / 2L) / byteCount, 1, MAX_RANGE_ENTRIES);
             }
         } finally {
-            ranges.forEach(range -> range.response().cancel(false));
+            cancelRanges(ranges);
         }
+    }
+
+    private static void cancelRanges(Deque<Range> ranges) {
+        ranges.forEach(range -> range.response().cancel(false));
+        ranges.clear();
     }
 
     private Range requestRange(OriginLink link, long firstIndex, long lastIndex) {

@@ -103,6 +103,20 @@ class ArchiveFormatTest {
     }
 
     @Test
+    void appendToAFullDiskCanBeRepeated() throws IOException {
+        Path archive = createArchive("archive");
+        try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
+            writer.startSegment();
+            Path segment = Files.createSymbolicLink(archive.resolve("00000005.log"), Path.of("/dev/full"));
+            assertThatThrownBy(() -> writer.appendBatch(createBatch(LAST_INDEX + 1))).isInstanceOf(IOException.class);
+            assertThat(writer.listTimelines().getLast().getLastIndex()).isEqualTo(LAST_INDEX);
+            Files.delete(segment);
+            writer.appendBatch(createBatch(LAST_INDEX + 1));
+        }
+        assertThat(readContents(archive)).isEqualTo(listExpectedContents(LAST_INDEX + 3));
+    }
+
+    @Test
     void outdatedCatalogYieldsEveryEntryOrAnError() throws IOException {
         Path archive = createArchive("archive");
         byte[] outdated = Files.readAllBytes(archive.resolve("catalog.copy"));

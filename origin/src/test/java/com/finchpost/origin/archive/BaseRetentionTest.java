@@ -14,7 +14,7 @@ class BaseRetentionTest {
 
     /** One base a day, of the versions 0, 100 and so on, in two timelines. */
     private final List<Base> bases = LongStream.range(0, 5)
-            .mapToObj(day -> new Base(day, 0, 100 * day, 0, new Base.Cutoff(100 * day, day * DAY_MILLIS)))
+            .mapToObj(day -> new Base(day, 0, 0, 100 * day, 0, new Base.Cutoff(100 * day, day * DAY_MILLIS)))
             .toList();
 
     private final List<Timeline> timelines = Stream.of(bases.subList(0, 2), bases.subList(2, 5))

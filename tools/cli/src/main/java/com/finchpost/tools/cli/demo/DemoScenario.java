@@ -1,5 +1,10 @@
 package com.finchpost.tools.cli.demo;
 
+import com.finchpost.origin.archive.ArchiveKey;
+import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.setup.ArchiveVerifier;
+import com.finchpost.origin.setup.NetworkFiles;
+
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -65,6 +70,21 @@ final class DemoScenario {
                 queryFaultyMirror(mirror, company);
             }
         }
+        output.println("\n5. A rehearsed restore, from the archive alone");
+        rehearseRestore();
+    }
+
+    private void rehearseRestore() throws IOException {
+        long servedVersion = cluster.getProbe().fetchVersion(cluster.getOrigins().getFirst()).join().orElseThrow();
+        NetworkFiles files = cluster.getNetworkFiles();
+        ArchiveVerifier.Result result = ArchiveVerifier.verifyArchive(
+                ArchiveReader.open(
+                        Path.of(requireNonNull(cluster.getTopology().archiveDirectory())),
+                        ArchiveKey.readFile(files.getOfflineDirectory().resolve(ArchiveKey.FILE_NAME))),
+                files.directory());
+        output.printf(
+                "Clients could read version %d. The base of version %d and the log after it reproduce version %d.%n",
+                servedVersion, result.baseVersion(), result.version());
     }
 
     private void takeDownReview(FinchpostClient client, String company, String key)
