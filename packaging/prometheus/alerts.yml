@@ -29,7 +29,7 @@ groups:
           summary: Two different roots were signed for one version. The origin lost writes, or its key is stolen.
       # The minimum, because a node that is cut off cannot learn what the archive holds.
       - alert: FinchpostArchiveBehind
-        expr: min(finchpost_origin_archive_lag_seconds and on (instance) finchpost_origin_ready == 1) > 4
+        expr: min(finchpost_origin_archive_lag_seconds and on (instance) finchpost_origin_ready == 1) > 2
         for: 30s
         labels: {severity: critical}
         annotations:

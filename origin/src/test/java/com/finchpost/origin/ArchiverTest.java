@@ -24,7 +24,6 @@ import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Response;
-import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,12 +86,15 @@ class ArchiverTest {
         startNetwork(1, SETTINGS);
         OriginNode node = cluster.nodes.get("origin-0");
         stopArchiver();
-        await().atMost(OriginCluster.TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> node.getStatus().archiveWarning() != null);
+        await().atMost(OriginCluster.TIMEOUT)
+                .pollInterval(Duration.ofMillis(10))
+                .until(() -> node.getStatus().archiveWarning() != null);
 
         // The first unarchived root was not released before its timeout.
         assertThat(cluster.sendGet("origin-0", "/metrics").getBodyText())
                 .containsPattern("\nfinchpost_origin_archive_lag_seconds ([2-9]|[1-9][0-9])");
-        assertThat(cluster.readCompany("origin-0", writeReview("origin-0", "unarchived"))).containsEntry("review/7", "unarchived");
+        assertThat(cluster.readCompany("origin-0", writeReview("origin-0", "unarchived")))
+                .containsEntry("review/7", "unarchived");
         assertThat(node.getStatus().archiveWarning()).contains("behind");
         assertThat(node.getStatus().ready()).isTrue();
 

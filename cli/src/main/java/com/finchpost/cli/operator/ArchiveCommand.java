@@ -17,7 +17,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "archive", description = "Keep base backups and the log, so that a restore loses nothing.", subcommands = ArchiveVerifyCommand.class)
+@Command(
+        name = "archive",
+        description = "Keep base backups and the log, so that a restore loses nothing.",
+        subcommands = ArchiveVerifyCommand.class)
 public final class ArchiveCommand extends PrintingCommand {
     @Command(name = "init", description = "Add an archiver to a running network, and write its configuration.")
     void createArchiver(

@@ -1,29 +1,35 @@
 package com.finchpost.cli.operator;
 
-import com.finchpost.origin.archive.ArchiveReader;
-import com.finchpost.origin.setup.ArchiveVerifier;
-import com.finchpost.origin.archive.ArchiverConfig;
-import com.finchpost.origin.archive.Base;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import java.io.IOException;
-import com.finchpost.files.JsonFiles;
-import java.util.List;
-import com.google.common.collect.Lists;
-import picocli.CommandLine.Mixin;
-import com.finchpost.origin.setup.NetworkFiles;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
-import java.nio.file.Path;
-import com.finchpost.cli.terminal.PrintingCommand;
-import com.finchpost.origin.archive.Timeline;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-@Command(name = "verify", description = "Read all of an archive and rehearse its restore. The archiver may keep running.")
+import com.finchpost.cli.terminal.PrintingCommand;
+import com.finchpost.files.JsonFiles;
+import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.archive.ArchiverConfig;
+import com.finchpost.origin.archive.Base;
+import com.finchpost.origin.archive.Timeline;
+import com.finchpost.origin.setup.ArchiveVerifier;
+import com.finchpost.origin.setup.NetworkFiles;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "verify",
+        description = "Read all of an archive and rehearse its restore. The archiver may keep running.")
 final class ArchiveVerifyCommand extends PrintingCommand implements Callable<Integer> {
-    @Option(names = "--config", paramLabel = "FILE", description = "The archiver.json, which has the directory and the key.")
+    @Option(
+            names = "--config",
+            paramLabel = "FILE",
+            description = "The archiver.json, which has the directory and the key.")
     private @Nullable Path configFile;
 
     @Option(names = "--archive", paramLabel = "DIR", description = "The archive's directory, or a copy of it.")
@@ -32,7 +38,10 @@ final class ArchiveVerifyCommand extends PrintingCommand implements Callable<Int
     @Mixin
     private ArchiveKeyOption keyOption = new ArchiveKeyOption();
 
-    @Option(names = "--work-directory", paramLabel = "DIR", description = "Where to keep a temporary, unencrypted copy of the store.")
+    @Option(
+            names = "--work-directory",
+            paramLabel = "DIR",
+            description = "Where to keep a temporary, unencrypted copy of the store.")
     private Path workDirectory = Path.of(".");
 
     @Override
@@ -64,7 +73,8 @@ final class ArchiveVerifyCommand extends PrintingCommand implements Callable<Int
         if (configFile == null) {
             checkArgument(archiveDirectory != null, "pass --config, or --archive and --archive-key");
             return ArchiveReader.open(
-                    requireNonNull(archiveDirectory), keyOption.readKey(List.of(new NetworkFiles(Path.of("")).getOfflineDirectory())));
+                    requireNonNull(archiveDirectory),
+                    keyOption.readKey(List.of(new NetworkFiles(Path.of("")).getOfflineDirectory())));
         }
         ArchiverConfig config = JsonFiles.readFile(configFile, ArchiverConfig.class);
         return ArchiveReader.open(

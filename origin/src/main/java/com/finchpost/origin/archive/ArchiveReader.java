@@ -1,7 +1,5 @@
 package com.finchpost.origin.archive;
 
-import java.util.ArrayList;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.CommittedEntry;
@@ -13,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 
 /**

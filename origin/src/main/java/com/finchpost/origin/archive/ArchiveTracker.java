@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's knowledge of the archive, and the rule for releasing roots: a root waits until its version is archived, for
- * at most {@link #TIMEOUT} beyond the root delay. After one timeout no root waits, until the archive holds every released
- * one again. Thread-safe.
+ * at most {@link #TIMEOUT} beyond the root delay. After one timeout no root waits, until the archive has
+ * caught up. Thread-safe.
  */
 public final class ArchiveTracker {
     public static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -65,11 +65,16 @@ public final class ArchiveTracker {
         if (isArchived(position)) {
             return true;
         }
-        if (!isOverdue && !isBypassed()) {
+        if (!isOverdue && !isOutage()) {
             return false;
         }
         bypassedPosition = Comparators.max(bypassedPosition, position);
         return true;
+    }
+
+    /** The lag counts too, because with a short root delay even a healthy archive never overtakes the released roots. */
+    private boolean isOutage() {
+        return isBypassed() && measureLag().compareTo(TIMEOUT) >= 0;
     }
 
     /** Whether this node has released a root whose version the archive may lack. */

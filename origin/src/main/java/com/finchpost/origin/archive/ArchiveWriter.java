@@ -136,7 +136,8 @@ public final class ArchiveWriter implements AutoCloseable {
             deleteFiles(Set.of(Base.formatFileName(fileNumber)));
             throw e;
         }
-        Base base = new Base(fileNumber, byteCount, head.position().index(), head.version(), head.timestampMillis(), cutoff);
+        Base base = new Base(
+                fileNumber, byteCount, head.position().index(), head.version(), head.timestampMillis(), cutoff);
         synchronized (this) {
             Timeline timeline = listTimelines().getLast();
             long segmentNumber = expected.segments().getLast().fileNumber();
@@ -218,8 +219,8 @@ public final class ArchiveWriter implements AutoCloseable {
         for (Path file : MoreFiles.listFiles(backupDirectory)) {
             files.add(new BaseContents.StoredFile(file.getFileName().toString(), Files.size(file)));
         }
-        try (FrameFile output = directory.openFile(
-                catalog, fileName, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+        try (FrameFile output =
+                directory.openFile(catalog, fileName, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             output.writeFrame(Json.encode(new BaseContents(files)));
             for (BaseContents.StoredFile file : files) {
                 try (InputStream input = Files.newInputStream(backupDirectory.resolve(file.name()))) {

@@ -1,10 +1,5 @@
 package com.finchpost.origin.archive;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.DiskUsage;
@@ -26,6 +21,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -127,7 +127,8 @@ final class BaseScheduler {
             }
             long byteCount = DiskUsage.measureBytes(backup);
             if (!freeSpace(byteCount + byteCount / RESERVE_DIVISOR)) {
-                throw new IOException("%s lacks the space for a base backup of %d bytes".formatted(archiveDirectory, byteCount));
+                throw new IOException(
+                        "%s lacks the space for a base backup of %d bytes".formatted(archiveDirectory, byteCount));
             }
             writer.addBase(timeline, backup, head, cutoff);
             LOGGER.info("Archived a base backup of version {} from {}", head.version(), url);
@@ -137,7 +138,10 @@ final class BaseScheduler {
     /** A download outlasts a cut link, but is abandoned for another node if only its source stays silent. */
     private void downloadBackup(OriginLink source, Path backup) throws IOException, InterruptedException {
         AdminConfig sourceConfig = new AdminConfig(
-                AdminConfig.FORMAT, List.of(source.getUrl()), config.origin().token(), config.origin().caCertificate());
+                AdminConfig.FORMAT,
+                List.of(source.getUrl()),
+                config.origin().token(),
+                config.origin().caCertificate());
         try (AdminClient client = new AdminClient(sourceConfig);
                 ExecutorService thread = Executors.newSingleThreadExecutor()) {
             AtomicBoolean isTransferred = new AtomicBoolean();
@@ -148,10 +152,13 @@ final class BaseScheduler {
             try {
                 Stopwatch silence = Stopwatch.createStarted();
                 while (!download.isDone()) {
-                    if (isTransferred.get() || source.getObservation().isPresent() || group.findMajority().isEmpty()) {
+                    if (isTransferred.get()
+                            || source.getObservation().isPresent()
+                            || group.findMajority().isEmpty()) {
                         silence.reset().start();
                     } else if (silence.elapsed().compareTo(SOURCE_TIMEOUT) > 0) {
-                        throw new IOException(source.getUrl() + " has not responded for " + SOURCE_TIMEOUT.toSeconds() + " s");
+                        throw new IOException(
+                                source.getUrl() + " has not responded for " + SOURCE_TIMEOUT.toSeconds() + " s");
                     }
                     Thread.sleep(POLL_INTERVAL);
                 }
@@ -192,12 +199,17 @@ final class BaseScheduler {
     /** Deletes the oldest bases, but never the newest, until {@code byteCount} bytes are free. Returns whether they are. */
     private boolean freeSpace(long byteCount) throws IOException {
         FileStore disk = Files.getFileStore(archiveDirectory);
-        List<Base> bases = writer.listTimelines().stream().flatMap(timeline -> timeline.bases().stream()).toList();
+        List<Base> bases = writer.listTimelines().stream()
+                .flatMap(timeline -> timeline.bases().stream())
+                .toList();
         for (int index = 1; index < bases.size() && disk.getUsableSpace() < byteCount; index++) {
             Base next = bases.get(index);
             // Only a later base that can be restored replaces one.
-            if (writer.listTimelines().stream().dropWhile(timeline -> !timeline.bases().contains(next)).anyMatch(writer::isComplete)) {
-                LOGGER.warn("{} is nearly full; deleting the history before version {}", archiveDirectory, next.version());
+            if (writer.listTimelines().stream()
+                    .dropWhile(timeline -> !timeline.bases().contains(next))
+                    .anyMatch(writer::isComplete)) {
+                LOGGER.warn(
+                        "{} is nearly full; deleting the history before version {}", archiveDirectory, next.version());
                 writer.deleteBefore(next);
             }
         }

@@ -1,19 +1,15 @@
 package com.finchpost.origin.archive;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
-import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The archiver's requests to one origin node, and that node's latest state. Thread-safe. */
@@ -102,8 +98,7 @@ final class OriginLink implements AutoCloseable {
 
     private void exchangeProgress() throws IOException, InterruptedException {
         ArchiveApi.Report progress = context.reports().get();
-        ArchiveApi.Report report =
-                new ArchiveApi.Report(progress.historyId(), progress.progress(), knownVersion);
+        ArchiveApi.Report report = new ArchiveApi.Report(progress.historyId(), progress.progress(), knownVersion);
         ArchiveApi.NodeState state;
         try {
             HttpRequest request = authorizeRequest(

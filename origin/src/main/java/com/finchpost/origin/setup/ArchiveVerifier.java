@@ -1,15 +1,15 @@
 package com.finchpost.origin.setup;
 
+import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.archive.ArchiveReader;
-import java.util.concurrent.atomic.AtomicLong;
 import com.finchpost.origin.archive.Base;
+import com.finchpost.origin.archive.Timeline;
+import com.finchpost.origin.state.StoreVerifier;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.nio.file.Path;
-import com.finchpost.files.StagingDirectory;
-import com.finchpost.origin.state.StoreVerifier;
-import com.finchpost.origin.archive.Timeline;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads all of an archive, and rehearses a restore of its newest base and log in a temporary copy. It needs no network. */
 public final class ArchiveVerifier {
@@ -19,6 +19,8 @@ public final class ArchiveVerifier {
     public record Result(long baseVersion, long recordCount, long version, Instant signingTime) {}
 
     /**
+     * Returns what a restore would recover.
+     *
      * @throws IOException with one line for each damaged file, or for the gap that prevents a complete restore
      */
     public static Result verifyArchive(ArchiveReader archive, Path workDirectory) throws IOException {
@@ -30,7 +32,8 @@ public final class ArchiveVerifier {
         Base base = timeline.bases().getLast();
         try (StagingDirectory staging = new StagingDirectory(workDirectory)) {
             archive.extractBase(timeline, base, staging.getPath());
-            long recordCount = StoreVerifier.verifyDirectory(staging.getPath(), (_, _) -> {}).recordCount();
+            long recordCount = StoreVerifier.verifyDirectory(staging.getPath(), (_, _) -> {})
+                    .recordCount();
             AtomicLong signingMillis = new AtomicLong(base.timestampMillis());
             try (LogReplay replay = new LogReplay(
                     staging.getPath(),
@@ -38,7 +41,8 @@ public final class ArchiveVerifier {
                     version -> signingMillis.set(version.root().header().timestampMillis()))) {
                 archive.readEntries(timeline, base.index(), replay::applyEntry);
                 replay.commitVersions();
-                return new Result(base.version(), recordCount, replay.getVersion(), Instant.ofEpochMilli(signingMillis.get()));
+                return new Result(
+                        base.version(), recordCount, replay.getVersion(), Instant.ofEpochMilli(signingMillis.get()));
             }
         }
     }

@@ -108,7 +108,8 @@ class ArchiveFormatTest {
         try (ArchiveWriter writer = ArchiveWriter.open(archive, key)) {
             writer.startSegment();
             Path segment = Files.createSymbolicLink(archive.resolve("00000005.log"), Path.of("/dev/full"));
-            assertThatThrownBy(() -> writer.appendBatch(createBatch(LAST_INDEX + 1))).isInstanceOf(IOException.class);
+            assertThatThrownBy(() -> writer.appendBatch(createBatch(LAST_INDEX + 1)))
+                    .isInstanceOf(IOException.class);
             assertThat(writer.listTimelines().getLast().getLastIndex()).isEqualTo(LAST_INDEX);
             Files.delete(segment);
             writer.appendBatch(createBatch(LAST_INDEX + 1));

@@ -23,6 +23,9 @@ class ArchiveTrackerTest {
         assertThat(tracker.tryRelease(new LogPosition(1, 11), false)).isFalse();
         assertThat(tracker.isBypassed()).isFalse();
 
+        recordSeal(11);
+        recordSeal(12);
+        nowNanos += ArchiveTracker.TIMEOUT.toNanos();
         assertThat(tracker.tryRelease(new LogPosition(1, 11), true)).isTrue();
         assertThat(tracker.tryRelease(new LogPosition(1, 12), false)).isTrue();
         recordRestorable(1, 11);
@@ -34,6 +37,19 @@ class ArchiveTrackerTest {
     }
 
     @Test
+    void rootsWaitAgainOnceTheArchiveIsOnlySlightlyBehindThem() {
+        recordSeal(1);
+        nowNanos += ArchiveTracker.TIMEOUT.toNanos();
+        recordSeal(2);
+        assertThat(tracker.tryRelease(new LogPosition(1, 2), true)).isTrue();
+
+        recordRestorable(1, 1);
+
+        assertThat(tracker.tryRelease(new LogPosition(1, 3), false)).isFalse();
+        assertThat(tracker.isBypassed()).isTrue();
+    }
+
+    @Test
     void reusedIndexOfALaterTermIsNotArchived() {
         recordRestorable(1, 10);
         assertThat(tracker.tryRelease(new LogPosition(2, 8), false)).isFalse();
@@ -42,7 +58,7 @@ class ArchiveTrackerTest {
     @Test
     void lagCountsFromTheOldestUnarchivedVersion() {
         for (int index = 1; index <= 1000; index++) {
-            tracker.recordSeal(new ArchiveApi.Seal(index, new LogPosition(1, index), ""));
+            recordSeal(index);
             nowNanos += Duration.ofSeconds(1).toNanos();
         }
         assertThat(tracker.measureLag()).hasSeconds(1000);
@@ -50,6 +66,10 @@ class ArchiveTrackerTest {
         assertThat(tracker.measureLag()).hasSeconds(10);
         recordRestorable(1, 1000);
         assertThat(tracker.measureLag()).isZero();
+    }
+
+    private void recordSeal(long index) {
+        tracker.recordSeal(new ArchiveApi.Seal(index, new LogPosition(1, index), ""));
     }
 
     private void recordRestorable(long term, long index) {

@@ -1,37 +1,38 @@
 package com.finchpost.benchmark.network;
 
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import com.finchpost.files.DiskUsage;
+import com.finchpost.harness.cluster.ClusterSpec;
+import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.cluster.Polling;
+import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.load.Figures;
+import com.finchpost.harness.load.LoadSchedule;
+import com.finchpost.harness.load.WriteLoad;
+import com.finchpost.harness.load.check.WrittenEdit;
+import com.finchpost.harness.network.EmulatedAddresses;
+import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.archive.ArchiverConfig;
-import com.finchpost.harness.cluster.ClusterSpec;
-import com.finchpost.harness.data.Dataset;
-import com.finchpost.files.DiskUsage;
-import java.time.Duration;
-import com.finchpost.harness.network.EmulatedAddresses;
-import java.util.concurrent.ExecutionException;
-import com.finchpost.harness.load.Figures;
-import java.nio.file.Files;
-import java.util.concurrent.FutureTask;
-import java.io.IOException;
+import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.server.NodeRuntime;
+import com.google.common.base.Stopwatch;
+import com.google.common.math.Quantiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
-import com.finchpost.harness.load.LoadSchedule;
-import com.finchpost.harness.cluster.LocalCluster;
 import java.util.Map;
 import java.util.NavigableMap;
-import com.finchpost.server.NodeRuntime;
-import com.finchpost.origin.control.OperatorCommand;
-import com.finchpost.origin.OriginStatus;
-import java.nio.file.Path;
-import com.finchpost.harness.cluster.Polling;
-import com.google.common.math.Quantiles;
-import com.google.common.base.Stopwatch;
 import java.util.TreeMap;
-import com.finchpost.harness.load.WriteLoad;
-import com.finchpost.harness.load.check.WrittenEdit;
-import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 
 /**
  * Measures what an archive costs a writer, in alternating intervals without and with one, and how fast it catches up. Three
@@ -58,14 +59,16 @@ public final class ArchiveBenchmark {
         this.cluster = cluster;
         this.dataset = dataset;
         this.durationSeconds = durationSeconds;
-        this.runtime = runtime.withClientCustomizer(EmulatedAddresses.bindSource(EmulatedAddresses.getClientHost(1, 0)));
+        this.runtime =
+                runtime.withClientCustomizer(EmulatedAddresses.bindSource(EmulatedAddresses.getClientHost(1, 0)));
         configFile = cluster.getNetworkFiles().directory().resolve("archiver.json");
         archiveDirectory = cluster.getNetworkFiles().directory().resolve("archive");
     }
 
     public static Figures run(Dataset dataset, double lossPercent, int roundCount, int durationSeconds)
             throws IOException, InterruptedException, ExecutionException {
-        try (Fleet fleet = Fleet.start(new ClusterSpec().mirrors(1).emulatedNetwork().dataset(dataset));
+        try (Fleet fleet = Fleet.start(
+                        new ClusterSpec().mirrors(1).emulatedNetwork().dataset(dataset));
                 NodeRuntime runtime = NodeRuntime.create();
                 AdminClient admin = new AdminClient(fleet.cluster.getAdminConfig())) {
             fleet.setLinks(lossPercent, List.of());
@@ -98,13 +101,18 @@ public final class ArchiveBenchmark {
             awaitCurrent(archiver);
             double byteCount = (double) (DiskUsage.measureBytes(archiveDirectory) - startBytes);
             figures.putRounded("catch_up_" + round + "_mb", byteCount / 1e6)
-                    .putRounded("catch_up_" + round + "_mbps", byteCount * 8e3 / (double) time.elapsed().toNanos());
+                    .putRounded(
+                            "catch_up_" + round + "_mbps",
+                            byteCount * 8e3 / (double) time.elapsed().toNanos());
         }
     }
 
     private void awaitCurrent(Archiver archiver) throws IOException {
         long index = fetchStatus().log().commitIndex();
-        Polling.waitUntil("the archive to reach index " + index, TIMEOUT, () -> archiver.getRestorablePosition().index() >= index);
+        Polling.waitUntil(
+                "the archive to reach index " + index,
+                TIMEOUT,
+                () -> archiver.getRestorablePosition().index() >= index);
     }
 
     /** An edit is visible from its submission until the mirror serves its version. */
@@ -114,7 +122,8 @@ public final class ArchiveBenchmark {
         Thread.startVirtualThread(writes);
         NavigableMap<Long, Long> servedMillis = new TreeMap<>(Map.of(0L, 0L));
         boolean isBypassed = false;
-        while (!writes.isDone() || servedMillis.lastKey() < writes.get().getLast().version()) {
+        while (!writes.isDone()
+                || servedMillis.lastKey() < writes.get().getLast().version()) {
             cluster.getProbe()
                     .fetchVersion(cluster.getMirrors().getFirst())
                     .join()
@@ -123,19 +132,25 @@ public final class ArchiveBenchmark {
                     && String.valueOf(fetchStatus().archiveWarning()).contains("behind");
             Thread.sleep(POLL_INTERVAL);
         }
-        List<WrittenEdit> edits = writes.get().stream().skip(WARMUP_SECONDS * EDITS_PER_SECOND).toList();
-        putQuantiles(name + "_acknowledged", edits.stream().map(WrittenEdit::waitMillis).toList());
+        List<WrittenEdit> edits =
+                writes.get().stream().skip(WARMUP_SECONDS * EDITS_PER_SECOND).toList();
+        putQuantiles(
+                name + "_acknowledged",
+                edits.stream().map(WrittenEdit::waitMillis).toList());
         putQuantiles(
                 name + "_visible",
                 edits.stream()
-                        .map(edit -> requireNonNull(servedMillis.ceilingEntry(edit.version())).getValue()
+                        .map(edit -> requireNonNull(servedMillis.ceilingEntry(edit.version()))
+                                        .getValue()
                                 - (edit.finishedAt() - edit.waitMillis()))
                         .toList());
         figures.putCount(name + "_bypassed", isBypassed ? 1 : 0);
     }
 
-    private List<WrittenEdit> writeEdits(LoadSchedule schedule, int editsPerSecond) throws IOException, InterruptedException {
-        List<WrittenEdit> edits = WriteLoad.run(dataset, cluster.getAdminConfig(), schedule, editsPerSecond, editCount).edits();
+    private List<WrittenEdit> writeEdits(LoadSchedule schedule, int editsPerSecond)
+            throws IOException, InterruptedException {
+        List<WrittenEdit> edits = WriteLoad.run(dataset, cluster.getAdminConfig(), schedule, editsPerSecond, editCount)
+                .edits();
         checkState(edits.stream().allMatch(edit -> edit.version() > 0), "an edit was not acknowledged");
         editCount += edits.size();
         return edits;
@@ -143,7 +158,10 @@ public final class ArchiveBenchmark {
 
     private OriginStatus fetchStatus() {
         return Json.decode(
-                cluster.getProbe().fetchPath(cluster.getOrigins().getFirst(), OriginStatus.PATH).join().orElseThrow(),
+                cluster.getProbe()
+                        .fetchPath(cluster.getOrigins().getFirst(), OriginStatus.PATH)
+                        .join()
+                        .orElseThrow(),
                 OriginStatus.class);
     }
 

@@ -1,11 +1,11 @@
 package com.finchpost.tools.cli.bench;
 
 import com.finchpost.benchmark.network.ArchiveBenchmark;
-import picocli.CommandLine.Command;
+import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import com.finchpost.cli.terminal.PrintingCommand;
 
 @Command(
         name = "archive",

@@ -1,10 +1,5 @@
 package com.finchpost.tools.cli.demo;
 
-import com.finchpost.origin.archive.ArchiveKey;
-import com.finchpost.origin.archive.ArchiveReader;
-import com.finchpost.origin.setup.ArchiveVerifier;
-import com.finchpost.origin.setup.NetworkFiles;
-
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +13,10 @@ import com.finchpost.harness.cluster.MirrorAttempt;
 import com.finchpost.harness.cluster.Polling;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.origin.archive.ArchiveKey;
+import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.setup.ArchiveVerifier;
+import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteResult;
@@ -75,7 +74,10 @@ final class DemoScenario {
     }
 
     private void rehearseRestore() throws IOException {
-        long servedVersion = cluster.getProbe().fetchVersion(cluster.getOrigins().getFirst()).join().orElseThrow();
+        long servedVersion = cluster.getProbe()
+                .fetchVersion(cluster.getOrigins().getFirst())
+                .join()
+                .orElseThrow();
         NetworkFiles files = cluster.getNetworkFiles();
         ArchiveVerifier.Result result = ArchiveVerifier.verifyArchive(
                 ArchiveReader.open(
