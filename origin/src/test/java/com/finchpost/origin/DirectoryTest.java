@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.junit.jupiter.api.Tag;
 import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.KeyEpoch;
@@ -58,6 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("integration")
 class DirectoryTest {
     private static final String NODE = "origin-0";
     private static final String CONTACT = "José 山田 🐦 <volunteer@mirror.example>";

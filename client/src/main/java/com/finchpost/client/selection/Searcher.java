@@ -11,11 +11,9 @@ import com.finchpost.protocol.directory.NodeAddress;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -31,19 +29,13 @@ public final class Searcher {
     /** While the same mirrors keep answering, only the samples change, and those are not worth a write per lookup. */
     private static final long SAVE_INTERVAL_MILLIS = 10_000;
 
-    /** Refused searches hold no permit between their retries, so this spacing of their timers bounds the retry rate. */
-    private static final long REFUSED_TIMER_SPACING_MILLIS = 10;
-
     private final SelectionPolicy policy;
+    private final SearchScheduler scheduler;
     private final Duration timeoutAfterPreflight;
     private final DeviceClock clock;
     private final AttemptListener listener;
     private final Consumer<PolicyState> stateWriter;
     private final Map<Integer, RunningSearch<?>> searchesById = new HashMap<>();
-    private final RetryPermits retryPermits = new RetryPermits(this::resumeSearch);
-
-    /** The nodes that have answered a lookup, and since then ended each attempt with an answer or a refusal. */
-    private final Set<String> answeringUrls = new HashSet<>();
 
     /** Makes the monotonic clock comparable with the times that other processes have stored. */
     private final long wallOffsetMillis;
@@ -53,7 +45,6 @@ public final class Searcher {
     private List<String> savedPreferredUrls = List.of();
     private long nextSaveMillis;
     private int searchCount;
-    private int refusedSearchCount;
     private boolean closed;
 
     /** {@code stateWriter} and {@code listener} must not block. */
@@ -73,6 +64,7 @@ public final class Searcher {
         wallOffsetMillis = wallMillis - clock.readMonotonicMillis();
         int seed = ThreadLocalRandom.current().nextInt();
         policy = new SelectionPolicy(parameters, directory, configuredRegion, state, seed, wallMillis);
+        scheduler = new SearchScheduler(policy::handleEvent, this::reportStall);
     }
 
     /** {@code newProber} starts a probe without blocking, and later passes its outcome to {@link #reportProbe}. */
@@ -149,7 +141,7 @@ public final class Searcher {
     }
 
     private void dispatchEvent(PolicyEvent event) {
-        for (PolicyAction action : policy.handleEvent(event, readMillis())) {
+        for (PolicyAction action : scheduler.handleEvent(event, readMillis())) {
             switch (action) {
                 case PolicyAction.StartProbe(NodeAddress node) -> prober.accept(node);
                 case PolicyAction.SendTailProbe(NodeAddress node) -> tailProber.accept(node);
@@ -163,10 +155,10 @@ public final class Searcher {
         }
     }
 
-    private void resumeSearch(int searchId) {
+    private void reportStall(int searchId) {
         RunningSearch<?> search = searchesById.get(searchId);
         if (search != null) {
-            search.setTimer(readMillis());
+            search.onStalled.run();
         }
     }
 
@@ -189,23 +181,12 @@ public final class Searcher {
         private final Purpose purpose;
         private final SearchTask<R> task;
         private final Runnable onStalled;
-        private final long createdMillis = readMillis();
         private final Map<String, RunningAttempt> attemptsByUrl = new HashMap<>();
         private final FailureSummary failures = new FailureSummary();
-        private final Set<String> refusingUrls = new HashSet<>();
-
-        /** The nodes that have failed this search since it last acquired a permit. */
-        private final Set<String> recentFailureUrls = new HashSet<>();
-
         private final Semaphore wakeUps = new Semaphore(0);
         private long timerMillis = Long.MAX_VALUE;
         private boolean hasEnded;
         private boolean hasNoSigner;
-        private boolean wasRefused;
-
-        /** Whether it has released its permit, so that its next timer needs a retry permit. */
-        private boolean isStalled;
-
         private @Nullable R result;
         private @Nullable IOException fatalError;
 
@@ -230,7 +211,7 @@ public final class Searcher {
                     waitMillis = timerMillis - readMillis();
                     if (waitMillis <= 0) {
                         timerMillis = Long.MAX_VALUE;
-                        handleTimer();
+                        dispatchEvent(new PolicyEvent.TimerFired(id));
                         continue;
                     }
                 }
@@ -260,44 +241,14 @@ public final class Searcher {
             }
         }
 
-        /** The search's age bounds the delay, so a lookup that one mirror has refused by chance soon asks another. */
-        private long computeMinTimerMillis() {
-            return wasRefused
-                    ? Math.min(refusedSearchCount * REFUSED_TIMER_SPACING_MILLIS, readMillis() - createdMillis)
-                    : 0;
-        }
-
-        private void reportIfStalled() {
-            if (wasRefused && attemptsByUrl.values().stream().noneMatch(RunningAttempt::retainsPermit)) {
-                isStalled = true;
-                onStalled.run();
-                retryPermits.releasePermit(id);
-            }
-        }
-
         private void setTimer(long dueMillis) {
             timerMillis = dueMillis;
             wakeUps.release();
         }
 
-        private void handleTimer() {
-            if (isStalled) {
-                if (!retryPermits.requestPermit(id)) {
-                    return;
-                }
-                isStalled = false;
-                recentFailureUrls.clear();
-            }
-            dispatchEvent(new PolicyEvent.TimerFired(id));
-            reportIfStalled();
-        }
-
         private void endSearch() {
             hasEnded = true;
-            if (searchesById.remove(id) != null && wasRefused) {
-                refusedSearchCount--;
-            }
-            retryPermits.releasePermit(id);
+            searchesById.remove(id);
             wakeUps.release();
             if (purpose == Purpose.LOOKUP) {
                 saveState(result == null);
@@ -317,12 +268,8 @@ public final class Searcher {
                     if (attempt != null) {
                         attempt.thread.interrupt();
                     }
-                    if (purpose == Purpose.LOOKUP) {
-                        answeringUrls.remove(node.url());
-                    }
                 }
-                case PolicyAction.SetTimer(int _, long dueMillis) ->
-                    setTimer(Math.max(dueMillis, readMillis() + computeMinTimerMillis()));
+                case PolicyAction.SetTimer(int _, long dueMillis) -> setTimer(dueMillis);
                 case PolicyAction.ReportNoSigner _ -> {
                     hasNoSigner = true;
                     wakeUps.release();
@@ -376,14 +323,6 @@ public final class Searcher {
                 reportProgress(new PolicyEvent.ResponseStarted(id, node));
             }
 
-            /** Only a node that is known to respond retains a refused search's permit, and for one attempt. */
-            private boolean retainsPermit() {
-                String url = node.url();
-                boolean expectsResponse =
-                        (answeringUrls.contains(url) || refusingUrls.contains(url)) && !recentFailureUrls.contains(url);
-                return expectsResponse || responseMillis != Long.MAX_VALUE;
-            }
-
             private void reportProgress(PolicyEvent event) {
                 synchronized (Searcher.this) {
                     if (equals(attemptsByUrl.get(node.url()))) {
@@ -425,9 +364,6 @@ public final class Searcher {
 
             private void recordWinner(SearchTask.Accepted<R> accepted) {
                 result = accepted.result();
-                if (purpose == Purpose.LOOKUP) {
-                    answeringUrls.add(node.url());
-                }
                 responseMillis = Math.min(responseMillis, readMillis() - startMillis);
                 notifyListener(() -> listener.onAttemptAccepted(purpose, node, Duration.ofMillis(responseMillis)));
                 dispatchEvent(new PolicyEvent.Accepted(id, node, accepted.rootAgeMillis()));
@@ -436,19 +372,8 @@ public final class Searcher {
 
             private void recordFailure(AttemptException failure) {
                 failures.addFailure(node, failure);
-                if (purpose == Purpose.LOOKUP && failure.getFailure().isTemporary()) {
-                    if (!wasRefused) {
-                        wasRefused = true;
-                        refusedSearchCount++;
-                    }
-                    refusingUrls.add(node.url());
-                } else if (purpose == Purpose.LOOKUP) {
-                    answeringUrls.remove(node.url());
-                }
-                recentFailureUrls.add(node.url());
                 notifyListener(() -> listener.onAttemptFailed(purpose, node, failure));
                 dispatchEvent(new PolicyEvent.Failed(id, node, failure.getFailure()));
-                reportIfStalled();
             }
         }
     }

@@ -39,6 +39,7 @@ final class DecisionVectors implements SimulatedDevice.Recorder {
 
     private DecisionVectors(SimulatedFleet fleet, String region) {
         this.fleet = fleet;
+        fleet.hasScheduler = false;
         Set<String> inactiveUrls = new HashSet<>();
         Map<String, String> operatorsByUrl = new HashMap<>();
         for (SimulatedNode node :

@@ -25,7 +25,7 @@ class OriginLoadTest {
     void originShareStaysBelowTheLimit(String scenarioName, double maxShare, boolean hasBrowsers) {
         Scenario scenario = findScenario(scenarioName);
         for (int seed = 1; seed <= 3; seed++) {
-            var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed);
+            var fleet = new SimulatedFleet(PolicyParameters.DEFAULT, seed).modelOriginLoad();
             if (hasBrowsers) {
                 fleet.useBrowsers();
             }

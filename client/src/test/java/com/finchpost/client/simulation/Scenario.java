@@ -25,7 +25,6 @@ record Scenario(String name, Function<SimulatedFleet, SimulatedPopulation> run) 
                 fleet.silentShare = 0;
                 fleet.faultyShare = 0;
             }),
-            ofSteadyTraffic("browsers", SimulatedFleet::useBrowsers),
             ofSteadyTraffic("close regions", fleet -> fleet.hasCloseRegions = true),
             ofSteadyTraffic("half silent", fleet -> fleet.silentShare = 0.5),
             ofSteadyTraffic("untuned", Scenario::removeTuning),

@@ -83,6 +83,10 @@ final class SimulatedConnection {
         return state == State.CLOSED;
     }
 
+    boolean isOpen() {
+        return state == State.OPEN;
+    }
+
     boolean isIdle() {
         requests.removeIf(request -> request.isDone);
         return requests.isEmpty();

@@ -5,6 +5,7 @@ import com.finchpost.client.policy.PolicyAction;
 import com.finchpost.client.policy.PolicyEvent;
 import com.finchpost.client.policy.PolicyState;
 import com.finchpost.client.policy.SelectionPolicy;
+import com.finchpost.client.selection.SearchScheduler;
 import com.finchpost.client.simulation.SimulatedConnection.Request;
 import com.finchpost.client.simulation.SimulatedConnection.Route;
 import com.finchpost.protocol.directory.NodeAddress;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Runs the real {@link SelectionPolicy}. Verification, the time bound and the connections are models. */
+/** Runs the real {@link SelectionPolicy} and {@link SearchScheduler}. Verification, the time bound, the key-epoch check and the connections are models. */
 final class SimulatedDevice {
     private static final double MAX_ROOT_AGE_MILLIS = 300_000;
     private static final int MAX_IDLE_CONNECTIONS = 3;
@@ -66,6 +67,8 @@ final class SimulatedDevice {
     private final Map<SimulatedNode, SimulatedConnection> connections = new LinkedHashMap<>();
     private final Map<Integer, RunningSearch> searchesById = new HashMap<>();
     private final List<Runnable> waitingAcceptances = new ArrayList<>();
+    private final SimulatedKeyEpochCheck keyEpochCheck;
+    private SearchScheduler.Policy scheduler;
     private int searchCount;
     private int timeSearchId;
     private boolean knowsTime;
@@ -76,6 +79,7 @@ final class SimulatedDevice {
         this.configuredRegion = configuredRegion;
         this.recorder = recorder;
         time = fleet.time;
+        keyEpochCheck = new SimulatedKeyEpochCheck(fleet, this::requestRoot);
         startPolicy(null);
     }
 
@@ -123,6 +127,15 @@ final class SimulatedDevice {
         int seed = fleet.random.nextInt();
         recorder.recordStart(state, seed, readMillis());
         policy = new SelectionPolicy(fleet.parameters, fleet.directory, configuredRegion, state, seed, readMillis());
+        SearchScheduler.Policy recordedPolicy = (event, nowMillis) -> {
+            List<PolicyAction> actions = policy.handleEvent(event, nowMillis);
+            recorder.recordStep(nowMillis, event, actions);
+            return actions;
+        };
+        SearchScheduler realScheduler = new SearchScheduler(recordedPolicy, _ -> {});
+        scheduler = (event, nowMillis) -> fleet.hasScheduler
+                ? realScheduler.handleEvent(event, nowMillis)
+                : recordedPolicy.handleEvent(event, nowMillis);
     }
 
     private void startTimeSearchIfDue() {
@@ -145,9 +158,7 @@ final class SimulatedDevice {
     }
 
     private void dispatchEvent(PolicyEvent event) {
-        List<PolicyAction> actions = policy.handleEvent(event, readMillis());
-        recorder.recordStep(readMillis(), event, actions);
-        actions.forEach(this::executeAction);
+        scheduler.handleEvent(event, readMillis()).forEach(this::executeAction);
     }
 
     private void executeAction(PolicyAction action) {
@@ -237,6 +248,7 @@ final class SimulatedDevice {
                 dispatchEvent(new PolicyEvent.Overtaken(searchId, node.address));
             } else if (ageMillis <= MAX_ROOT_AGE_MILLIS) {
                 endSearch(searchId, new PolicyEvent.Accepted(searchId, node.address, (long) ageMillis), node);
+                checkKeyEpoch(node);
             } else {
                 dispatchEvent(new PolicyEvent.Failed(searchId, node.address, Failure.of(Failure.Kind.REJECTED)));
             }
@@ -248,6 +260,24 @@ final class SimulatedDevice {
             startTimeSearchIfDue();
             dispatchEvent(new PolicyEvent.ProofAwaited(timeSearchId, node.address));
         }
+    }
+
+    private void checkKeyEpoch(SimulatedNode source) {
+        if (fleet.checksKeyEpochs && keyEpochCheck.isDue()) {
+            keyEpochCheck.startCheck(connections.keySet().stream()
+                    .filter(node -> !node.isOrigin
+                            && !node.equals(source)
+                            && connections.get(node).isOpen())
+                    .findFirst());
+        }
+    }
+
+    private void requestRoot(SimulatedNode node, Consumer<Boolean> callback) {
+        fleet.keyEpochRequestCount++;
+        sendRequest(
+                node,
+                new Request(Route.PROBE, failure -> callback.accept(failure == null)),
+                SimulatedKeyEpochCheck.REQUEST_TIMEOUT_MILLIS);
     }
 
     private void startProbe(SimulatedNode node, boolean isSecond) {

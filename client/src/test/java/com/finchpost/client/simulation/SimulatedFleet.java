@@ -52,6 +52,15 @@ final class SimulatedFleet {
     /** A browser completes the handshake of an aborted fetch, and keeps every connection. */
     boolean hasBrowsers;
 
+    /** False runs the policy without the scheduler that delays its timers. */
+    boolean hasScheduler = true;
+
+    /** Whether devices make the background requests of the key-epoch check. */
+    boolean checksKeyEpochs;
+
+    /** Whether a {@link SimulatedPopulation} limits the origin nodes to its share of their uplinks. */
+    boolean hasFiniteOrigin;
+
     /** Stalling nodes send the response headers first. */
     boolean stallsAfterHeaders;
 
@@ -65,6 +74,7 @@ final class SimulatedFleet {
     long handshakeCount;
     long requestCount;
     long originRequestCount;
+    long keyEpochRequestCount;
 
     SimulatedFleet(PolicyParameters parameters, long seed) {
         this.parameters = parameters;
@@ -75,6 +85,13 @@ final class SimulatedFleet {
     void useBrowsers() {
         hasBrowsers = true;
         parameters = parameters.withValues(PolicyParameters.BROWSER_VALUES);
+    }
+
+    /** Adds what a population asks of the origin besides lookups, and limits what the origin can send. */
+    SimulatedFleet modelOriginLoad() {
+        checksKeyEpochs = true;
+        hasFiniteOrigin = true;
+        return this;
     }
 
     SimulatedFleet addNodes(int mirrorsPerRegion) {
@@ -141,6 +158,7 @@ final class SimulatedFleet {
         handshakeCount = 0;
         requestCount = 0;
         originRequestCount = 0;
+        keyEpochRequestCount = 0;
     }
 
     int getRoundTripMillis(int firstRegionIndex, int secondRegionIndex) {

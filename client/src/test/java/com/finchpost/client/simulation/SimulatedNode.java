@@ -8,6 +8,13 @@ final class SimulatedNode {
     record Costs(double lookupMillis, double smallRequestMillis, double handshakeMillis, double refusalMillis) {
         static final Costs NONE = new Costs(0, 0, 0, 0);
 
+        /** For a node that only its uplink limits, with a mean answer of 11 KB and a handshake of 5.3 KB. */
+        static Costs ofUplink(double megabitsPerSecond) {
+            double millisPerKilobyte = 8 / megabitsPerSecond;
+            return new Costs(
+                    11 * millisPerKilobyte, millisPerKilobyte, 5.3 * millisPerKilobyte, 0.2 * millisPerKilobyte);
+        }
+
         /** Assumes that connections are expensive, which is what makes an overload sustain itself. */
         static Costs ofExpensiveHandshakes(double lookupMillis) {
             return new Costs(lookupMillis, lookupMillis, 4 * lookupMillis, lookupMillis / 2);

@@ -9,6 +9,11 @@ import java.util.stream.IntStream;
 /** The devices of a {@link SimulatedFleet}, which offer the reference traffic. */
 final class SimulatedPopulation {
     private static final double DEADLINE_MILLIS = 10_000;
+    private static final double PEAK_LOOKUPS_PER_SECOND = 150_000;
+
+    /** An assumption, for each origin node of the full network. */
+    private static final double ORIGIN_UPLINK_MBPS = 1_000;
+
     private static final double NEW_SHARE = 0.02;
     private static final double COLD_SHARE = 0.1;
 
@@ -45,6 +50,11 @@ final class SimulatedPopulation {
         }
         for (int round = 0; round < 5; round++) {
             runOneLookupEach();
+        }
+        if (fleet.hasFiniteOrigin) {
+            double populationShare = lookupsPerClientSecond * clientCount / PEAK_LOOKUPS_PER_SECOND;
+            fleet.origins.forEach(
+                    origin -> origin.costs = SimulatedNode.Costs.ofUplink(ORIGIN_UPLINK_MBPS * populationShare));
         }
     }
 

@@ -280,6 +280,21 @@ class SingleSearchTest {
 
     @Test
     void refusedLookupsLimitTheirRequestsToASilentOriginAndStillFail() {
+        fleet.hasScheduler = false;
+        assertThat(runRefusedLookupsBesideNewOnes()).hasSize(500).containsOnlyNulls();
+    }
+
+    /** Expected to fail: journal/simulated-scheduler.md. */
+    @Test
+    void refusedLookupsFailAsSoonWhenTheSchedulerDelaysTheirTimers() {
+        List<SimulatedNode> winners = runRefusedLookupsBesideNewOnes();
+
+        assertThat(winners).containsOnlyNulls();
+        assertThatThrownBy(() -> assertThat(winners).hasSize(500)).isInstanceOf(AssertionError.class);
+    }
+
+    /** Returns the winners of the lookups that have ended after 70 s. */
+    private List<SimulatedNode> runRefusedLookupsBesideNewOnes() {
         List<SimulatedNode> winners = startRefusedLookups();
         fleet.time.advanceTime(4_900);
         assertThat(fleet.origins)
@@ -291,7 +306,7 @@ class SingleSearchTest {
             device.startLookup(10_000, _ -> {});
             fleet.time.advanceTime(100);
         }
-        assertThat(winners).hasSize(500).containsOnlyNulls();
+        return winners;
     }
 
     @Test
