@@ -2,6 +2,10 @@ package com.finchpost.transport;
 
 import com.finchpost.transport.TransportException.Reason;
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Multiset;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,7 +19,9 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -38,10 +44,11 @@ final class Connector {
 
     private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
-    /** Applies while other addresses remain, so that a broken address family does not consume a request's timeout. */
-    private static final int FAILOVER_TIMEOUT_MILLIS = 1_500;
+    /** The value that RFC 8305 recommends. */
+    private static final int ATTEMPT_DELAY_MILLIS = 250;
 
-    private static final int MAX_ADDRESSES = 4;
+    /** Volunteers choose their names' addresses. Each family gets at least half of these attempts. */
+    private static final int MAX_ADDRESSES = 16;
 
     private final Endpoint endpoint;
     private final EventLoop loop;
@@ -51,8 +58,7 @@ final class Connector {
     private final ChannelCustomizer customizer;
     private final @Nullable HttpProxy proxy;
     private final int sessionKey;
-    private @Nullable Channel pendingChannel;
-    private @Nullable Attempt tcpAttempt;
+    private @Nullable Race race;
     private boolean closed;
 
     Connector(
@@ -100,8 +106,11 @@ final class Connector {
     }
 
     private void connectToAny(List<InetAddress> addresses, @Nullable Throwable resolutionError, Listener listener) {
-        if (resolutionError == null) {
-            connectToNext(addresses.stream().limit(MAX_ADDRESSES).iterator(), listener);
+        if (closed) {
+            listener.onConnectFailed(Reason.CLOSED, "transport is closed");
+        } else if (resolutionError == null) {
+            race = new Race(interleaveFamilies(addresses), listener);
+            race.startNextAttempt();
         } else {
             boolean local = proxy != null || resolutionError instanceof RejectedExecutionException;
             listener.onConnectFailed(
@@ -112,15 +121,15 @@ final class Connector {
 
     void close() {
         closed = true;
-        if (pendingChannel != null) {
-            pendingChannel.close();
+        if (race != null) {
+            race.fail(Reason.CLOSED, "transport is closed");
         }
     }
 
     /** Ends an attempt that has no TCP connection yet. A TLS handshake continues, since its cost is already paid. */
     void cancelUnlessEstablished() {
-        if (tcpAttempt != null) {
-            tcpAttempt.cancel();
+        if (race != null && !race.handshaking) {
+            race.fail(Reason.CONNECT_FAILED, "no request waits for the connection");
         }
     }
 
@@ -130,33 +139,106 @@ final class Connector {
                 : "plain HTTP is allowed only on loopback, not to " + address.getHostAddress();
     }
 
-    private void connectToNext(Iterator<InetAddress> addresses, Listener listener) {
-        if (closed) {
-            listener.onConnectFailed(Reason.CLOSED, "transport is closed");
-            return;
+    /** Alternates between the address families, starting with that of the first address. */
+    private static List<InetAddress> interleaveFamilies(List<InetAddress> addresses) {
+        Multiset<Class<?>> familyCounts = HashMultiset.create();
+        Multimap<Integer, InetAddress> addressesByRound =
+                MultimapBuilder.treeKeys().arrayListValues().build();
+        addresses.forEach(address -> addressesByRound.put(familyCounts.add(address.getClass(), 1), address));
+        return addressesByRound.values().stream().limit(MAX_ADDRESSES).toList();
+    }
+
+    /**
+     * Happy Eyeballs (RFC 8305): the next address is tried when the last attempt has failed or is slow, and the first TCP
+     * connection wins. If its TLS handshake fails, the race continues with the other addresses.
+     */
+    private final class Race {
+        private final Deque<InetAddress> untriedAddresses;
+        private final Listener listener;
+        private final List<Attempt> attempts = new ArrayList<>(1);
+        private final List<String> failures = new ArrayList<>(0);
+        private @Nullable ScheduledFuture<?> nextAttemptTimer;
+        private boolean handshaking;
+
+        Race(List<InetAddress> addresses, Listener listener) {
+            this.untriedAddresses = new ArrayDeque<>(addresses);
+            this.listener = listener;
         }
-        new Attempt(
-                        new InetSocketAddress(addresses.next(), proxy == null ? endpoint.port() : proxy.port()),
-                        addresses,
-                        listener)
-                .start();
+
+        void startNextAttempt() {
+            cancelTimer();
+            Attempt attempt = new Attempt(
+                    this,
+                    new InetSocketAddress(
+                            untriedAddresses.removeFirst(), proxy == null ? endpoint.port() : proxy.port()));
+            attempts.add(attempt);
+            if (!untriedAddresses.isEmpty()) {
+                nextAttemptTimer = loop.schedule(this::startNextAttempt, ATTEMPT_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            }
+            attempt.start();
+        }
+
+        void onTcpEstablished(Attempt winner) {
+            cancelTimer();
+            handshaking = true;
+            for (Attempt attempt : List.copyOf(attempts)) {
+                if (!attempt.equals(winner)) {
+                    attempts.remove(attempt);
+                    attempt.abandon();
+                    untriedAddresses.addLast(attempt.address.getAddress());
+                }
+            }
+            if (proxy == null) {
+                listener.onTcpEstablished();
+            }
+        }
+
+        void onAttemptSucceeded(Channel channel, boolean http2) {
+            race = null;
+            listener.onConnected(channel, http2);
+        }
+
+        void onAttemptFailed(Attempt attempt, Reason reason, String detail) {
+            attempts.remove(attempt);
+            handshaking = false;
+            boolean onlyAddress = failures.isEmpty() && attempts.isEmpty() && untriedAddresses.isEmpty();
+            failures.add(onlyAddress ? detail : attempt.address.getAddress().getHostAddress() + ": " + detail);
+            if (!untriedAddresses.isEmpty()) {
+                startNextAttempt();
+            } else if (attempts.isEmpty()) {
+                fail(reason, String.join("; ", failures));
+            }
+        }
+
+        void fail(Reason reason, String detail) {
+            cancelTimer();
+            attempts.forEach(Attempt::abandon);
+            race = null;
+            listener.onConnectFailed(reason, detail);
+        }
+
+        private void cancelTimer() {
+            if (nextAttemptTimer != null) {
+                nextAttemptTimer.cancel(false);
+            }
+        }
     }
 
     /** The connection attempt to one address. */
     private final class Attempt extends ChannelInitializer<Channel> {
         private final InetSocketAddress address;
-        private final Iterator<InetAddress> remainingAddresses;
-        private final Listener listener;
+        private final Race owner;
         private final ScheduledFuture<?> timeout;
+        private @Nullable Channel pendingChannel;
         private boolean finished;
 
-        Attempt(InetSocketAddress address, Iterator<InetAddress> remainingAddresses, Listener listener) {
+        Attempt(Race owner, InetSocketAddress address) {
+            this.owner = owner;
             this.address = address;
-            this.remainingAddresses = remainingAddresses;
-            this.listener = listener;
-            int millis = remainingAddresses.hasNext() ? FAILOVER_TIMEOUT_MILLIS : CONNECT_TIMEOUT_MILLIS;
-            timeout =
-                    loop.schedule(() -> fail("no connection within " + millis + " ms"), millis, TimeUnit.MILLISECONDS);
+            timeout = loop.schedule(
+                    () -> fail(Reason.CONNECT_FAILED, "no connection within " + CONNECT_TIMEOUT_MILLIS + " ms"),
+                    CONNECT_TIMEOUT_MILLIS,
+                    TimeUnit.MILLISECONDS);
         }
 
         void start() {
@@ -176,20 +258,18 @@ final class Connector {
                 return;
             }
             pendingChannel = connected.channel();
-            tcpAttempt = this;
             connected.addListener(result -> {
-                if (result.isSuccess() && proxy == null) {
-                    listener.onTcpEstablished();
-                }
                 if (!result.isSuccess()) {
                     failConnect(result.cause(), true);
-                } else if (!endpoint.secure()) {
-                    succeed(connected.channel(), true);
-                } else {
-                    startHandshake(connected.channel());
+                } else if (!finished) {
                     // The SslHandler's handshake timeout applies from here.
                     timeout.cancel(false);
-                    tcpAttempt = null;
+                    owner.onTcpEstablished(this);
+                    if (endpoint.secure()) {
+                        startHandshake(connected.channel());
+                    } else {
+                        succeed(connected.channel(), true);
+                    }
                 }
             });
         }
@@ -223,8 +303,7 @@ final class Connector {
 
         private void succeed(Channel channel, boolean http2) {
             if (tryFinish()) {
-                pendingChannel = null;
-                listener.onConnected(channel, http2);
+                owner.onAttemptSucceeded(channel, http2);
             }
         }
 
@@ -235,28 +314,17 @@ final class Connector {
                             + Throwables.getRootCause(cause).getMessage());
         }
 
-        private void fail(String detail) {
-            fail(Reason.CONNECT_FAILED, detail);
+        private void fail(Reason reason, String detail) {
+            if (!finished) {
+                abandon();
+                owner.onAttemptFailed(this, reason, detail);
+            }
         }
 
-        private void fail(Reason reason, String detail) {
-            if (!tryFinish()) {
-                return;
-            }
-            if (pendingChannel != null) {
+        void abandon() {
+            if (tryFinish() && pendingChannel != null) {
                 pendingChannel.close();
             }
-            pendingChannel = null;
-            if (remainingAddresses.hasNext()) {
-                connectToNext(remainingAddresses, listener);
-            } else {
-                listener.onConnectFailed(reason, detail);
-            }
-        }
-
-        private void cancel() {
-            remainingAddresses.forEachRemaining(skipped -> {});
-            fail("no request waits for the connection");
         }
 
         private boolean tryFinish() {
@@ -264,7 +332,6 @@ final class Connector {
                 return false;
             }
             finished = true;
-            tcpAttempt = null;
             timeout.cancel(false);
             return true;
         }

@@ -16,9 +16,10 @@ import java.util.concurrent.TimeUnit;
 public final class EventLoops implements AutoCloseable {
     private final EventLoopGroup group;
 
-    private final HostResolver resolver = new HostResolver(InetAddress::getAllByName, HostResolver.MAX_PENDING_NAMES);
+    private final HostResolver resolver;
 
-    private EventLoops(int threadCount) {
+    EventLoops(int threadCount, HostResolver.Lookup lookup) {
+        resolver = new HostResolver(lookup, HostResolver.MAX_PENDING_NAMES);
         // Every node, client and tool has event loops.
         CarrierWatchdog.addUser(this);
         group = new MultiThreadIoEventLoopGroup(
@@ -31,7 +32,7 @@ public final class EventLoops implements AutoCloseable {
     }
 
     public static EventLoops create(int threadCount) {
-        return new EventLoops(threadCount);
+        return new EventLoops(threadCount, InetAddress::getAllByName);
     }
 
     /** Returns the loops, which also serve as a {@code ScheduledExecutorService} for non-blocking tasks. */
