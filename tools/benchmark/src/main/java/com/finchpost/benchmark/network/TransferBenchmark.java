@@ -38,6 +38,7 @@ public final class TransferBenchmark {
     private static final String REPAIR_BYTES_METRIC = "finchpost_repair_transferred_bytes_total";
     private static final String CONNECTIONS_METRIC = "finchpost_http_accepted_connections_total";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration CUT_DELAY = Duration.ofSeconds(15);
     private static final int EDITS_PER_SECOND = 300;
     private static final int FEED_WARMUP_SECONDS = 15;
     private static final int FEED_SECONDS = 60;
@@ -57,37 +58,44 @@ public final class TransferBenchmark {
         REPAIR
     }
 
+    /**
+     * The options of a run.
+     *
+     * @param cut how long all links lose every packet, from 15 s into each transfer; zero for no cut
+     * @param timeout ends each transfer
+     */
+    public record Settings(Dataset dataset, int shardCount, double lossPercent, Duration cut, Duration timeout) {}
+
     private final Fleet fleet;
     private final LocalCluster cluster;
-    private final Dataset dataset;
-    private final Duration timeout;
+    private final Settings settings;
     private final ClusterNode origin;
     private final ClusterNode source;
     private final ClusterNode receiver;
     private final Figures figures = new Figures();
 
-    private TransferBenchmark(Fleet fleet, Dataset dataset, Duration timeout) {
+    private TransferBenchmark(Fleet fleet, Settings settings) {
         this.fleet = fleet;
         this.cluster = fleet.cluster;
-        this.dataset = dataset;
-        this.timeout = timeout;
+        this.settings = settings;
         origin = cluster.getOrigins().getFirst();
         source = cluster.getMirrors().getFirst();
         receiver = cluster.getMirrors().getLast();
     }
 
-    public static Figures run(Dataset dataset, double lossPercent, Set<Phase> phases, Duration timeout)
+    public static Figures run(Settings settings, Set<Phase> phases)
             throws IOException, InterruptedException, ExecutionException {
         try (Fleet fleet = Fleet.start(new ClusterSpec()
                 .origins(1)
                 .mirrors(2)
                 .regions(2)
+                .shards(settings.shardCount())
                 .emulatedNetwork()
-                .dataset(dataset))) {
-            var benchmark = new TransferBenchmark(fleet, dataset, timeout);
+                .dataset(settings.dataset()))) {
+            var benchmark = new TransferBenchmark(fleet, settings);
             for (Phase phase : Phase.values()) {
                 if (phases.contains(phase)) {
-                    benchmark.runPhase(phase, lossPercent);
+                    benchmark.runPhase(phase);
                     LOGGER.info("After {}: {}", phase, benchmark.figures.format(true));
                 }
             }
@@ -96,13 +104,13 @@ public final class TransferBenchmark {
     }
 
     /** Starts with synced mirrors, whatever the last phase has achieved. */
-    private void runPhase(Phase phase, double lossPercent)
+    private void runPhase(Phase phase)
             throws IOException, InterruptedException, ExecutionException {
         List<String> mirrorIds = ClusterNode.listIds(cluster.getMirrors());
         fleet.setLinks(0, List.of());
         cluster.startNodes(mirrorIds);
         cluster.awaitReady(mirrorIds);
-        fleet.setLinks(lossPercent, List.of());
+        fleet.setLinks(settings.lossPercent(), List.of());
         switch (phase) {
             case BACKUP -> measureBackup();
             case SEEDING -> measureSeeding("seeding", source);
@@ -114,9 +122,9 @@ public final class TransferBenchmark {
             case REPAIR -> {
                 cluster.killNodes(List.of(receiver.id()));
                 fleet.setLinks(0, List.of());
-                fleet.writeBacklog(dataset, OUTAGE_SECONDS, (int)
-                        Math.ceil(MISSED_EDITS_PER_RECORD * (double) dataset.recordCount() / OUTAGE_SECONDS));
-                fleet.setLinks(lossPercent, List.of());
+                fleet.writeBacklog(settings.dataset(), OUTAGE_SECONDS, (int)
+                        Math.ceil(MISSED_EDITS_PER_RECORD * (double) settings.dataset().recordCount() / OUTAGE_SECONDS));
+                fleet.setLinks(settings.lossPercent(), List.of());
                 measureCatchUp("repair", source);
             }
         }
@@ -140,8 +148,9 @@ public final class TransferBenchmark {
                 return true;
             });
             Thread thread = Thread.ofPlatform().start(download);
+            cutLinks();
             try {
-                complete = download.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+                complete = download.get(settings.timeout().toNanos(), TimeUnit.NANOSECONDS);
             } catch (ExecutionException | TimeoutException e) {
                 LOGGER.warn("The backup is incomplete: {}", e.toString());
                 endNanos.set(System.nanoTime());
@@ -166,14 +175,16 @@ public final class TransferBenchmark {
         double connectionCount = fetchMetric(supplier, CONNECTIONS_METRIC);
         double originBytes = fetchMetric(origin, "finchpost_repair_served_bytes_total");
         cluster.startNodes(List.of(receiver.id()));
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = System.nanoTime() + settings.timeout().toNanos();
         long startNanos = System.nanoTime();
+        while (fetchMetric(receiver, REPAIR_BYTES_METRIC) == 0 && System.nanoTime() - deadlineNanos < 0) {
+            startNanos = System.nanoTime();
+            Thread.sleep(POLL_INTERVAL);
+        }
+        cutLinks();
         boolean complete = false;
         while (!complete && System.nanoTime() - deadlineNanos < 0) {
             Thread.sleep(POLL_INTERVAL);
-            if (fetchMetric(receiver, REPAIR_BYTES_METRIC) == 0) {
-                startNanos = System.nanoTime();
-            }
             complete = cluster.isReady(receiver);
         }
         long elapsedNanos = System.nanoTime() - startNanos;
@@ -185,10 +196,19 @@ public final class TransferBenchmark {
                         (fetchMetric(origin, "finchpost_repair_served_bytes_total") - originBytes) / byteCount);
     }
 
+    private void cutLinks() throws IOException, InterruptedException {
+        if (settings.cut().isPositive()) {
+            Thread.sleep(CUT_DELAY);
+            fleet.setLinks(100, List.of());
+            Thread.sleep(settings.cut());
+            fleet.setLinks(settings.lossPercent(), List.of());
+        }
+    }
+
     private void measureFeed() throws InterruptedException, ExecutionException {
         LoadSchedule schedule = LoadSchedule.startNow(FEED_WARMUP_SECONDS, FEED_SECONDS);
         FutureTask<Boolean> writes = new FutureTask<>(() -> {
-            fleet.writeBacklog(dataset, FEED_WARMUP_SECONDS + FEED_SECONDS + 1, EDITS_PER_SECOND);
+            fleet.writeBacklog(settings.dataset(), FEED_WARMUP_SECONDS + FEED_SECONDS + 1, EDITS_PER_SECOND);
             return true;
         });
         Thread.startVirtualThread(writes);

@@ -4,6 +4,7 @@ import com.finchpost.benchmark.network.TransferBenchmark;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
+import com.finchpost.protocol.tree.TreeLayout;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
@@ -15,7 +16,12 @@ import picocli.CommandLine.Option;
         description = "Measure backup, seeding, repair and the feed between two regions, from a single source.")
 public final class TransferBenchCommand extends PrintingCommand implements WideAreaBenchCommand {
     @Option(names = "--records", description = "The size of the generated data.")
-    private long recordCount = 300_000;
+    private long recordCount = 200_000;
+
+    @Option(
+            names = "--shards",
+            description = "Mirrors repair one shard after another. A real shard has millions of records.")
+    private int shardCount = 1;
 
     @Option(names = "--seed", description = "Seeds the data.")
     private long seed = 1;
@@ -26,6 +32,9 @@ public final class TransferBenchCommand extends PrintingCommand implements WideA
     @Option(names = "--phases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     private Set<TransferBenchmark.Phase> phases = EnumSet.allOf(TransferBenchmark.Phase.class);
 
+    @Option(names = "--cut", paramLabel = "SECONDS", description = "Cuts all links for this long, 15 s into each transfer.")
+    private int cutSeconds;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Ends each transfer.")
     private int timeoutSeconds = 180;
 
@@ -34,8 +43,7 @@ public final class TransferBenchCommand extends PrintingCommand implements WideA
 
     @Override
     public int runBenchmark() throws Exception {
-        Figures figures = TransferBenchmark.run(
-                new Dataset(seed, recordCount), lossPercent, phases, Duration.ofSeconds(timeoutSeconds));
+        Figures figures = TransferBenchmark.run(new TransferBenchmark.Settings(new Dataset(seed, recordCount), shardCount, lossPercent, Duration.ofSeconds(cutSeconds), Duration.ofSeconds(timeoutSeconds)), phases);
         getOutput().println(figures.format(json));
         return 0;
     }
