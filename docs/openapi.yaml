@@ -613,6 +613,16 @@ paths:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/repair/split-keys:
+    post:
+      operationId: listSplitKeys
+      tags: [origin, mirror]
+      summary: Keys that divide a key range of a large bucket equally (repair.md)
+      requestBody: {$ref: '#/components/requestBodies/Repair'}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/repair/matches:
     post:
       operationId: matchRanges

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.ReadyShards;
+import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.replica.repair.RepairSource;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
@@ -42,6 +43,11 @@ public final class Peer {
     private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(45);
 
     private static final int RELIABLE_SUCCESS_COUNT = 2;
+
+    /** A second step keeps a source's uplink busy while the first is being applied. */
+    private static final int MIN_REPAIR_STEP_LIMIT = 2;
+
+    private static final int LARGE_REPAIR_STEP_BYTES = 128 * 1024;
     private static final long MIN_HEDGE_MARGIN_NANOS = MILLISECONDS.toNanos(5);
     private static final int MAX_LOGGED_CHARACTERS = 200;
 
@@ -66,6 +72,7 @@ public final class Peer {
     private int consecutiveSuccessCount;
     private int overdueRequestCount;
     private int repairStepCount;
+    private int repairStepLimit = MIN_REPAIR_STEP_LIMIT;
 
     /** The result of the last request for the node's ready shards. */
     enum ProbeResult {
@@ -179,7 +186,7 @@ public final class Peer {
 
     /** Reserves this node for a repair step if it runs fewer than {@code maxStepCount}. */
     public synchronized @Nullable RepairSource tryAcquireForRepair(int maxStepCount) {
-        if (repairStepCount >= maxStepCount || !acceptsRequests(Service.REPAIR)) {
+        if (repairStepCount >= Math.min(maxStepCount, repairStepLimit) || !acceptsRequests(Service.REPAIR)) {
             return null;
         }
         repairStepCount++;
@@ -270,7 +277,13 @@ public final class Peer {
         failureDelay.startNextDelay(FIRST_FAILURE_DELAY, MAX_FAILURE_DELAY);
     }
 
+    /** Adapts the limit of parallel steps like a congestion window: a large step adds one, and any failure halves it. */
     private synchronized void finishRepairStep(RepairSource.StepResult result) {
+        if (result.outcome() != PeerOutcome.VERIFIED) {
+            repairStepLimit = Math.max(MIN_REPAIR_STEP_LIMIT, repairStepLimit / 2);
+        } else if (result.byteCount() >= LARGE_REPAIR_STEP_BYTES) {
+            repairStepLimit = Math.min(RepairRunner.MAX_PARALLEL_STEPS, repairStepLimit + 1);
+        }
         repairStepCount--;
         recordOutcome(Service.REPAIR, result.outcome(), result.detail());
     }

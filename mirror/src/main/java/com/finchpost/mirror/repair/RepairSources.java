@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reserves nodes for repair steps, and tells an {@link OriginFallback} when mirrors make progress. Thread-safe. */
 final class RepairSources {
-    /** A second step on one source keeps its uplink busy while the first is being applied. */
-    private static final int MAX_STEPS_PER_SOURCE = 2;
+    static final int PREFERRED_HOLDER_COUNT = 4;
 
     /** The verified bytes that count as progress. Small steps also succeed while a large bucket is unavailable. */
     private static final int MIN_PROGRESS_BYTES = 256 * 1024;
@@ -40,7 +39,7 @@ final class RepairSources {
 
     /** Returns the healthy ready holders of {@code shard}, busy ones included, and widens the search if there is none. */
     HolderTable.Selection selectReadyHolders(int shard) {
-        HolderTable.Selection ready = holders.selectHolders(shard, RepairRunner.MAX_PARALLEL_STEPS, Peer::isHealthy);
+        HolderTable.Selection ready = holders.selectHolders(shard, PREFERRED_HOLDER_COUNT, Peer::isHealthy);
         if (fallback.isDue() || (ready.usable().isEmpty() && ready.unprobed().isEmpty())) {
             holders.moveSearchWindow(shard);
         }
@@ -51,8 +50,8 @@ final class RepairSources {
     @Nullable
     RepairSource acquireReadyHolder(int shard, HolderTable.Selection ready) {
         RepairSource source = acquireRandom(ready.usable());
-        if (source == null && ready.usable().size() == RepairRunner.MAX_PARALLEL_STEPS) {
-            source = acquireRandom(holders.selectHolders(shard, 2 * RepairRunner.MAX_PARALLEL_STEPS, Peer::isHealthy)
+        if (source == null && ready.usable().size() == PREFERRED_HOLDER_COUNT) {
+            source = acquireRandom(holders.selectHolders(shard, 2 * PREFERRED_HOLDER_COUNT, Peer::isHealthy)
                     .usable());
         }
         return addListener(source, this::recordProgress);
@@ -117,7 +116,7 @@ final class RepairSources {
 
     /** Reserves the first of the {@code candidates} that run the fewest steps. */
     private static @Nullable RepairSource acquireLeastLoaded(List<Peer> candidates) {
-        for (int maxStepCount = 1; maxStepCount <= MAX_STEPS_PER_SOURCE; maxStepCount++) {
+        for (int maxStepCount = 1; maxStepCount <= RepairRunner.MAX_PARALLEL_STEPS; maxStepCount++) {
             for (Peer peer : candidates) {
                 RepairSource source = peer.tryAcquireForRepair(maxStepCount);
                 if (source != null) {

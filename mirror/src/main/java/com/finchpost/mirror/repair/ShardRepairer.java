@@ -1,15 +1,16 @@
 package com.finchpost.mirror.repair;
 
 import com.finchpost.mirror.peer.HolderTable;
-import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.repair.BucketJob;
+import com.finchpost.replica.repair.KeyInterval;
 import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.replica.repair.RepairSource;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -32,7 +33,7 @@ final class ShardRepairer {
     private final int shardCount;
     private final Context context;
     private final ShardSources sources;
-    private final Map<Integer, RecordKey> cursors = new ConcurrentHashMap<>();
+    private final Map<Integer, List<KeyInterval>> remainingIntervals = new ConcurrentHashMap<>();
 
     private volatile boolean ready;
     private volatile int remainingBucketCount;
@@ -96,7 +97,7 @@ final class ShardRepairer {
         }
         recordDifference(differing.length);
         HolderTable holders = context.holders();
-        BucketJob job = new BucketJob(tree, differing, context.store()::pinVersion, cursors);
+        BucketJob job = new BucketJob(tree, differing, context.store()::pinVersion, remainingIntervals);
         int bucketCount = getBucketCount();
         RepairSource.Selector selector = () -> {
             holders.updateRanking();
@@ -149,7 +150,7 @@ final class ShardRepairer {
 
     private void markComplete() {
 
-        cursors.clear();
+        remainingIntervals.clear();
         sources.finishRepair();
         remainingBucketCount = 0;
         ready = true;

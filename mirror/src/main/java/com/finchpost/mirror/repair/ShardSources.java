@@ -73,7 +73,7 @@ final class ShardSources {
 
         RepairSource source =
                 sources.getFallback().checkDue(holders.getSeedingRank(shard)) ? sources.acquireFallbackOrigin() : null;
-        if (source == null && ready.usable().size() == RepairRunner.MAX_PARALLEL_STEPS) {
+        if (source == null && ready.usable().size() == RepairSources.PREFERRED_HOLDER_COUNT) {
             source = sources.acquireReadyHolder(shard, ready);
         }
         if (source == null && seeding && (nearlyComplete || holders.isFirstInRegion(shard))) {

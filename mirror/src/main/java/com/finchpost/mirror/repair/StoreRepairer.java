@@ -26,7 +26,7 @@ public final class StoreRepairer {
     private int shardCount;
 
     /**
-     * Creates a repairer without shards. Its cursors and readiness assume an unbroken delta stream, so each
+     * Creates a repairer without shards. Its repaired intervals and readiness assume an unbroken delta stream, so each
      * resynchronisation needs a new one.
      *
      * @param isPassObsolete ends a pass early

@@ -13,6 +13,7 @@ import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.feed.Announcement;
 import com.finchpost.replica.feed.AnnouncementQuery;
 import com.finchpost.replica.feed.FeedCredential;
+import com.finchpost.replica.feed.PayloadQuery;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import com.finchpost.transport.HttpRequest;
@@ -206,10 +207,12 @@ final class Upstream {
 
     /** Sends a GET request. {@code handler} runs on the sync thread for status 200, unless the request is cancelled. */
     PendingRequest sendRequest(String target, long timeoutMillis, int maxResponseBytes, BodyHandler handler) {
-        var request = new PendingRequest(transport.send(HttpRequest.get(entry.url() + target)
+        HttpRequest httpRequest = HttpRequest.get(entry.url() + target)
                 .withHeader(FeedCredential.HEADER, credential)
                 .withTimeout(Duration.ofMillis(timeoutMillis))
-                .withMaxResponseBytes(maxResponseBytes)));
+                .withMaxResponseBytes(maxResponseBytes);
+        var request = new PendingRequest(transport.send(
+                target.startsWith(PayloadQuery.PATH) ? httpRequest.asBulk(httpRequest.timeout()) : httpRequest));
         requests.add(request);
         var _ = request.response()
                 .whenComplete((response, failure) -> executor.execute(() -> {

@@ -2,7 +2,6 @@ package com.finchpost.mirror.repair;
 
 import static com.finchpost.mirror.peer.SimulatedFleet.ORIGIN_URL;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.replica.PeerOutcome;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -124,10 +124,9 @@ class ShardSourcesTest {
         }
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
     @Test
     void anotherSourceIsTriedWhileFourHoldersSupply256KibPer7Seconds() {
-        for (int index = 0; index <= RepairRunner.MAX_PARALLEL_STEPS; index++) {
+        for (int index = 0; index <= RepairSources.PREFERRED_HOLDER_COUNT; index++) {
             var _ = addHolder(true);
         }
         ShardSources sources = createSources(true);
@@ -135,6 +134,7 @@ class ShardSourcesTest {
         for (int round = 0; round < 100; round++) {
             List<RepairSource> steps = Stream.generate(() -> sources.acquireSource(SHARD, /* nearlyComplete= */ false))
                     .limit(RepairRunner.MAX_PARALLEL_STEPS)
+                    .takeWhile(Objects::nonNull)
                     .toList();
             fleet.scheduler.advanceTime(Duration.ofSeconds(7));
             for (RepairSource source : steps) {
@@ -143,10 +143,32 @@ class ShardSourcesTest {
             }
         }
 
-        assertThat(selectedUrls).hasSizeGreaterThanOrEqualTo(RepairRunner.MAX_PARALLEL_STEPS);
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(selectedUrls).hasSizeGreaterThan(RepairRunner.MAX_PARALLEL_STEPS));
+        assertThat(selectedUrls).hasSizeGreaterThan(RepairSources.PREFERRED_HOLDER_COUNT);
+    }
+
+    @Test
+    void stepLimitOfASourceGrowsWithLargeStepsAndHalvesWithARefusal() {
+        var _ = addHolder(true);
+        ShardSources sources = createSources(true);
+        var small = new RepairSource.StepResult(PeerOutcome.VERIFIED, 1000, "");
+        var large = new RepairSource.StepResult(PeerOutcome.VERIFIED, 1 << 19, "");
+        assertThat(Stream.of(small, large, large, large, small).map(result -> runAllSteps(sources, result)))
+                .containsExactly(2, 2, 4, 8, 12);
+
+        sources.acquireSource(SHARD, /* nearlyComplete= */ false)
+                .release()
+                .accept(new RepairSource.StepResult(PeerOutcome.BUSY, 0, ""));
+        fleet.scheduler.advanceTime(Duration.ofSeconds(1));
+        assertThat(runAllSteps(sources, small)).isEqualTo(6);
+    }
+
+    /** Returns how many steps the sources allow at once. */
+    private static int runAllSteps(ShardSources sources, RepairSource.StepResult result) {
+        List<RepairSource> steps = Stream.generate(() -> sources.acquireSource(SHARD, /* nearlyComplete= */ false))
+                .takeWhile(Objects::nonNull)
+                .toList();
+        steps.forEach(source -> source.release().accept(result));
+        return steps.size();
     }
 
     /** Adds holders that have a version but no buckets, until {@code count} precede this mirror in the seeding order. */

@@ -16,6 +16,7 @@ import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.finchpost.server.HttpException;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.google.common.base.Stopwatch;
@@ -27,15 +28,18 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("integration")
 class StoreRepairTest extends FleetTestBase {
+    private static final String SPLIT_KEYS_PATH = "/v1/repair/split-keys";
     private static final String RECORDS_PATH = "/v1/repair/records";
 
     @BeforeEach
@@ -223,6 +227,33 @@ class StoreRepairTest extends FleetTestBase {
         waitUntilRepaired(mirror);
         await().atMost(TIMEOUT).until(() -> mirror.getStoredHash(0).equals(emptyShardHash));
         assertThat(mirror.store().getReadyShards().shards()).containsExactly(1);
+    }
+
+    /** Release 0.6.0 has no split keys. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void largeBucketResumesAfterFailedSteps(boolean hasSplitKeys) throws Exception {
+        sealVersion(TestOrigin.createRecords(1, 8_000, 1000, random), true);
+        AtomicInteger responseCount = new AtomicInteger();
+        origin.getServer().rewriteBodies(SPLIT_KEYS_PATH, body -> {
+            if (!hasSplitKeys) {
+                throw new HttpException(404, "no route has this path");
+            }
+            return body;
+        });
+        origin.getServer().rewriteBodies(RECORDS_PATH, body -> {
+            // Every second full response is lost, so the bucket is complete only if steps resume.
+            if (body.length > 500_000 && responseCount.incrementAndGet() % 2 == 0) {
+                throw new HttpException(503, "interrupted");
+            }
+            return body;
+        });
+
+        TestMirror mirror = startMirror("mirror", "europe", ALL_SHARDS);
+
+        waitUntilRepaired(mirror);
+        assertThat(origin.getServer().countRequests(SPLIT_KEYS_PATH)).isPositive();
+        assertThat(mirror.store().getProgress().transferredBytes()).isLessThan(11_000_000L * 6 / 5);
     }
 
     @Test

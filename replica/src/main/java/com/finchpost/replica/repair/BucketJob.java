@@ -4,26 +4,30 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.CompressedBlock;
-import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.TrieNode;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs a set of buckets: many adjacent small ones in one step, and a large one in consecutive key intervals. Steps
+ * Repairs a set of buckets: many adjacent small ones in one step, and a large one in parallel key intervals. Steps
  * start at random buckets, so that mirrors that fill at the same time have different buckets to offer each other.
  */
 public final class BucketJob implements RepairJob {
@@ -42,14 +46,29 @@ public final class BucketJob implements RepairJob {
     /** A partly copied bucket with this many records has steps of its own, which leave the next buckets to others. */
     private static final int LARGE_BUCKET_RECORDS = 512;
 
+    /** Few remaining buckets are divided among the parallel steps, down to about one full response of them. */
+    private static final int MIN_RANGES_PER_STEP = 16;
+
+    /** A decoded response takes about 3 MiB. The other steps wait for the network, or hold only the compressed bytes. */
+    private static final int MAX_DECODED_RESPONSES = 4;
+
+    private final Semaphore decodePermits = new Semaphore(MAX_DECODED_RESPONSES, true);
     private final TreeId tree;
     private final int fromBucket;
     private final int toBucket;
     private final Supplier<@Nullable RepairTarget> targets;
-    private final Map<Integer, RecordKey> cursors;
+    private final Map<Integer, List<KeyInterval>> remainingIntervals;
 
+    /** The buckets with an unrepaired interval that no step has claimed. */
     @GuardedBy("this")
     private final BitSet pending = new BitSet();
+
+    @GuardedBy("this")
+    private final SetMultimap<Integer, KeyInterval> claimedIntervals = HashMultimap.create();
+
+    /** The buckets for which this job has asked for split keys. */
+    @GuardedBy("this")
+    private final Set<Integer> splitBuckets = new HashSet<>();
 
     @GuardedBy("this")
     private int remainingCount;
@@ -58,17 +77,17 @@ public final class BucketJob implements RepairJob {
      * Creates a job.
      *
      * @param targets pins a version for one step, or returns null if there is none at the moment
-     * @param cursors a thread-safe map with the last repaired key of each partly repaired bucket; a later job that
-     *     receives the same map resumes there
+     * @param remainingIntervals a thread-safe map with the unrepaired intervals of each partly repaired bucket; a
+     *     later job that receives the same map resumes there
      */
     public BucketJob(
             TreeId tree,
             int[] bucketIndexes,
             Supplier<@Nullable RepairTarget> targets,
-            Map<Integer, RecordKey> cursors) {
+            Map<Integer, List<KeyInterval>> remainingIntervals) {
         this.tree = tree;
         this.targets = targets;
-        this.cursors = cursors;
+        this.remainingIntervals = remainingIntervals;
         for (int bucketIndex : bucketIndexes) {
             pending.set(bucketIndex);
         }
@@ -116,27 +135,51 @@ public final class BucketJob implements RepairJob {
         }
         try (StoreSnapshot snapshot = target.openSnapshot()) {
             List<LocalRange> ranges = new ArrayList<>();
+            int maxRangeCount = Math.clamp(
+                    remainingCount / RepairRunner.MAX_PARALLEL_STEPS, MIN_RANGES_PER_STEP, RangeRequest.MAX_RANGES);
             int recordCount = 0;
-            int bucketIndex = selectFirstBucket(candidates);
-            while (bucketIndex >= 0 && ranges.size() < RangeRequest.MAX_RANGES && recordCount < TARGET_LOCAL_RECORDS) {
+            int bucketIndex = selectFirstBucket(candidates, maxRangeCount);
+            while (bucketIndex >= 0 && ranges.size() < maxRangeCount && recordCount < TARGET_LOCAL_RECORDS) {
                 TrieNode root = snapshot == null ? null : snapshot.getTrie(tree, bucketIndex);
-                RecordKey cursor = cursors.get(bucketIndex);
-                ranges.add(new LocalRange(bucketIndex, target.getBucketHash(tree, bucketIndex), root, cursor));
+                Hash targetHash = target.getBucketHash(tree, bucketIndex);
+                boolean large = remainingIntervals.containsKey(bucketIndex)
+                        && root != null
+                        && root.leafCount() >= LARGE_BUCKET_RECORDS;
+                if (large && !ranges.isEmpty()) {
+                    break;
+                }
+                if (large
+                        && tree == TreeId.DATA
+                        && getIntervals(bucketIndex).size() == 1
+                        && splitBuckets.add(bucketIndex)) {
+                    return createSplitStep(new LocalRange(bucketIndex, targetHash, null, claimInterval(bucketIndex)));
+                }
+                ranges.add(new LocalRange(bucketIndex, targetHash, root, claimInterval(bucketIndex)));
                 recordCount += ranges.getLast().countUnmatchedRecords();
-                pending.clear(bucketIndex);
-                boolean large = cursor != null && root != null && root.leafCount() >= LARGE_BUCKET_RECORDS;
                 bucketIndex = large ? -1 : candidates.nextSetBit(bucketIndex + 1);
             }
             StoreSnapshot retained = snapshot == null ? null : snapshot.retain();
             return client -> {
-                Set<Integer> finished = new HashSet<>();
+                Map<Integer, RangeProofReader.Patch> patches = new HashMap<>();
                 try (retained) {
-                    repairRanges(client, target, ranges, finished);
+                    repairRanges(client, target, ranges, patches);
                 } finally {
-                    returnRanges(ranges, finished);
+                    ranges.forEach(
+                            range -> returnInterval(range, findRemainder(range, patches.get(range.getBucketIndex()))));
                 }
             };
         }
+    }
+
+    private Step createSplitStep(LocalRange range) {
+        return client -> {
+            List<KeyInterval> parts = List.of(range.getRemainder());
+            try {
+                parts = SplitKeys.fetchParts(client, range);
+            } finally {
+                returnInterval(range, parts);
+            }
+        };
     }
 
     private static Step createFailingStep(PeerOutcome outcome, String message) {
@@ -145,30 +188,67 @@ public final class BucketJob implements RepairJob {
         };
     }
 
-    /** Prefers a partly copied bucket, whose steps cannot run in parallel and which peers get only when it is complete. */
-    private int selectFirstBucket(BitSet candidates) {
-        for (int bucketIndex : cursors.keySet()) {
+    /** Prefers a partly copied bucket, which peers get only when it is complete. */
+    private int selectFirstBucket(BitSet candidates, int maxRangeCount) {
+        for (int bucketIndex : remainingIntervals.keySet()) {
             if (candidates.get(bucketIndex)) {
                 return bucketIndex;
             }
         }
         int skippedStepCount =
-                ThreadLocalRandom.current().nextInt(Math.ceilDiv(candidates.cardinality(), RangeRequest.MAX_RANGES));
+                ThreadLocalRandom.current().nextInt(Math.ceilDiv(candidates.cardinality(), maxRangeCount));
         return candidates.stream()
-                .skip((long) skippedStepCount * RangeRequest.MAX_RANGES)
+                .skip((long) skippedStepCount * maxRangeCount)
                 .findFirst()
                 .orElseThrow();
     }
 
-    private synchronized void returnRanges(List<LocalRange> ranges, Set<Integer> finished) {
-        remainingCount -= finished.size();
-        for (LocalRange range : ranges) {
-            pending.set(range.getBucketIndex(), !finished.contains(range.getBucketIndex()));
-        }
+    private List<KeyInterval> getIntervals(int bucketIndex) {
+        return remainingIntervals.getOrDefault(bucketIndex, List.of(KeyInterval.WHOLE_BUCKET));
     }
 
-    /** Adds to {@code finished} the buckets that are repaired up to their end. */
-    private void repairRanges(RepairClient client, RepairTarget target, List<LocalRange> ranges, Set<Integer> finished)
+    private synchronized KeyInterval claimInterval(int bucketIndex) {
+        List<KeyInterval> unclaimed = new ArrayList<>(getIntervals(bucketIndex));
+        unclaimed.removeAll(claimedIntervals.get(bucketIndex));
+        claimedIntervals.put(bucketIndex, unclaimed.getFirst());
+        pending.set(bucketIndex, unclaimed.size() > 1);
+        return unclaimed.getFirst();
+    }
+
+    /** Replaces the interval that {@code range} has claimed by the {@code unrepaired} parts of it. */
+    private synchronized void returnInterval(LocalRange range, List<KeyInterval> unrepaired) {
+        int bucketIndex = range.getBucketIndex();
+        claimedIntervals.remove(bucketIndex, range.getRemainder());
+        List<KeyInterval> intervals = new ArrayList<>(getIntervals(bucketIndex));
+        intervals.remove(range.getRemainder());
+        intervals.addAll(unrepaired);
+        if (intervals.isEmpty() || intervals.contains(KeyInterval.WHOLE_BUCKET)) {
+            remainingIntervals.remove(bucketIndex);
+        } else {
+            remainingIntervals.put(bucketIndex, intervals);
+        }
+        remainingCount -= intervals.isEmpty() ? 1 : 0;
+        pending.set(
+                bucketIndex,
+                intervals.size() > claimedIntervals.get(bucketIndex).size());
+    }
+
+    private static List<KeyInterval> findRemainder(LocalRange range, RangeProofReader.@Nullable Patch storedPatch) {
+        KeyInterval claimed = range.getRemainder();
+        if (storedPatch == null) {
+            return List.of(claimed);
+        }
+        return Objects.equals(storedPatch.cursor(), claimed.through())
+                ? List.of()
+                : List.of(new KeyInterval(storedPatch.cursor(), claimed.through()));
+    }
+
+    /** Adds the patches that it has stored to {@code storedPatches}, by bucket. */
+    private void repairRanges(
+            RepairClient client,
+            RepairTarget target,
+            List<LocalRange> ranges,
+            Map<Integer, RangeProofReader.Patch> storedPatches)
             throws RepairException, VerificationException, InterruptedException {
         if (tree == TreeId.DATA) {
             for (int leafCount : MATCH_LEAF_COUNTS) {
@@ -180,6 +260,20 @@ public final class BucketJob implements RepairJob {
                 tree == TreeId.DATA ? RepairMethod.RECORDS : RepairMethod.DIRECTORY,
                 RangeRequest.writeAll(client, ranges),
                 RangeProof.MAX_RESPONSE_BYTES);
+        decodePermits.acquire();
+        try {
+            storeResponse(block, target, ranges, storedPatches);
+        } finally {
+            decodePermits.release();
+        }
+    }
+
+    private void storeResponse(
+            byte[] block,
+            RepairTarget target,
+            List<LocalRange> ranges,
+            Map<Integer, RangeProofReader.Patch> storedPatches)
+            throws RepairException, VerificationException {
         ByteReader response = new ByteReader(CompressedBlock.decode(block, RangeProof.MAX_RESPONSE_BYTES));
 
         Map<Integer, RangeProofReader.Patch> patches = new LinkedHashMap<>();
@@ -204,14 +298,7 @@ public final class BucketJob implements RepairJob {
                 patches.values().stream()
                         .flatMap(patch -> patch.mutations().stream())
                         .toList())) {
-            patches.forEach((bucketIndex, patch) -> {
-                if (patch.cursor() == null) {
-                    cursors.remove(bucketIndex);
-                    finished.add(bucketIndex);
-                } else {
-                    cursors.put(bucketIndex, patch.cursor());
-                }
-            });
+            storedPatches.putAll(patches);
         }
         if (patches.size() < answeredCount && response.getPosition() < MIN_PARTIAL_RESPONSE_BYTES) {
             throw new RepairException(

@@ -9,7 +9,10 @@ import com.finchpost.store.trie.TrieSearch;
 import org.jspecify.annotations.Nullable;
 
 /** The keys above {@code after} and up to {@code through}. A null bound is the bucket's start or end. */
-record KeyInterval(@Nullable RecordKey after, @Nullable RecordKey through) {
+public record KeyInterval(
+        @Nullable RecordKey after, @Nullable RecordKey through) {
+    static final KeyInterval WHOLE_BUCKET = new KeyInterval(null, null);
+
     private static final int HAS_AFTER = 1;
     private static final int HAS_THROUGH = 2;
 

@@ -1,7 +1,6 @@
 package com.finchpost.replica.repair;
 
 import com.finchpost.protocol.codec.Hash;
-import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.trie.TrieNode;
 import com.finchpost.store.trie.TrieSearch;
 import java.util.ArrayList;
@@ -16,24 +15,27 @@ import org.jspecify.annotations.Nullable;
 final class LocalRange {
     private final int bucketIndex;
     private final Hash targetHash;
+    private final KeyInterval remainder;
     private final KeyInterval interval;
     private List<TrieNode> subtrees;
     private BitSet matched = new BitSet();
 
-    /** Covers up to {@link RangeRequest#MAX_LOCAL_RECORDS} leaves of {@code root} above {@code cursor}. */
-    LocalRange(int bucketIndex, Hash targetHash, @Nullable TrieNode root, @Nullable RecordKey cursor) {
+    /** Covers up to {@link RangeRequest#MAX_LOCAL_RECORDS} leaves of {@code root} from the start of {@code remainder}. */
+    LocalRange(int bucketIndex, Hash targetHash, @Nullable TrieNode root, KeyInterval remainder) {
         this.bucketIndex = bucketIndex;
         this.targetHash = targetHash;
-        KeyInterval remainder = new KeyInterval(cursor, null);
+        this.remainder = remainder;
         if (root == null) {
             interval = remainder;
             subtrees = List.of();
             return;
         }
         int startRank = remainder.findStartRank(root);
-        int endRank = startRank + RangeRequest.MAX_LOCAL_RECORDS;
-        interval = endRank < root.leafCount()
-                ? new KeyInterval(cursor, TrieSearch.getLeaf(root, endRank - 1).key())
+        int remainderEndRank = remainder.findEndRank(root);
+        int endRank = Math.min(remainderEndRank, startRank + RangeRequest.MAX_LOCAL_RECORDS);
+        interval = endRank < remainderEndRank
+                ? new KeyInterval(
+                        remainder.after(), TrieSearch.getLeaf(root, endRank - 1).key())
                 : remainder;
         subtrees = Subtrees.coverRanks(root, startRank, endRank);
     }
@@ -44,6 +46,11 @@ final class LocalRange {
 
     Hash getTargetHash() {
         return targetHash;
+    }
+
+    /** Returns the unrepaired interval of which {@link #getInterval} is the start. */
+    KeyInterval getRemainder() {
+        return remainder;
     }
 
     KeyInterval getInterval() {

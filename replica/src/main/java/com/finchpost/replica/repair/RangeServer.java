@@ -10,12 +10,13 @@ import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.trie.TrieNode;
+import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Answers one {@code matches} or {@code records} request, with bounded work. */
+/** Answers one {@code matches}, {@code split-keys} or {@code records} request, with bounded work. */
 final class RangeServer {
     /** Twice the nodes of the largest step. Subtrees that are not visited count as unmatched. */
     private static final int MAX_VISITED_NODES = 8 * RangeRequest.MAX_LOCAL_RECORDS;
@@ -46,6 +47,20 @@ final class RangeServer {
             bitCount += request.subtreeCount();
         }
         return matches.toByteArray();
+    }
+
+    /** Returns the keys that divide the first of {@code requests}; none if this node lacks the bucket state. */
+    byte[] answerSplitKeys(List<RangeRequest> requests) {
+        ByteWriter writer = new ByteWriter();
+        for (RangeRequest request : Iterables.limit(requests, 1)) {
+            readBucket(request, snapshot -> {
+                TrieNode root = snapshot.getTrie(request.tree(), request.bucketIndex());
+                if (root != null) {
+                    SplitKeys.writeKeys(writer, root, request.interval());
+                }
+            });
+        }
+        return writer.toByteArray();
     }
 
     /** Returns the range proofs of as many leading {@code requests} as fit in one response. */

@@ -40,10 +40,12 @@ public final class RepairClient {
             throws RepairException, InterruptedException {
         transferredBytes += body.size();
         try {
+            Duration timeout = BASE_TIMEOUT.plusMillis(maxResponseBytes / MIN_BYTES_PER_MILLISECOND);
             HttpResponse response =
                     transport.fetchResponse(HttpRequest.post(baseUrl + method.getPath(), body.toByteArray())
                             .withMaxResponseBytes(Math.max(maxResponseBytes, MAX_ERROR_BYTES))
-                            .withTimeout(BASE_TIMEOUT.plusMillis(maxResponseBytes / MIN_BYTES_PER_MILLISECOND)));
+                            .withTimeout(timeout)
+                            .asBulk(timeout));
             transferredBytes += response.body().length;
             if (response.status() != 200) {
                 throw new RepairException(

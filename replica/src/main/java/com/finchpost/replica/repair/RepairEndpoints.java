@@ -70,6 +70,8 @@ public final class RepairEndpoints {
                             .thenCompose(topTree -> respondWithPermit(
                                     request, () -> TopTreeDiff.answerRequest(reader, fingerprinter, topTree)));
                 case MISSING -> respondWithPermit(request, () -> MissingBuckets.answerRequest(reader, replica));
+                case SPLIT_KEYS ->
+                    respondWithPermit(request, () -> ranges.answerSplitKeys(RangeRequest.readAll(TreeId.DATA, reader)));
                 case MATCHES ->
                     respondWithPermit(request, () -> ranges.answerMatches(RangeRequest.readAll(TreeId.DATA, reader)));
                 case RECORDS ->

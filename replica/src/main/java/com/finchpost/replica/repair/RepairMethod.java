@@ -9,6 +9,7 @@ enum RepairMethod {
     DIRECTORY("/v1/repair/directory", TrafficClass.CLIENT),
 
     MISSING("/v1/repair/missing", TrafficClass.REPAIR),
+    SPLIT_KEYS("/v1/repair/split-keys", TrafficClass.REPAIR),
     MATCHES("/v1/repair/matches", TrafficClass.REPAIR),
     RECORDS("/v1/repair/records", TrafficClass.REPAIR);
 

@@ -20,7 +20,8 @@ import java.util.function.BooleanSupplier;
 
 /** Runs the steps of a {@link RepairJob} in parallel, each against the source that a selector chooses. Thread-safe. */
 public final class RepairRunner {
-    public static final int MAX_PARALLEL_STEPS = 4;
+    /** A step takes about a second on a long, lossy link, and carries 4 Mbit. See journal/bulk-transfers.md. */
+    public static final int MAX_PARALLEL_STEPS = 12;
 
     /** How often a free worker looks for a source while other steps are running. */
     private static final long POLL_INTERVAL_MILLIS = 100;

@@ -48,7 +48,7 @@ class RangeProofReaderTest extends OriginTestBase {
                     BUCKET_INDEX,
                     target.getBucketHash(TreeId.DATA, BUCKET_INDEX),
                     local.getTrie(TreeId.DATA, BUCKET_INDEX),
-                    cursorIndex < 0 ? null : TestOrigin.createKey(0, cursorIndex));
+                    new KeyInterval(cursorIndex < 0 ? null : TestOrigin.createKey(0, cursorIndex), null));
             range.splitUnmatched(1);
             int acceptedCount = 0;
             for (byte[] proof : listEncodings(target, target.getTrie(TreeId.DATA, BUCKET_INDEX), range)) {

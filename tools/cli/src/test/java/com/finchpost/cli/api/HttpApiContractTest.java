@@ -206,10 +206,12 @@ class HttpApiContractTest {
         }
         sendUntilSuccess(HttpRequest.post(
                 cluster.getNode("mirror-0").url() + SectionBatch.PATH, new SectionBatch(1, List.of()).encode()));
-        // An empty mirror has no ranges to match, but both requests have the same format.
+        // An empty mirror has no ranges to match, but these requests have the same format.
         Exchange repair = findExchange("POST", "/v1/repair/records");
-        sendUntilSuccess(HttpRequest.post(
-                repair.node().url() + "/v1/repair/matches", repair.request().body()));
+        for (String path : List.of("/v1/repair/matches", "/v1/repair/split-keys")) {
+            sendUntilSuccess(HttpRequest.post(
+                    repair.node().url() + path, repair.request().body()));
+        }
         byte[] firstBucket = new ByteWriter()
                 .writeU8(1)
                 .writeLong(1)

@@ -102,11 +102,7 @@ class RepairFuzzTest {
         for (RangeRequest request : decodeRequests(input)) {
             byte[] proof = encodeProof(request);
             if (request.subtreeCount() == 0 && request.interval().through() == null) {
-                var range = new LocalRange(
-                        0,
-                        target.getBucketHash(TreeId.DATA, 0),
-                        null,
-                        request.interval().after());
+                var range = new LocalRange(0, target.getBucketHash(TreeId.DATA, 0), null, request.interval());
                 assertCorrectPatch(new HashMap<>(), range, RangeProofReader.readPatch(new ByteReader(proof), range));
             }
         }
@@ -204,9 +200,9 @@ class RepairFuzzTest {
         Hash targetHash = target.getBucketHash(TreeId.DATA, 0);
         TrieNode trie = local.getTrie(TreeId.DATA, 0);
         List<LocalRange> ranges = List.of(
-                new LocalRange(0, targetHash, trie, null),
-                new LocalRange(0, targetHash, trie, createKey(2)),
-                new LocalRange(0, targetHash, null, createKey(3)));
+                new LocalRange(0, targetHash, trie, KeyInterval.WHOLE_BUCKET),
+                new LocalRange(0, targetHash, trie, new KeyInterval(createKey(2), null)),
+                new LocalRange(0, targetHash, null, new KeyInterval(createKey(3), null)));
         ranges.forEach(range -> range.splitUnmatched(1));
         return ranges.stream();
     }
