@@ -20,6 +20,9 @@ final class ShardSources {
     /** How long an unready holder that had none of the needed buckets is not asked again. */
     private static final Duration EXCHANGE_RETRY_DELAY = Duration.ofMillis(500);
 
+    /** A seeding mirror gives further steps to the origin only if no mirror takes them, which limits the origin's egress. */
+    private static final int PREFERRED_ORIGIN_STEPS = 4;
+
     private final HolderTable holders;
     private final RepairSources sources;
 
@@ -76,8 +79,9 @@ final class ShardSources {
         if (source == null && ready.usable().size() == RepairSources.PREFERRED_HOLDER_COUNT) {
             source = sources.acquireReadyHolder(shard, ready);
         }
-        if (source == null && seeding && (nearlyComplete || holders.isFirstInRegion(shard))) {
-            source = sources.acquireOrigin(RepairRunner.MAX_PARALLEL_STEPS);
+        boolean seedsFromOrigin = seeding && (nearlyComplete || holders.isFirstInRegion(shard));
+        if (source == null && seedsFromOrigin) {
+            source = sources.acquireOrigin(PREFERRED_ORIGIN_STEPS);
         }
         // While few holders are ready, their uplinks are left for the buckets that no other mirror has.
         if (source == null && !lastExchangeFailed) {
@@ -86,7 +90,10 @@ final class ShardSources {
         if (source == null) {
             source = sources.acquireReadyHolder(shard, ready);
         }
-        return source != null ? source : acquireUnreadyHolder(shard);
+        if (source == null) {
+            source = acquireUnreadyHolder(shard);
+        }
+        return source == null && seedsFromOrigin ? sources.acquireOrigin(RepairRunner.MAX_PARALLEL_STEPS) : source;
     }
 
     synchronized void finishRepair() {

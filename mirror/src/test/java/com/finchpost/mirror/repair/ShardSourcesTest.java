@@ -61,6 +61,24 @@ class ShardSourcesTest {
     }
 
     @Test
+    void seedingMirrorGivesTheOriginOverFourStepsOnlyIfNoMirrorTakesThem() {
+        addUnreadyHolders(1);
+        ShardSources sources = createSources(false);
+        for (int index = 0; index < RepairRunner.MAX_PARALLEL_STEPS; index++) {
+            sources.acquireSource(SHARD, /* nearlyComplete= */ true)
+                    .release()
+                    .accept(new RepairSource.StepResult(PeerOutcome.VERIFIED, 1 << 19, ""));
+        }
+
+        List<Boolean> usesOrigin = Stream.generate(() -> sources.acquireSource(SHARD, /* nearlyComplete= */ true))
+                .takeWhile(Objects::nonNull)
+                .map(source -> source.url().equals(ORIGIN_URL))
+                .toList();
+
+        assertThat(usesOrigin).startsWith(true, true, true, true, false, false).endsWith(true);
+    }
+
+    @Test
     void returningMirrorWithoutAReadyHolderWaitsBeforeItAsksTheOrigin() {
         assertThat(createSources(true).acquireSource(SHARD, /* nearlyComplete= */ true))
                 .isNull();

@@ -104,8 +104,7 @@ public final class TransferBenchmark {
     }
 
     /** Starts with synced mirrors, whatever the last phase has achieved. */
-    private void runPhase(Phase phase)
-            throws IOException, InterruptedException, ExecutionException {
+    private void runPhase(Phase phase) throws IOException, InterruptedException, ExecutionException {
         List<String> mirrorIds = ClusterNode.listIds(cluster.getMirrors());
         fleet.setLinks(0, List.of());
         cluster.startNodes(mirrorIds);
@@ -122,8 +121,8 @@ public final class TransferBenchmark {
             case REPAIR -> {
                 cluster.killNodes(List.of(receiver.id()));
                 fleet.setLinks(0, List.of());
-                fleet.writeBacklog(settings.dataset(), OUTAGE_SECONDS, (int)
-                        Math.ceil(MISSED_EDITS_PER_RECORD * (double) settings.dataset().recordCount() / OUTAGE_SECONDS));
+                fleet.writeBacklog(settings.dataset(), OUTAGE_SECONDS, (int) Math.ceil(
+                        MISSED_EDITS_PER_RECORD * (double) settings.dataset().recordCount() / OUTAGE_SECONDS));
                 fleet.setLinks(settings.lossPercent(), List.of());
                 measureCatchUp("repair", source);
             }

@@ -4,7 +4,6 @@ import com.finchpost.benchmark.network.TransferBenchmark;
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
-import com.finchpost.protocol.tree.TreeLayout;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
@@ -32,7 +31,10 @@ public final class TransferBenchCommand extends PrintingCommand implements WideA
     @Option(names = "--phases", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
     private Set<TransferBenchmark.Phase> phases = EnumSet.allOf(TransferBenchmark.Phase.class);
 
-    @Option(names = "--cut", paramLabel = "SECONDS", description = "Cuts all links for this long, 15 s into each transfer.")
+    @Option(
+            names = "--cut",
+            paramLabel = "SECONDS",
+            description = "Cuts all links for this long, 15 s into each transfer.")
     private int cutSeconds;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Ends each transfer.")
@@ -43,7 +45,14 @@ public final class TransferBenchCommand extends PrintingCommand implements WideA
 
     @Override
     public int runBenchmark() throws Exception {
-        Figures figures = TransferBenchmark.run(new TransferBenchmark.Settings(new Dataset(seed, recordCount), shardCount, lossPercent, Duration.ofSeconds(cutSeconds), Duration.ofSeconds(timeoutSeconds)), phases);
+        Figures figures = TransferBenchmark.run(
+                new TransferBenchmark.Settings(
+                        new Dataset(seed, recordCount),
+                        shardCount,
+                        lossPercent,
+                        Duration.ofSeconds(cutSeconds),
+                        Duration.ofSeconds(timeoutSeconds)),
+                phases);
         getOutput().println(figures.format(json));
         return 0;
     }
