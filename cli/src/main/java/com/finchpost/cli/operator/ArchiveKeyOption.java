@@ -29,6 +29,7 @@ final class ArchiveKeyOption {
     ArchiveKey readKey(List<Path> offlineDirectories) throws IOException {
         return ArchiveKey.readFile(findKeyFile(offlineDirectories)
                 .orElseThrow(() -> new IllegalArgumentException(
-                        "pass --archive-key FILE: there is no " + ArchiveKey.FILE_NAME + " in " + offlineDirectories)));
+                        "pass --archive-key FILE: found no " + ArchiveKey.FILE_NAME + " in an offline directory"
+                                + (offlineDirectories.isEmpty() ? "" : " " + offlineDirectories))));
     }
 }

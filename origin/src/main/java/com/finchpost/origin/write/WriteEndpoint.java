@@ -82,7 +82,7 @@ public final class WriteEndpoint {
         Credential credential = state.authenticate(request, Credential.Role.MODERATOR);
         Set<Guard> guards = JsonBodies.validateInput(() -> Guard.parseHeader(request.getHeader(Guard.HEADER)));
         return CompletableFuture.supplyAsync(() -> JsonBodies.decodeRequest(request, WriteRequest.class), executor)
-                .thenComposeAsync(body -> executeRequest(body, selectSupportedGuards(guards), credential), executor)
+                .thenComposeAsync(body -> executeRequest(body, guards, credential), executor)
                 .thenApply(results -> {
                     results.forEach(result ->
                             requireNonNull(outcomeCounts.get(result.outcome())).increment());
@@ -98,7 +98,9 @@ public final class WriteEndpoint {
     private CompletableFuture<List<WriteResult>> executeRequest(
             WriteRequest request, Set<Guard> guards, Credential credential) {
         if (request.transactions().stream().anyMatch(transaction -> transaction.ignoreDeletionsThrough() != null)) {
-            state.requireLogFormat(LogFormat.DELETION_VERSIONS);
+            checkLogFormat(LogFormat.DELETION_VERSIONS);
+        } else if (!guards.isEmpty()) {
+            checkLogFormat(LogFormat.GUARDS);
         }
         WriteExecution execution = new WriteExecution(request, guards, credential, batcher, signedVersions);
         if (!execution.isBulk()) {
@@ -110,18 +112,15 @@ public final class WriteEndpoint {
                 .whenComplete((_, _) -> bulkRequestCount.decrementAndGet());
     }
 
-    /** Like a member of an older release, this node ignores {@code guards} until the log format has them. */
-    private Set<Guard> selectSupportedGuards(Set<Guard> guards) {
-        if (!guards.isEmpty() && state.machine().getLogFormat() < LogFormat.GUARDS) {
-            try {
-                // The caller may have seen the new format on another node.
-                state.awaitCurrentState();
-            } catch (InterruptedException _) {
-                Thread.currentThread().interrupt();
-                throw new HttpException(503, "this origin node is stopping");
-            }
+    /** A guard is never ignored. The format follows soon after the last origin node's upgrade, so the caller can retry. */
+    private void checkLogFormat(int requiredFormat) {
+        int format = state.machine().getLogFormat();
+        if (format < requiredFormat) {
+            throw new HttpException(
+                    503,
+                    "this request's guards need log format %d, but it is %d until every origin node is upgraded and running"
+                            .formatted(requiredFormat, format));
         }
-        return state.machine().getLogFormat() < LogFormat.GUARDS ? Set.of() : guards;
     }
 
     /** If this seal fails, the leader's next timed seal follows anyway. */
