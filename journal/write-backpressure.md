@@ -11,12 +11,39 @@ timeouts. The same code must also fill a loopback link at 50 MB/s. A fixed bound
 
 | Choice | Alternative, and why not |
 |---|---|
-| The window is the bytes committed in the last 1.5 s | It needs no rate estimate, no idle rule and no loss signal: a stall empties it, and it doubles per round trip. A target above the measured base latency, as in LEDBAT, would suit slow disks. But each node would take the others' queue for its base, and raise the target without bound |
-| A commit that took longer counts in proportion | Entries commit in groups. Without this, a whole window that commits at once after 10 s allows the same window again |
+| The window is 1.5 s of the measured commit rate | It needs no loss signal, and a stall lets the samples expire. A target above the measured base latency, as in LEDBAT, would suit slow disks. But each node would take the others' queue for its base, and raise the target without bound |
+| A sample starts at the last commit before the proposal, as in BBR | Entries commit in groups. Measured from its own proposal, a small entry would be credited with the large ones before it |
 | Each node has its own window | A bound at the leader misses the link from a follower to the leader, refuses bytes only after they crossed it, and is absent while 0.6.0 leads |
 | It counts uncompressed bytes | They are known before an entry is encoded, and they are the cost when applying is the bottleneck |
 | A timed-out entry keeps its bytes and ids until a barrier commits | Otherwise the largest transaction could be added to the queue every 10 s |
 | The client asks a slow node's status before it moves on | A longer timeout would lengthen the pause after a failure. Looking ids up in the store misses the entries that are not sealed yet, which are the ones that get repeated |
 | One express entry of 16 KiB | Serving the smallest request first starves large ones |
 
-Only the chosen column was built.
+Those alternatives were reasoned about, not built.
+
+**Measurements.** Five nodes with TLS, 150 ms apart, with CUBIC, 30,000 records and open-loop writes. The nodes, the packet relay and the writer shared **four cores of a
+busy machine**, at times with 50% steal, and started cold. Each row is one run, so the waits are upper bounds and small differences mean nothing.
+
+| Code | Loss, edits/s, duration | Acknowledged | p99 | Longest gap between versions |
+|---|---|---|---|---|
+| 0.6.0 | 1%, 300, 60 s | 2% | | Over 60 s |
+| 0.6.0 | 3%, 3,000, 60 s | 0% | | Over 74 s |
+| Backpressure alone: first window, one seal at a time, one connection | 1%, 300, 60 s | 81.5% | 131 s | 6.2 s |
+| First window, pipelined seals, pipelined and striped appends | 1%, 300, 90 s | 100% | 3.3 s | Not recorded |
+| The same | 1%, 300, 30 s | 100% | 2.5 s | 1.3 s |
+| The same with the sampled rate | 1%, 300, 90 s | 100% | 3.7 s | Not recorded |
+| The same | 3%, 3,000, 30 s | 44% within 40 s | | 2.1 s |
+| The same, before the last change of the lower bound; all four cores saturated | 0.1%, 3,000, 40 s | 100% | 44 s | 2.3 s |
+
+Backpressure alone keeps the signing alive, and adds no throughput. **The p99 of 3 s is not shown** by these runs. In the run of 30 s, the three slowest seconds were the first three.
+
+**What failed.**
+
+- The first window was the bytes committed in the last 1.5 s, plus 64 KiB. Refused clients move to other nodes, so five such allowances added 3 s of queue to one connection. The
+  64 KiB became a lower bound. And the sealer waited for each seal, which made the queueing delay the interval. Seals are now pipelined.
+- That window only doubled per round trip, so it needed six of them to admit 3,000 edits/s. The sampled rate needs two or three. This is calculated: the shared cores showed no gain.
+- One entry that filled the window left the link idle for a round trip: 90% utilisation in `ProposalQueueTest`. A divided request now takes half a window at a time.
+- A lower bound that doubled after each punctual commit oscillated on a link of 50 KB/s, since small entries are always punctual. It now stays low for 30 s.
+
+**Open.** A transaction larger than the window still delays the next seal by its transfer time; dividing it needs a new kind of log entry. Where a commit takes over 1.5 s even
+without load, as on a very slow disk, a node commits only 64 KiB per round.

@@ -3,46 +3,91 @@ package com.finchpost.origin.write;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 
 /**
- * How many bytes of transactions a node may have proposed and not yet seen applied: those that it saw applied within the
- * last {@link #TARGET_DELAY}. A seal therefore queues for about that long, whether a link, a disk or a processor is the
- * bottleneck. Like TCP's congestion window, the size doubles with each round trip until then. Every node's latency
- * includes the leader's whole queue, so the nodes need no coordination. Not thread-safe.
+ * How many bytes of transactions a node may have proposed and not yet seen applied: {@link #TARGET_DELAY} at the highest
+ * commit rate that it measured within that time. A seal therefore queues for about that long, whether a link, a disk or a
+ * processor is the bottleneck. Every node's latency includes the leader's whole queue, so the nodes need no coordination.
+ * The rate is sampled as in BBR. Not thread-safe.
  */
 final class CommitWindow {
     static final Duration TARGET_DELAY = Duration.ofMillis(1_500);
 
-    /** The size while the rate is unknown. One connection with 150 ms and 3% loss carries this in about a second. */
+    /** The lower bound for {@link #CONGESTION_DURATION} after a late commit or a failure. One connection with 150 ms and 3% loss carries this in about a second. */
     static final int MIN_BYTES = 64 << 10;
+
+    /** The lower bound at other times, so that an idle node accepts the usual load at once. */
+    static final int INITIAL_BYTES = 256 << 10;
 
     /** Bounds the leader's heap. Two full versions keep replication busy during a seal. */
     static final int MAX_BYTES = 32 << 20;
 
-    private record Credit(long expiryNanos, long byteCount) {}
+    private static final Duration CONGESTION_DURATION = Duration.ofSeconds(30);
+
+    /** Per round trip. A short sample may have passed through a rate limiter's burst allowance. */
+    private static final int MAX_GROWTH_FACTOR = 8;
+
+    /** The state at an entry's proposal, from which its commit measures the rate. */
+    record Proposal(int byteCount, long startNanos, long committedBytes) {}
+
+    private record Sample(long expiryNanos, long windowBytes) {}
 
     private final Ticker ticker;
-    private final Queue<Credit> credits = new ArrayDeque<>();
-    private long creditBytes;
+
+    /** Descending by {@code windowBytes}, so the first is the maximum. */
+    private final Deque<Sample> samples = new ArrayDeque<>();
+
+    private long congestionEndNanos;
+    private int pendingBytes;
+    private long committedBytes;
+
+    /** The last commit, or the end of an idle period. Bytes that commit later were transferred after it. */
+    private long progressNanos;
 
     CommitWindow(Ticker ticker) {
         this.ticker = ticker;
+        congestionEndNanos = ticker.read();
     }
 
     int computeSizeBytes() {
-        while (!credits.isEmpty() && ticker.read() - credits.element().expiryNanos() >= 0) {
-            creditBytes -= credits.remove().byteCount();
+        while (!samples.isEmpty() && ticker.read() - samples.getFirst().expiryNanos() >= 0) {
+            samples.removeFirst();
         }
-        return Math.clamp(creditBytes, MIN_BYTES, MAX_BYTES);
+        int lowerBoundBytes = ticker.read() - congestionEndNanos < 0 ? MIN_BYTES : INITIAL_BYTES;
+        return Math.clamp(samples.isEmpty() ? 0 : samples.getFirst().windowBytes(), lowerBoundBytes, MAX_BYTES);
     }
 
-    /** Entries commit in groups, so one that took longer than the target counts only in proportion. */
-    void recordCommit(int byteCount, long proposalNanos) {
-        long nowNanos = ticker.read();
+    int getPendingBytes() {
+        return pendingBytes;
+    }
+
+    Proposal recordProposal(int byteCount) {
+        if (pendingBytes == 0) {
+            progressNanos = ticker.read();
+        }
+        pendingBytes += byteCount;
+        return new Proposal(byteCount, progressNanos, committedBytes);
+    }
+
+    void recordCommit(Proposal proposal) {
+        pendingBytes -= proposal.byteCount();
+        committedBytes += proposal.byteCount();
+        progressNanos = ticker.read();
         long targetNanos = TARGET_DELAY.toNanos();
-        long creditedBytes = byteCount * targetNanos / Math.max(nowNanos - proposalNanos, targetNanos);
-        credits.add(new Credit(nowNanos + targetNanos, creditedBytes));
-        creditBytes += creditedBytes;
+        long elapsedNanos = Math.max(progressNanos - proposal.startNanos(), targetNanos / MAX_GROWTH_FACTOR);
+        long windowBytes = (committedBytes - proposal.committedBytes()) * targetNanos / elapsedNanos;
+        while (!samples.isEmpty() && samples.getLast().windowBytes() <= windowBytes) {
+            samples.removeLast();
+        }
+        samples.add(new Sample(progressNanos + targetNanos, windowBytes));
+        if (elapsedNanos > targetNanos) {
+            congestionEndNanos = progressNanos + CONGESTION_DURATION.toNanos();
+        }
+    }
+
+    void recordFailure(Proposal proposal) {
+        pendingBytes -= proposal.byteCount();
+        congestionEndNanos = ticker.read() + CONGESTION_DURATION.toNanos();
     }
 }

@@ -42,7 +42,7 @@ final class ProposalQueue {
 
     record Prefix(Submission submission, List<EncodedTransaction> transactions) {}
 
-    record Entry(List<Prefix> prefixes, int byteCount, boolean isExpress, long proposalNanos) {
+    record Entry(List<Prefix> prefixes, boolean isExpress, CommitWindow.Proposal proposal) {
         String getTokenHash() {
             return prefixes.getFirst().submission().tokenHash;
         }
@@ -54,16 +54,13 @@ final class ProposalQueue {
         }
     }
 
-    private final Ticker ticker;
     private final CommitWindow window;
     private final Set<Submission> submissions = new LinkedHashSet<>();
     private final Set<Bytes> pendingIds = new HashSet<>();
     private int pendingEntryCount;
-    private int pendingBytes;
     private boolean isExpressPending;
 
     ProposalQueue(Ticker ticker) {
-        this.ticker = ticker;
         window = new CommitWindow(ticker);
     }
 
@@ -79,41 +76,47 @@ final class ProposalQueue {
     /** Returns an entry to propose, which is pending until {@link #releaseEntry}. */
     synchronized Optional<Entry> takeEntry() {
         int windowBytes = window.computeSizeBytes();
-        int freeBytes = windowBytes - pendingBytes;
-        // Each part of a submission takes a round trip, so it is divided only into large parts.
-        boolean mayDivide = freeBytes >= Math.min(windowBytes / 2, MAX_ENTRY_BYTES);
+        int freeBytes = windowBytes - window.getPendingBytes();
+        // Each part of a submission takes a round trip, so parts are large. Two at a time keep the link busy.
+        int partBytes = Math.min(windowBytes / 2, MAX_ENTRY_BYTES);
         Optional<Entry> entry = pendingEntryCount < MAX_PENDING_ENTRY_COUNT
-                ? fillEntry(Math.min(freeBytes, MAX_ENTRY_BYTES), mayDivide, /* isExpress= */ false)
+                ? fillEntry(
+                        Math.min(freeBytes, MAX_ENTRY_BYTES),
+                        freeBytes >= partBytes ? partBytes : 0,
+                        /* isExpress= */ false)
                 : Optional.empty();
         return entry.isPresent() || isExpressPending
                 ? entry
-                : fillEntry(MAX_EXPRESS_BYTES, /* mayDivide= */ false, /* isExpress= */ true);
+                : fillEntry(MAX_EXPRESS_BYTES, /* partBytes= */ 0, /* isExpress= */ true);
     }
 
     /** Call once {@code entry} can no longer be ahead of a new one in the log's queue. */
     synchronized void releaseEntry(Entry entry, boolean isCommitted) {
         entry.listTransactions().forEach(transaction -> pendingIds.remove(transaction.id()));
         pendingEntryCount--;
-        pendingBytes -= entry.byteCount();
         isExpressPending &= !entry.isExpress();
         if (isCommitted) {
-            window.recordCommit(entry.byteCount(), entry.proposalNanos());
+            window.recordCommit(entry.proposal());
+        } else {
+            window.recordFailure(entry.proposal());
         }
     }
 
-    private Optional<Entry> fillEntry(int maxBytes, boolean mayDivide, boolean isExpress) {
+    /** Takes whole submissions up to {@code maxBytes}, or {@code partBytes} of a first one that is larger. */
+    private Optional<Entry> fillEntry(int maxBytes, int partBytes, boolean isExpress) {
         List<Prefix> prefixes = new ArrayList<>();
         int byteCount = 0;
         for (Submission submission : submissions) {
             boolean isFirst = prefixes.isEmpty();
-            if (byteCount + submission.byteCount > maxBytes && !(isFirst && mayDivide)) {
+            boolean fits = byteCount + submission.byteCount <= maxBytes;
+            if (!fits && !(isFirst && partBytes > 0)) {
                 if (isExpress) {
                     continue;
                 }
                 break;
             }
             if (isFirst || submission.tokenHash.equals(prefixes.getFirst().submission().tokenHash)) {
-                List<EncodedTransaction> prefix = selectPrefix(submission.transactions, maxBytes);
+                List<EncodedTransaction> prefix = selectPrefix(submission.transactions, fits ? maxBytes : partBytes);
                 if (!prefix.isEmpty()) {
                     prefixes.add(new Prefix(submission, prefix));
                     prefix.forEach(transaction -> pendingIds.add(transaction.id()));
@@ -126,9 +129,8 @@ final class ProposalQueue {
         }
         prefixes.forEach(prefix -> submissions.remove(prefix.submission()));
         pendingEntryCount++;
-        pendingBytes += byteCount;
         isExpressPending |= isExpress;
-        return Optional.of(new Entry(prefixes, byteCount, isExpress, ticker.read()));
+        return Optional.of(new Entry(prefixes, isExpress, window.recordProposal(byteCount)));
     }
 
     /** A transaction cannot be divided, so the first one may exceed {@code maxBytes}. */

@@ -24,7 +24,7 @@ class ProposalQueueTest {
     private static final long NANOS_PER_SECOND = 1_000_000_000;
     private static final long ROUND_TRIP_NANOS = Duration.ofMillis(150).toNanos();
 
-    private record Transfer(Entry entry, long commitNanos) {}
+    private record Transfer(Entry entry, long proposalNanos, long commitNanos) {}
 
     private final Queue<Transfer> transfers = new ArrayDeque<>();
     private long nowNanos;
@@ -52,14 +52,15 @@ class ProposalQueueTest {
     }
 
     @Test
-    void windowReturnsToItsMinimumAfterAnIdlePeriod() {
-        addSubmission("first", 60, 1_000);
+    void windowReturnsToItsInitialSizeAfterAnIdlePeriod() {
+        addSubmission("first", 200, 1_000);
         queue.releaseEntry(queue.takeEntry().orElseThrow(), true);
         nowNanos += CommitWindow.TARGET_DELAY.toNanos();
 
         addSubmission("bulk", 1_000, 1_000);
 
-        assertThat(queue.takeEntry().orElseThrow().byteCount()).isLessThanOrEqualTo(CommitWindow.MIN_BYTES);
+        assertThat(queue.takeEntry().orElseThrow().proposal().byteCount())
+                .isLessThanOrEqualTo(CommitWindow.INITIAL_BYTES / 2);
     }
 
     @Test
@@ -71,7 +72,7 @@ class ProposalQueueTest {
 
         addSubmission("bulk", 1_000, 1_000);
 
-        assertThat(queue.takeEntry().orElseThrow().byteCount()).isBetween(95_000, 105_000);
+        assertThat(queue.takeEntry().orElseThrow().proposal().byteCount()).isBetween(45_000, 55_000);
     }
 
     @Test
@@ -124,18 +125,17 @@ class ProposalQueueTest {
             queue.addSubmission(offered);
             Entry entry = queue.takeEntry().orElse(null);
             if (entry != null) {
-                linkIdleNanos =
-                        Math.max(linkIdleNanos, nowNanos) + entry.byteCount() * NANOS_PER_SECOND / bytesPerSecond;
-                transfers.add(new Transfer(entry, linkIdleNanos + ROUND_TRIP_NANOS));
+                linkIdleNanos = Math.max(linkIdleNanos, nowNanos)
+                        + entry.proposal().byteCount() * NANOS_PER_SECOND / bytesPerSecond;
+                transfers.add(new Transfer(entry, nowNanos, linkIdleNanos + ROUND_TRIP_NANOS));
                 continue;
             }
             queue.removeSubmission(offered);
             Transfer committed = transfers.remove();
             nowNanos = committed.commitNanos();
             queue.releaseEntry(committed.entry(), true);
-            committedBytes += committed.entry().byteCount();
-            maxLatencyNanos =
-                    Math.max(maxLatencyNanos, nowNanos - committed.entry().proposalNanos());
+            committedBytes += committed.entry().proposal().byteCount();
+            maxLatencyNanos = Math.max(maxLatencyNanos, nowNanos - committed.proposalNanos());
         }
         return new LinkUsage(
                 committedBytes * 1_000 / Duration.ofNanos(nowNanos - startNanos).toMillis(),
