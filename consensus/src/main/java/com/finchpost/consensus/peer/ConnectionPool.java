@@ -58,6 +58,8 @@ final class ConnectionPool {
         final List<Slot> slots = new ArrayList<>();
 
         int attemptCount;
+        int windowSizeAtStart;
+        long firstAttemptNanos;
         long lastAttemptNanos;
 
         Task(Call call) {
@@ -145,7 +147,10 @@ final class ConnectionPool {
         }
         startedTasks.add(task);
         task.slots.add(slot);
-        task.attemptCount++;
+        if (task.attemptCount++ == 0) {
+            task.firstAttemptNanos = startNanos;
+            task.windowSizeAtStart = window.getSize();
+        }
         task.lastAttemptNanos = startNanos;
         slot.attemptCount++;
         attemptCount++;
@@ -155,7 +160,7 @@ final class ConnectionPool {
             var _ = slot.connection
                     .call(call.methodName(), call.request(), call.options().withDeadlineAfter(timeout))
                     .whenComplete((reply, failure) -> {
-                        if (finishAttempt(task, slot, startNanos, failure)) {
+                        if (finishAttempt(task, slot, failure)) {
                             var _ = failure == null
                                     ? task.reply.complete(reply)
                                     : task.reply.completeExceptionally(failure);
@@ -176,7 +181,7 @@ final class ConnectionPool {
     }
 
     /** Returns whether the attempt decides its task. */
-    private synchronized boolean finishAttempt(Task task, Slot slot, long startNanos, @Nullable Throwable failure) {
+    private synchronized boolean finishAttempt(Task task, Slot slot, @Nullable Throwable failure) {
         slot.attemptCount--;
         if (failure == null) {
             lastProgressNanos = System.nanoTime();
@@ -186,7 +191,7 @@ final class ConnectionPool {
         }
         // The latency of another call includes its execution.
         if (failure == null && task.call.isIdempotent()) {
-            window.recordLatency(lastProgressNanos - startNanos, attemptCount);
+            window.recordLatency(lastProgressNanos - task.firstAttemptNanos, task.windowSizeAtStart, attemptCount);
         }
         task.slots.remove(slot);
         attemptCount--;

@@ -29,13 +29,19 @@ final class TransferWindow {
     }
 
     /**
-     * A window that is at least half used doubles per round trip, and is stable when half of its calls exceed the target
-     * latency. One that is less used says nothing about the link.
+     * A call within the target latency adds 1, and one that takes n times as long subtracts n squared. The window at most
+     * doubles or halves per round trip: the calls of an oversized window would otherwise reduce it to 1. A window that is
+     * less than half used says nothing about the link.
+     *
+     * @param sizeAtStart the size when the call started
      */
-    void recordLatency(long latencyNanos, int pendingCount) {
+    void recordLatency(long latencyNanos, int sizeAtStart, int pendingCount) {
         minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
         if (2 * pendingCount >= size) {
-            size = Math.clamp(size + (latencyNanos > getTargetLatencyNanos() ? -1 : 1), 1, MAX_SIZE);
+            long multiple = latencyNanos / getTargetLatencyNanos();
+            size = multiple == 0
+                    ? Math.min(size + 1, MAX_SIZE)
+                    : Math.clamp(size - multiple * multiple, Math.clamp(sizeAtStart / 2, 1, size), size);
         }
     }
 

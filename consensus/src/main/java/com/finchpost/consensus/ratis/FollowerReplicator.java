@@ -41,6 +41,9 @@ final class FollowerReplicator extends LogAppenderBase {
     private static final int MAX_BATCH_BYTES = 8 << 20;
 
     private static final int MAX_BATCHES_IN_FLIGHT = 16;
+    /** Between pipelined batches, so that they span a wide-area round trip, and stay few and large on a local link. */
+    private static final long PIPELINE_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
     private static final int MAX_HEARTBEATS_IN_FLIGHT = 32;
 
     private final RaftSender sender;
@@ -68,6 +71,7 @@ final class FollowerReplicator extends LogAppenderBase {
     private long sentCommitIndex;
     private long nextHeartbeatNanos = System.nanoTime();
     private long nextBatchNanos = System.nanoTime();
+    private long lastBatchNanos;
 
     FollowerReplicator(
             Division division,
@@ -95,7 +99,10 @@ final class FollowerReplicator extends LogAppenderBase {
                     reply.run();
                 }
                 sendDueRequests();
-                if (wakeups.tryAcquire(nextHeartbeatNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+                long waitNanos = Math.min(
+                        nextHeartbeatNanos - System.nanoTime(),
+                        batchesInFlight > 0 && hasUnsentEntries() ? PIPELINE_INTERVAL_NANOS : Long.MAX_VALUE);
+                if (wakeups.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
                     wakeups.drainPermits();
                 }
             }
@@ -118,7 +125,7 @@ final class FollowerReplicator extends LogAppenderBase {
         }
         if ((batchesInFlight == 0 || canExtendPipeline())
                 && now - nextBatchNanos >= 0
-                && (probing || pipelineEndIndex < getRaftLog().getNextIndex())) {
+                && (probing || hasUnsentEntries())) {
             sendBatch();
         }
         long commitIndex = probing ? 0 : Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1);
@@ -132,8 +139,13 @@ final class FollowerReplicator extends LogAppenderBase {
         }
     }
 
+    private boolean hasUnsentEntries() {
+        return pipelineEndIndex < getRaftLog().getNextIndex();
+    }
+
     private boolean canExtendPipeline() {
         return !probing
+                && System.nanoTime() - lastBatchNanos >= PIPELINE_INTERVAL_NANOS
                 && !batchFailed
                 && batchesInFlight < MAX_BATCHES_IN_FLIGHT
                 && bytesInFlight < MAX_BATCH_BYTES
@@ -156,6 +168,7 @@ final class FollowerReplicator extends LogAppenderBase {
         long byteCount =
                 entries.stream().mapToLong(LogEntryProto::getSerializedSize).sum();
         boolean isPipelined = batchesInFlight > 0;
+        lastBatchNanos = System.nanoTime();
         batchesInFlight++;
         bytesInFlight += byteCount;
         pipelineEndIndex += entries.size();
