@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One bulk request: the call that sends it and, if the server splits the response, the calls for the other parts. The
- * server sends each part once, so a failed part fails the transfer. Except for {@link #result}, it is confined to its
+ * server sends each part once, so a partly received one fails the transfer. Except for {@link #result}, it is confined to its
  * pool's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
@@ -102,11 +102,17 @@ final class BulkTransfer {
             unrequestedRanges.addFirst(
                     new SplitHeader(range.id(), part.getEndOffset(), range.length() - part.length()));
         }
-        SubflowCall call = new SubflowCall(subflow);
+        SubflowCall call = new SubflowCall(subflow) {
+            @Override
+            void handleUnanswered(TransportException failure) {
+                // A busy server closes new connections, which without TLS shows only now.
+                requeuePart(part);
+            }
+        };
         call.countAsPart();
         call.start(createPartRequest(part).withTimeout(request.timeout()), getPath(), response -> {
             if (response.status() == 429 || response.status() == 503) {
-                pool.loop.schedule(() -> unrequestedRanges.addFirst(part), BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
+                requeuePart(part);
             } else if (part.formatValue().equals(response.getHeader(SplitHeader.NAME))) {
                 acceptPart(part.offset(), part.length(), response);
             } else {
@@ -130,6 +136,10 @@ final class BulkTransfer {
 
     void fail(Reason reason, String detail) {
         result.completeExceptionally(new TransportException(reason, request + ": " + detail));
+    }
+
+    private void requeuePart(SplitHeader part) {
+        pool.loop.schedule(() -> unrequestedRanges.addFirst(part), BUSY_RETRY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void acceptSplit(String value, int partBytes) {
@@ -226,11 +236,20 @@ final class BulkTransfer {
                 if (failure == null) {
                     responseHandler.accept(response);
                     pool.dispatchParts();
+                } else if (failure instanceof TransportException lost
+                        && lost.getReason() == Reason.CONNECTION_LOST
+                        && !call.hasStatus()) {
+                    handleUnanswered(lost);
                 } else {
                     result.completeExceptionally(failure);
                 }
             });
             subflow.pool.submit(call);
+        }
+
+        /** Called if the connection or stream ended before any response. */
+        void handleUnanswered(TransportException failure) {
+            result.completeExceptionally(failure);
         }
 
         @Override
