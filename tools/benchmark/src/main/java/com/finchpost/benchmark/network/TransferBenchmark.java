@@ -1,5 +1,11 @@
 package com.finchpost.benchmark.network;
 
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.harness.cluster.Polling;
+import com.finchpost.origin.archive.Archiver;
+import com.finchpost.origin.archive.ArchiverConfig;
+import com.finchpost.transport.EventLoops;
+import com.finchpost.server.NodeRuntime;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
@@ -37,11 +43,15 @@ public final class TransferBenchmark {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransferBenchmark.class);
     private static final String REPAIR_BYTES_METRIC = "finchpost_repair_transferred_bytes_total";
     private static final String CONNECTIONS_METRIC = "finchpost_http_accepted_connections_total";
+    private static final String OPERATIONS_BYTES_METRIC = "finchpost_http_response_bytes_total{class=\"operations\"}";
+    private static final ChannelCustomizer REMOTE_CLIENT = EmulatedAddresses.bindSource(EmulatedAddresses.getClientHost(1, 0));
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CUT_DELAY = Duration.ofSeconds(15);
     private static final int EDITS_PER_SECOND = 300;
     private static final int FEED_WARMUP_SECONDS = 15;
     private static final int FEED_SECONDS = 60;
+    private static final int ARCHIVE_OUTAGE_SECONDS = 40;
+    private static final int ARCHIVE_EDITS_PER_SECOND = 4_000;
 
     /** Longer than nodes retain versions, so that the returning mirror needs repair. */
     private static final int OUTAGE_SECONDS = 125;
@@ -55,7 +65,8 @@ public final class TransferBenchmark {
         SEEDING,
         ORIGIN_SEEDING,
         FEED,
-        REPAIR
+        REPAIR,
+        ARCHIVE
     }
 
     /**
@@ -118,6 +129,7 @@ public final class TransferBenchmark {
                 measureSeeding("origin_seeding", origin);
             }
             case FEED -> measureFeed();
+            case ARCHIVE -> measureArchive();
             case REPAIR -> {
                 cluster.killNodes(List.of(receiver.id()));
                 fleet.setLinks(0, List.of());
@@ -138,7 +150,7 @@ public final class TransferBenchmark {
         long startNanos = System.nanoTime();
         boolean complete = false;
         try (AdminClient client = new AdminClient(
-                cluster.getAdminConfig(), EmulatedAddresses.bindSource(EmulatedAddresses.getClientHost(1, 0)))) {
+                cluster.getAdminConfig(), REMOTE_CLIENT)) {
             FutureTask<Boolean> download = new FutureTask<>(() -> {
                 client.downloadBackup(directory.resolve("backup"), (completedBytes, _) -> {
                     byteCount.set(completedBytes);
@@ -161,6 +173,39 @@ public final class TransferBenchmark {
         }
         putTransfer("backup", complete, byteCount.doubleValue(), endNanos.get() - startNanos);
         figures.putRounded("backup_connections", fetchMetric(origin, CONNECTIONS_METRIC) - connectionCount);
+    }
+
+    /** Times an archiver that copies the log entries which it has missed. It downloads its bases as backups. */
+    private void measureArchive() throws IOException, InterruptedException {
+        cluster.killNodes(ClusterNode.listIds(cluster.getMirrors()));
+        Path directory = Files.createTempDirectory("finchpost-bench-archive-");
+        Path configFile = directory.resolve("archiver/archiver.json");
+        try (NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
+                AdminClient client = new AdminClient(cluster.getAdminConfig())) {
+            ArchiverConfig.createFile(
+                    configFile, cluster.getAdminConfig(), "archiver", directory.resolve("archive"), directory.resolve("key"));
+            try (Archiver archiver = Archiver.start(configFile, runtime)) {
+                Polling.waitUntil("the first base", settings.timeout(), () -> archiver.getRestorablePosition().index() > 0);
+            }
+            fleet.writeBacklog(settings.dataset(), ARCHIVE_OUTAGE_SECONDS, ARCHIVE_EDITS_PER_SECOND);
+            long lastIndex = client.fetchStatus(origin.url()).log().commitIndex();
+            double startBytes = fetchMetric(origin, OPERATIONS_BYTES_METRIC);
+            long startNanos = System.nanoTime();
+            try (Archiver archiver = Archiver.start(configFile, runtime.withClientCustomizer(REMOTE_CLIENT))) {
+                cutLinks();
+                while (archiver.getRestorablePosition().index() < lastIndex
+                        && System.nanoTime() - startNanos < settings.timeout().toNanos()) {
+                    Thread.sleep(POLL_INTERVAL);
+                }
+                putTransfer(
+                        "archive",
+                        archiver.getRestorablePosition().index() >= lastIndex,
+                        fetchMetric(origin, OPERATIONS_BYTES_METRIC) - startBytes,
+                        System.nanoTime() - startNanos);
+            }
+        } finally {
+            DurableFiles.deleteRecursively(directory);
+        }
     }
 
     private void measureSeeding(String name, ClusterNode supplier) throws IOException, InterruptedException {

@@ -1,0 +1,83 @@
+# Bulk transfers on long, lossy links
+
+## The problem
+
+No benchmark had moved bulk data over a link with both delay and loss. `finchpost bench transfer` does, at 150 ms and 1%
+loss each way. With release 0.6.0, a backup failed at its first chunk, because 4 MiB had 15 s. Seeding ran at 0.9 Mbit/s,
+repair at 1.0, and a full mirror stored versions 7.3 s late at 300 edits/s.
+
+All figures are single runs on 4 cores of a busy virtual machine.
+
+## The roofline
+
+At such a loss CUBIC behaves like Reno, whose rate is `MSS / RTT * 1.22 / sqrt(p)`: 0.94 Mbit/s, or a window of 12 packets.
+So 20 Mbit/s need at least 22 connections, and the feed's 1.0 to 1.2 Mbit/s fill one entirely. Plain TCP over 20 s,
+slow start included (`./finchpost emulate-network --loss 1 -- experiments/bulk-congestion/probe.py`):
+
+| CUBIC, 1 connection | 4 | 16 | 48 | BBR, 1 connection |
+|---|---|---|---|---|
+| 1.3 Mbit/s | 5.7 | 24 | 65 | 72 |
+
+## Whole requests on many connections, or parts of one response
+
+The first plan was a pool that gives each request a connection. It was dropped on paper. A repair response has 450 KB, so a step
+would take 4 s, and 20 Mbit/s would need over 22 steps in a heap of 256 MiB. The feed has one download at a time, and a
+0.6.0 backup chunk would take 35 s. Each caller would have needed its own way to make small requests.
+
+Splitting the response does that once. The server keeps the body and sends the first part, and the transport fetches
+the rest over its other connections. Callers keep their protocols and see one response. It costs a round trip, which overlaps the first part.
+
+- A response is admitted and charged whole, and each byte is served once. Otherwise shedding one part would waste the
+  others, and a mirror could multiply its budget at the origin by repeating parts. The price is that a lost part fails its request.
+- Parts use the request's path with a header, not a route of their own, so a proxy that forwards only known paths still works.
+- The limit grows by a factor of three or four, because one second of a lossy connection is too noisy to show a smaller gain.
+- The part size follows the measured rate, so a fast link soon gets its responses whole.
+
+## What each step gains
+
+| Change, cumulative | Backup | Seeding | Feed: mean until stored |
+|---|---|---|---|
+| Release 0.6.0 | Fails | 0.9 Mbit/s (one shard) | 7.3 s |
+| Split responses; for the backup also four chunks at a time | 27 Mbit/s with half of the processor time stolen, 32 without | 3.1 Mbit/s (16 shards of 5 MB, time stolen) | 0.96 s; 0.78 s in a later run |
+| Up to 12 repair steps, a step limit per source, smaller claims of buckets, and split keys | | 9.0 Mbit/s (16 shards of 3 MB); 25 and 27 (one shard of 101 MB) | |
+
+The wrong guess was that connections alone would fix repair. A split step still takes most of a second: the request, the parts,
+and the recovery of the slowest part. Few steps ran at once, for three reasons: a source had a limit of two, one step
+claimed all buckets of a small shard, and a large bucket was a chain of steps. The three were fixed together, and not measured apart.
+Concurrency without splitting was not built; by the roofline, 12 steps on 12 connections carry 11 to 16 Mbit/s, and on one connection 1.
+
+A source's step limit grows with large verified steps and halves at a refusal, so an overloaded holder is back at two after three refusals.
+Only four responses are decoded at a time, as before, so the additional steps hold only compressed bytes.
+
+Repair after a day of edits reached 18.2 Mbit/s on 61 MB: 1 MB in the first 5 s, for the top tree and while the connection and step
+limits grew, and then 22 Mbit/s. With 16 steps it reached 18.0, so 12 stayed. What limits it then is not known; the source, which runs one
+repair request at a time on its one processor, is the suspect.
+
+Overlapping the end of one shard with the start of the next would help only networks whose shards have a few megabytes, and was not built.
+
+## The origin's egress
+
+The feed's budget counts a split response once, and the benchmark's copies stayed at 2.1 for two mirrors.
+
+Seeding 12 full mirrors in two regions with 60,000 records (`cluster up --delays --uplink-mbps 40`, short of processor time) took 1.2 and
+2.0 copies from the origin with release 0.6.0, and 2.0 in two runs afterwards. Two is the design's figure: one per region. After the first pair of
+runs the additional steps looked guilty, so steps beyond four now go to mirrors first. That changed nothing measurable, and the second run of 0.6.0
+showed that its 1.2 was chance. The rule stays, because it keeps the origin's share of a mirror's steps from growing.
+
+These runs found a bug: a busy server closes new connections, which over plain HTTP looks like a lost part. A part without any response is now requested again.
+
+Without loss, and with the cores saturated by other work, a backup ran at 89 Mbit/s and opened 4 connections.
+
+## BBR
+
+BBR alone carries more on one connection than CUBIC on 48. But it paces, which delays every lookup. The same probe, with pages of 14.7 KB, 1,500 of each:
+
+| Wait in ms: p50, p90, p99 | CUBIC | BBR |
+|---|---|---|
+| Round trip of 30 ms | 32, 62, 266 | 34, 63, 269 |
+| Round trip of 150 ms | 151, 301, 594 | 166, 307, 599 |
+
+So the HTTP server does not select it. BBR for only the additional connections would reach the same rates with 4 of them instead of 48.
+Its effect on lookups that share a full uplink cannot be measured on the emulated network, which has no queue, so that was not adopted either.
+The same gap applies to 48 CUBIC connections; they stay only while they raise the rate, which they do not on a full link.
+A host whose default is BBR keeps it.
