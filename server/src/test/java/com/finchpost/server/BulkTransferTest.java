@@ -1,9 +1,5 @@
 package com.finchpost.server;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.util.ReferenceCountUtil;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,7 +10,11 @@ import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.SplitHeader;
 import com.finchpost.transport.TransportException.Reason;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
+import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -85,24 +85,26 @@ class BulkTransferTest extends ServerFixture {
         AtomicInteger connectionCount = new AtomicInteger();
         AtomicInteger closedCount = new AtomicInteger();
         ChannelCustomizer link = (channel, _) -> channel.pipeline()
-                .addLast(connectionCount.incrementAndGet() == 1
-                        ? new ChannelTrafficShapingHandler(200_000, 0, 10)
-                        : new ChannelInboundHandlerAdapter() {
-                            private int readBytes;
+                .addLast(
+                        connectionCount.incrementAndGet() == 1
+                                ? new ChannelTrafficShapingHandler(200_000, 0, 10)
+                                : new ChannelInboundHandlerAdapter() {
+                                    private int readBytes;
 
-                            @Override
-                            public void channelRead(ChannelHandlerContext context, Object message) {
-                                readBytes += ((ByteBuf) message).readableBytes();
-                                // Longer than the preface, so it has a request.
-                                if (readBytes > 100 && context.channel().isActive()) {
-                                    closedCount.incrementAndGet();
-                                    var _ = context.close();
-                                }
-                                ReferenceCountUtil.release(message);
-                            }
-                        });
+                                    @Override
+                                    public void channelRead(ChannelHandlerContext context, Object message) {
+                                        readBytes += ((ByteBuf) message).readableBytes();
+                                        // Longer than the preface, so it has a request.
+                                        if (readBytes > 100 && context.channel().isActive()) {
+                                            closedCount.incrementAndGet();
+                                            var _ = context.close();
+                                        }
+                                        ReferenceCountUtil.release(message);
+                                    }
+                                });
         HttpServer busyServer = startServer(ServerConfig.ofLoopback(0), runtime.withServerCustomizer(link));
-        HttpRequest request = HttpRequest.post(busyServer.getLocalUrl() + "/echo", body).withTimeout(TIMEOUT);
+        HttpRequest request =
+                HttpRequest.post(busyServer.getLocalUrl() + "/echo", body).withTimeout(TIMEOUT);
         assertThat(transport.send(request.asBulk(TIMEOUT)).join().body()).isEqualTo(body);
         assertThat(closedCount).hasPositiveValue();
     }

@@ -1,22 +1,22 @@
 package com.finchpost.benchmark.network;
 
-import com.finchpost.transport.ChannelCustomizer;
-import com.finchpost.harness.cluster.Polling;
-import com.finchpost.origin.archive.Archiver;
-import com.finchpost.origin.archive.ArchiverConfig;
-import com.finchpost.transport.EventLoops;
-import com.finchpost.server.NodeRuntime;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.cluster.Polling;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadSchedule;
 import com.finchpost.harness.network.EmulatedAddresses;
 import com.finchpost.mirror.sync.Synchronizer;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.archive.Archiver;
+import com.finchpost.origin.archive.ArchiverConfig;
 import com.finchpost.replica.feed.FeedServer;
+import com.finchpost.server.NodeRuntime;
+import com.finchpost.transport.ChannelCustomizer;
+import com.finchpost.transport.EventLoops;
 import com.google.common.math.Quantiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +44,8 @@ public final class TransferBenchmark {
     private static final String REPAIR_BYTES_METRIC = "finchpost_repair_transferred_bytes_total";
     private static final String CONNECTIONS_METRIC = "finchpost_http_accepted_connections_total";
     private static final String OPERATIONS_BYTES_METRIC = "finchpost_http_response_bytes_total{class=\"operations\"}";
-    private static final ChannelCustomizer REMOTE_CLIENT = EmulatedAddresses.bindSource(EmulatedAddresses.getClientHost(1, 0));
+    private static final ChannelCustomizer REMOTE_CLIENT =
+            EmulatedAddresses.bindSource(EmulatedAddresses.getClientHost(1, 0));
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CUT_DELAY = Duration.ofSeconds(15);
     private static final int EDITS_PER_SECOND = 300;
@@ -149,8 +150,7 @@ public final class TransferBenchmark {
         AtomicLong endNanos = new AtomicLong();
         long startNanos = System.nanoTime();
         boolean complete = false;
-        try (AdminClient client = new AdminClient(
-                cluster.getAdminConfig(), REMOTE_CLIENT)) {
+        try (AdminClient client = new AdminClient(cluster.getAdminConfig(), REMOTE_CLIENT)) {
             FutureTask<Boolean> download = new FutureTask<>(() -> {
                 client.downloadBackup(directory.resolve("backup"), (completedBytes, _) -> {
                     byteCount.set(completedBytes);
@@ -183,9 +183,16 @@ public final class TransferBenchmark {
         try (NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
                 AdminClient client = new AdminClient(cluster.getAdminConfig())) {
             ArchiverConfig.createFile(
-                    configFile, cluster.getAdminConfig(), "archiver", directory.resolve("archive"), directory.resolve("key"));
+                    configFile,
+                    cluster.getAdminConfig(),
+                    "archiver",
+                    directory.resolve("archive"),
+                    directory.resolve("key"));
             try (Archiver archiver = Archiver.start(configFile, runtime)) {
-                Polling.waitUntil("the first base", settings.timeout(), () -> archiver.getRestorablePosition().index() > 0);
+                Polling.waitUntil(
+                        "the first base",
+                        settings.timeout(),
+                        () -> archiver.getRestorablePosition().index() > 0);
             }
             fleet.writeBacklog(settings.dataset(), ARCHIVE_OUTAGE_SECONDS, ARCHIVE_EDITS_PER_SECOND);
             long lastIndex = client.fetchStatus(origin.url()).log().commitIndex();

@@ -12,7 +12,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "transfer",
-        description = "Measure backup, seeding, repair, the archive and the feed between two regions, from a single source.")
+        description =
+                "Measure backup, seeding, repair, the archive and the feed between two regions, from a single source.")
 public final class TransferBenchCommand extends PrintingCommand implements WideAreaBenchCommand {
     @Option(names = "--records", description = "The size of the generated data.")
     private long recordCount = 400_000;
