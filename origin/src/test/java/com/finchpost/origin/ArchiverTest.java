@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.consensus.CommittedEntry;
+import com.finchpost.consensus.LogPosition;
 import com.finchpost.consensus.ReplicatedLog;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveReader;
+import com.finchpost.origin.archive.ArchiveWriter;
 import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.archive.ArchiverConfig;
 import com.finchpost.origin.archive.Base;
+import com.finchpost.origin.archive.LogBatch;
 import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
@@ -162,6 +166,25 @@ class ArchiverTest {
     }
 
     @Test
+    void archivedEntryThatTheOriginLacksEndsTheTimeline() throws Exception {
+        startNetwork(1, SETTINGS);
+        stopArchiver();
+        try (ArchiveWriter writer =
+                ArchiveWriter.open(directory.resolve("archive"), ArchiveKey.readFile(directory.resolve("key")))) {
+            Timeline timeline = writer.listTimelines().getLast();
+            LogPosition position = new LogPosition(timeline.lastTerm(), timeline.getLastIndex() + 1);
+            writer.appendBatch(new LogBatch(null, List.of(new CommittedEntry(position, "lost".getBytes(UTF_8)))));
+        }
+
+        startArchiver();
+
+        awaitCondition(() -> openReader().listTimelines().stream()
+                        .filter(timeline -> !timeline.bases().isEmpty())
+                        .count()
+                == 2);
+    }
+
+    @Test
     void lostSegmentIsReplacedByANewBase() throws Exception {
         startNetwork(1, SETTINGS);
         long baseIndex = openReader().requireLatestTimeline().bases().getLast().index();
@@ -234,12 +257,11 @@ class ArchiverTest {
         cluster =
                 OriginCluster.start(directory.resolve("network"), OriginCluster.createSpec(nodeCount, settings, true));
         assertThat(cluster.nodes.get("origin-0").getStatus().archiveWarning()).contains("no archive");
+        // The archiver learns the other members.
+        AdminConfig firstNode = new AdminConfig(
+                AdminConfig.FORMAT, cluster.adminConfig.origins().subList(0, 1), cluster.adminConfig.token(), null);
         ArchiverConfig.createFile(
-                getConfigFile(),
-                cluster.adminConfig,
-                "archiver",
-                directory.resolve("archive"),
-                directory.resolve("key"));
+                getConfigFile(), firstNode, "archiver", directory.resolve("archive"), directory.resolve("key"));
         startArchiver();
     }
 

@@ -64,8 +64,12 @@ final class ArchiveVerifyCommand extends PrintingCommand implements Callable<Int
         ArchiveVerifier.Result result = ArchiveVerifier.verifyArchive(archive, workDirectory);
         getOutput()
                 .printf(
-                        "The archive is intact. From the %d records of version %d, a restore would recover version %d, signed at %s.%n",
-                        result.recordCount(), result.baseVersion(), result.version(), result.signingTime());
+                        "The archive is intact. From the %d records of version %d, a restore would recover version %d, signed at %s, and key epoch %d.%n",
+                        result.recordCount(),
+                        result.baseVersion(),
+                        result.version(),
+                        result.signingTime(),
+                        result.keyEpoch());
         return 0;
     }
 

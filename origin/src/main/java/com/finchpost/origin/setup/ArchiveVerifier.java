@@ -16,7 +16,7 @@ public final class ArchiveVerifier {
     private ArchiveVerifier() {}
 
     /** The newest base's {@code recordCount}, and the version that the log after it reaches. */
-    public record Result(long baseVersion, long recordCount, long version, Instant signingTime) {}
+    public record Result(long baseVersion, long recordCount, long version, long keyEpoch, Instant signingTime) {}
 
     /**
      * Returns what a restore would recover.
@@ -42,7 +42,11 @@ public final class ArchiveVerifier {
                 archive.readEntries(timeline, base.index(), replay::applyEntry);
                 replay.commitVersions();
                 return new Result(
-                        base.version(), recordCount, replay.getVersion(), Instant.ofEpochMilli(signingMillis.get()));
+                        base.version(),
+                        recordCount,
+                        replay.getVersion(),
+                        replay.getControl().listTrustRoots().getLast().getKeyEpoch(),
+                        Instant.ofEpochMilli(signingMillis.get()));
             }
         }
     }

@@ -27,7 +27,7 @@ final class SampleShops {
     }
 
     void startServing(NetworkFiles network, PrintWriter output) throws IOException, InterruptedException {
-        output.println("\n5. The browser extension\nSample pages:");
+        output.println("\n6. The browser extension\nSample pages:");
         servePages().forEach(authority -> output.println("  http://" + authority + "/"));
         Path extensionDirectory = network.directory().resolve("extension");
         try {

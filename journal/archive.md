@@ -1,0 +1,50 @@
+# The archive
+
+## Problem
+
+A restore rolled a backup forward from mirrors. With one holder paused for 40 s it undid a takedown, and it always lost the audit
+trail and names since the backup. A trial showed that a backup and a copy of one node's log suffice for the existing replay. What remained was
+to make that copy continuous, safe from the origin, and ahead of the clients.
+
+## Roofline
+
+300 edits/s are about 1 Mbit/s of log, which is all that one CUBIC connection carries at 150 ms and 1% loss. A version is archived after a
+poll (up to 100 ms), about two round trips and three fsyncs: 0.5 s without loss, within the 2 s by which a root is delayed anyway.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| What waits? | The acknowledgement, or the root | The root. It is already delayed, and what no client has read can be written again |
+| How does a node know? | A log entry, or reports | Reports, and peers when those are 500 ms late. An entry needs the quorum whose loss is the case that matters |
+| How is a missing tail seen? | Scan the segments, or a catalog | A catalog, replaced after each append. Without it, a truncated segment looks like a torn write |
+| A gap, a restore, reused indexes | A case each, or one | One: a new timeline. Each is gapless, and one without a base is an error |
+| Which base may replace another? | One that matches its signed root; one that a majority reports; one that a replay reproduces | The second. Any node can sign a root, and a replay of a day's log for each base costs too much |
+| Cipher | Tink, or the JDK's AES-GCM | The JDK's, with random nonces and the position as associated data. It adds no dependency |
+
+Only the chosen options were built.
+
+## Measurements
+
+`finchpost bench archive`: three origin nodes and a mirror, 300 edits/s, and the archiver 150 ms away at 1% loss on the emulated network. Three
+alternating pairs of 30 s, on four cores of a busy shared machine. Bases bypassed the links.
+
+| p99 in ms | Without an archive | With |
+|---|---|---|
+| Acknowledgement, first run | 1042, 1040, 1010 | 1033, 1060, 1013 |
+| Acknowledgement, second run | 1041, 971, 1027 | 1065, 988, 1072 |
+| Visible on the mirror, first run | 3077, 3067, 3040 | 3057, 3240, 3035 |
+| Visible on the mirror, second run | 3069, 3011, 3045 | **4585, 4700, 4810** |
+
+The median visibility grew by at most 50 ms in the first run, and by 120 to 250 ms in the second. No root bypassed the archive in either. The second run
+misses the target of 1 s at the p99. Its cause is not established: the emulator delivered 8% of its packets late instead of 2%, and the code differed
+by the change below and by unrelated ones. The likely one is that a stalled response also delays the versions behind it. A hedged request to a second node is in
+`experiments/archive-hedging/hedged-log-requests.patch`; its run did not finish.
+
+## What went wrong
+
+**Three ranges in flight were one.** The first range of a backlog was far over the response limit, so its remainder was fetched piece by piece: 8.3, 5.2 and
+17.6 Mbit/s for 39 MB. Planning the ranges again after a short response gave 24.6, 5.7 and 18.6, including the start-up. The target of 20 is not met reliably.
+
+**An outage never ended.** Roots were to wait again once the archive held every released version. With a root delay below the archiver's latency it
+never does. They now wait again when it is under 2 s behind.
