@@ -60,13 +60,14 @@ Overlapping the end of one shard with the start of the next would help only netw
 The feed's budget counts a split response once, and the benchmark's copies stayed at 2.1 for two mirrors.
 
 Seeding 12 full mirrors in two regions with 60,000 records (`cluster up --delays --uplink-mbps 40`, short of processor time) took 1.2 and
-2.0 copies from the origin with release 0.6.0, and 2.0 in two runs afterwards. Two is the design's figure: one per region. After the first pair of
+2.0 copies from the origin with release 0.6.0, and 2.0 in three runs afterwards, two of them with 16 steps. Two is the design's figure: one per region. After the first pair of
 runs the additional steps looked guilty, so steps beyond four now go to mirrors first. That changed nothing measurable, and the second run of 0.6.0
 showed that its 1.2 was chance. The rule stays, because it keeps the origin's share of a mirror's steps from growing.
 
 These runs found a bug: a busy server closes new connections, which over plain HTTP looks like a lost part. A part without any response is now requested again.
 
-Without loss, and with the cores saturated by other work, a backup ran at 89 Mbit/s and opened 4 connections.
+The nodes of those fleets accepted 290 to 540 connections, against 250 to 260 before. The likely cause is that a source without processor time looks like a slow
+link until a probe fails. Without loss, a backup ran at 123 Mbit/s and still opened 4 connections, probably because its first sample fell into slow start.
 
 ## BBR
 
