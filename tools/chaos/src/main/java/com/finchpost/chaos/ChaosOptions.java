@@ -26,6 +26,7 @@ public record ChaosOptions(
         int originCount,
         int mirrorCount,
         double mirrorCoverage,
+        boolean archive,
         boolean loopDisks,
         boolean breakpoints,
         boolean bursts,
@@ -37,6 +38,9 @@ public record ChaosOptions(
         checkArgument(
                 !breakpoints || ModuleLayer.boot().findModule("jdk.jdi").isPresent(), "--breakpoints needs a full JDK");
         Function<Scenario, Optional<String>> findMissingOption = scenario -> {
+            if (scenario.hasTrait(Scenario.Trait.ARCHIVE) && !archive) {
+                return Optional.of("--archive");
+            }
             if (scenario.hasTrait(Scenario.Trait.LOOP_DISKS) && !loopDisks) {
                 return Optional.of("--loop-disks");
             }

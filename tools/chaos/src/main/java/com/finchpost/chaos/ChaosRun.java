@@ -67,7 +67,9 @@ public final class ChaosRun implements Closeable {
         importedRecords = IntStream.range(0, IMPORTED_RECORD_COUNT)
                 .mapToObj(index -> generateRecord(index, random))
                 .toList();
-        cluster = LocalCluster.create(directory.resolve("cluster"), createSpec(options, importedRecords));
+        cluster = LocalCluster.create(
+                directory.resolve("cluster"),
+                createSpec(options, importedRecords).archive(options.archive() ? directory.resolve("archive") : null));
         injector = new FaultInjector(cluster, options.mirrorCoverage());
     }
 

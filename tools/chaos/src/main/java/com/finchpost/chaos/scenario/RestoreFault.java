@@ -195,10 +195,7 @@ record RestoreFault(
                 .mapToLong(OriginStatus::signedVersion)
                 .max()
                 .orElseThrow();
-        long keyEpoch;
-        try (AdminClient admin = run.openAdminClient()) {
-            keyEpoch = admin.fetchOverview().decodeTrustRoots().getLast().getKeyEpoch();
-        }
+        long keyEpoch = fetchKeyEpoch(run);
         if (recovery) {
             downloadBackup(run, getBackupDirectory(run));
         } else {
@@ -229,11 +226,7 @@ record RestoreFault(
                             : id + " does not answer");
         }
         run.cluster.setBehavior(lagging, Behavior.HONEST);
-        List<NodeSpec> nodes = new ArrayList<>();
-        for (ClusterNode node : run.cluster.getOrigins()) {
-            nodes.add(MembershipScenarios.describeNode(
-                    node, run.injector.getDisk(node.id()).readConfig()));
-        }
+        List<NodeSpec> nodes = describeOrigins(run);
         var restored = new NetworkFiles(getBackupDirectory(run).resolveSibling("restored"));
         long nextVersion;
         try {
@@ -286,7 +279,22 @@ record RestoreFault(
         return mirror;
     }
 
-    private static NetworkSpec createSpec(ScenarioRun run, List<NodeSpec> nodes) throws IOException {
+    static long fetchKeyEpoch(ScenarioRun run) throws IOException, InterruptedException {
+        try (AdminClient admin = run.openAdminClient()) {
+            return admin.fetchOverview().decodeTrustRoots().getLast().getKeyEpoch();
+        }
+    }
+
+    static List<NodeSpec> describeOrigins(ScenarioRun run) throws IOException {
+        List<NodeSpec> nodes = new ArrayList<>();
+        for (ClusterNode node : run.cluster.getOrigins()) {
+            nodes.add(MembershipScenarios.describeNode(
+                    node, run.injector.getDisk(node.id()).readConfig()));
+        }
+        return nodes;
+    }
+
+    static NetworkSpec createSpec(ScenarioRun run, List<NodeSpec> nodes) throws IOException {
         OriginSettings settings = run.injector
                 .getDisk(run.injector.listOrigins().getFirst())
                 .readConfig()

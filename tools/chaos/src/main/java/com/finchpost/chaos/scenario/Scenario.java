@@ -1,5 +1,7 @@
 package com.finchpost.chaos.scenario;
 
+import com.finchpost.chaos.scenario.ArchiveFault.Survivor;
+import com.finchpost.chaos.scenario.ArchiverFaults.Kind;
 import com.google.common.collect.ImmutableSet;
 import com.google.errorprone.annotations.Immutable;
 import java.io.IOException;
@@ -35,6 +37,27 @@ public enum Scenario {
                             false, false, false, run.injector.listMirrors().size() - 1, true, true)),
             Trait.CONTROLS_MIRRORS),
     RESTORE_DRILL(run -> injectAlone(run, RestoreFault::rehearseRestore)),
+    ARCHIVE_RANDOM(run -> ArchiveFault.generateFault(run).injectFault(run), Trait.CONTROLS_MIRRORS, Trait.ARCHIVE),
+    ARCHIVE_RESTORE(
+            run -> new ArchiveFault(null, Survivor.ARCHIVE, true, false).injectFault(run),
+            Trait.CONTROLS_MIRRORS,
+            Trait.ARCHIVE),
+    ARCHIVER_KILL(
+            run -> new ArchiveFault(Kind.KILL, Survivor.MIRRORS, true, false).injectFault(run),
+            Trait.CONTROLS_MIRRORS,
+            Trait.ARCHIVE),
+    ARCHIVER_PAUSE(
+            run -> new ArchiveFault(Kind.PAUSE, Survivor.NONE, false, false).injectFault(run),
+            Trait.CONTROLS_MIRRORS,
+            Trait.ARCHIVE),
+    ARCHIVER_FULL_DISK(
+            run -> new ArchiveFault(Kind.FULL_DISK, Survivor.ARCHIVE, false, true).injectFault(run),
+            Trait.CONTROLS_MIRRORS,
+            Trait.ARCHIVE),
+    ARCHIVER_COMPACTION(
+            run -> new ArchiveFault(Kind.COMPACTION, Survivor.ARCHIVE, false, false).injectFault(run),
+            Trait.CONTROLS_MIRRORS,
+            Trait.ARCHIVE),
     NODE_REPLACEMENT(MembershipScenarios::replaceNode),
     VOTE_DURING_APPEND(ElectionScenarios::voteDuringAppend, Trait.BREAKPOINTS),
     FORGOTTEN_VOTE(run -> new ElectionScenarios(run).forgetVote(), Trait.BREAKPOINTS),
@@ -105,6 +128,7 @@ public enum Scenario {
         CONTROLS_MIRRORS,
         /** Takes over five minutes. */
         LONG,
+        ARCHIVE,
         LOOP_DISKS,
         BREAKPOINTS,
         EMULATED_NETWORK,

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * apply, or not, without the help of a retry.
  */
 final class RecordingWriter implements AutoCloseable {
+    private static final int REPEATED_COUNT = 200;
     private static final Duration RETRY_DELAY = Duration.ofMillis(300);
 
     private final HistoryWriter history;
@@ -41,7 +42,11 @@ final class RecordingWriter implements AutoCloseable {
     private final TransactionGenerator generator;
     private final WorkloadContext context;
     private final Map<String, Transaction> undecidedById = new LinkedHashMap<>();
-    private final Queue<Transaction> decidedByLog = EvictingQueue.create(200);
+    private final Queue<Transaction> decidedByLog = EvictingQueue.create(REPEATED_COUNT);
+
+    /** The latest transactions, in the order in which they were first sent. */
+    private final Queue<Transaction> submitted = EvictingQueue.create(REPEATED_COUNT);
+
     private WriteClient firstClient;
     private WriteClient retryClient;
     private long nextSequence = 1;
@@ -63,6 +68,16 @@ final class RecordingWriter implements AutoCloseable {
         close();
 
         openClients(admin);
+    }
+
+    /** Treats the latest outcomes as unknown, because a restore can have lost them. Retries then keep the original order. */
+    void forgetRecentOutcomes() {
+        for (Transaction transaction : submitted) {
+            String id = requireNonNull(transaction.id());
+            if (undecidedById.remove(id) != null || decidedByLog.remove(transaction)) {
+                undecidedById.put(id, transaction);
+            }
+        }
     }
 
     void writeNextBatch() throws InterruptedException {
@@ -117,6 +132,7 @@ final class RecordingWriter implements AutoCloseable {
             String id = WriteClient.formatId(idPrefix, batch.size());
             batch.add(transaction);
             undecidedById.put(id, transaction.withId(id));
+            submitted.add(transaction.withId(id));
             history.appendEvent(convertTransaction(id, transaction));
         }
         long start = HistoryWriter.readTime();

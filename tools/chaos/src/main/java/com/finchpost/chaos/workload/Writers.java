@@ -65,6 +65,14 @@ public final class Writers implements Closeable {
         }
     }
 
+    /** Like {@link #reconnectToOrigin}, after a restore that can have lost acknowledged writes. Those are sent again. */
+    public void resumeAfterLoss(AdminConfig admin) throws IOException {
+        try (var _ = pauseAllWriters()) {
+            reconnectToOrigin(admin);
+            writers.forEach(RecordingWriter::forgetRecentOutcomes);
+        }
+    }
+
     @Override
     public void close() {
         writers.forEach(RecordingWriter::close);

@@ -75,6 +75,9 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
             description = "The fraction of the shards that each mirror holds.")
     private double mirrorCoverage = 1;
 
+    @Option(names = "--archive", description = "Run an archiver, and add the scenarios that restore from its archive.")
+    private boolean archive;
+
     @Option(
             names = "--loop-disks",
             description =
@@ -107,6 +110,7 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
                 originCount,
                 mirrorCount,
                 mirrorCoverage,
+                archive,
                 loopDisks,
                 breakpoints,
                 bursts,
