@@ -19,11 +19,13 @@ class ArchiveChaosTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"archive-restore", "archiver-kill,archiver-pause", "archiver-full-disk,archiver-compaction"})
+    @ValueSource(
+            strings = {"archive-restore", "archiver-kill,archiver-pause", "archiver-full-disk,archiver-compaction"})
     void restoreFromTheArchiveKeepsEveryPromise(String scenarios) {
         String report = CommandResult.runSuccessfully(
                 "chaos", "--directory=" + directory, "--archive", "--mirrors=2", "--scenarios=" + scenarios);
 
-        assertThat(report).contains("restores from an archive", "writes compared with a restored audit trail", "PASSED");
+        assertThat(report)
+                .contains("restores from an archive", "writes compared with a restored audit trail", "PASSED");
     }
 }
