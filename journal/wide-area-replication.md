@@ -1,0 +1,76 @@
+# Replication on lossy wide-area links
+
+## Problem
+
+No benchmark had delayed Raft and lost its packets. With five nodes 150 ms apart and 1% loss, release 0.6.0 acknowledged 6% of 300 edits/s, and copied a
+checkpoint at 0.6 Mbit/s. It sent one batch at a time to each follower, on one connection, and cancelled a transfer at a deadline whatever its progress.
+
+## Roofline
+
+The Mathis bound for one connection is 1.22 × MSS / (RTT × √loss). With 1,448 bytes and 150 ms:
+
+| Loss | One connection | 32 connections | Needed |
+|---|---|---|---|
+| 0.1% | 3.0 Mbit/s | 95 Mbit/s | 10 Mbit/s for 3,000 edits/s: the log grew by 425 bytes per edit, in compressed entries |
+| 1% | 0.94 Mbit/s | 30 Mbit/s | 3.1 Mbit/s for 300 edits/s of 1.3 KB, whose entries are below the log's compression threshold; 20 Mbit/s for a checkpoint |
+| 3% | 0.54 Mbit/s | 17 Mbit/s | Seals |
+
+So no pipelining on one connection can meet a target, and a checkpoint needs at least 22. A commit takes one round trip, or two through a follower.
+Without pipelining, an entry also waits for the batch before it. A write then waits up to 1 s for its seal, and for that commit: the floor of the p99 is about 1.2 s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Whole batches, each on another connection | Not built. A batch of 130 KB takes 9 round trips at 1% loss, and a 16 MiB entry over 2 minutes |
+| Pipelining that relies on one connection's order | Not built: see the roofline. Handlers also run on a thread each, which loses that order |
+| A lower compression threshold in the log | Not built. Compressing on the link also covers forwarded proposals and the purge's padding, and changes no stored byte |
+| Idempotent fragments on a pool, and the call itself on the control connection | Chosen. Fragments can be repeated and their connections closed freely, while a call is still delivered at most once |
+
+`OrderedAppends` only delays and merges requests, before every guard, so the spin models are unchanged. Merging is needed because `DurableReplies` serialises
+appends with their fsync: 16 batches in flight would otherwise cost 16 fsyncs.
+
+One rule of the leader had to be restated. It ignored a reply below the highest acknowledged index. With pipelining, every heartbeat's reply is below it, and on a
+slow link every batch's reply is older than its 3 s lifetime, so nothing would commit. Now a reply counts if it reaches the current match index. Counting lower
+ones too would let a heartbeat for entry 5 renew the lifetime of an acknowledgement of entry 10.
+
+## What each part gains
+
+`LossyLinkMeasurement` at 1% loss, on six cores of a busy machine, two runs each, before the last two changes below. Five nodes append 200 incompressible entries of 20 KB, ten a second (1.6 Mbit/s).
+The parts were turned off by changing `MAX_CONNECTION_COUNT` and `MAX_BATCHES_IN_FLIGHT`. For BBR, the emulated route lost its `congctl cubic`.
+
+| Variant | Acknowledged at the leader | Its p50 in ms | Acknowledged at a follower | Its p50 in ms | Checkpoint, Mbit/s |
+|---|---|---|---|---|---|
+| None | 160; 75 | 1,907; 2,074 | 22; 0 | 6,470; none | 0.8 (one run) |
+| Pipelining alone | 200; 186 | 474; 1,013 (p90 over 7 s) | 161; 200 | 11,898; 13,296 | |
+| 32 connections alone | 200; 200 | 479; 435 | 200; 200 | 716; 685 | 31.6; 36.2 |
+| BBR alone | 200; 200 | 600; 536 | 200; 200 | 789; 733 | 10.5; 34.6 |
+| Connections and pipelining | 200; 200 | 263; 249 | 200; 200 | 563; 477 | |
+| All three | 200; 200 | 307; 259 | 200; 200 | 639; 636 | 47.0; 55.1 |
+
+Connections give the throughput, and pipelining saves about 200 ms. BBR can replace the connections at this rate. Beside them it adds nothing to appends, and half to a checkpoint.
+
+## What failed
+
+- **Opening connections on the sending thread.** The first version lost its leader at the first large append. We suspected the window. In fact gRPC parsed the TLS key
+  for each channel, on the thread that sends heartbeats. The TLS context is now shared, and neither connecting nor compressing runs on that thread.
+- **No open connections.** A new leader's first entries took 1.4 s. Pings now keep four open.
+- **A batch per entry.** On loopback, 64 writers of single entries got 2,344 entries/s against 5,051 in release 0.6.0. With 10 ms between pipelined batches they get 5,184 and 6,202, against 6,582 and 7,492.
+- **A window that every late call reduces.** To protect a full link, we timed a repeated fragment from its first attempt, and penalised multiples of the target latency. A checkpoint fell to 15 to 26 Mbit/s:
+  a trace showed the window growing to 256, and the late calls of that one round trip reducing it to 1, every 5 s. It now at most halves per round trip, which gave 23 to 30 Mbit/s.
+
+## Costs
+
+A token bucket on the emulated device limited all links together. These runs had no backpressure, and one run each unless stated.
+
+| Limit and queue | Offered | Acknowledged at the leader: 0.6.0 | Now |
+|---|---|---|---|
+| 20 Mbit/s, 200 ms | 26 Mbit/s | 145 of 150, p50 6.1 s | 150, p50 1.2 s (first window rule) |
+| 5 Mbit/s, 1,500 ms | 8 Mbit/s | 10 of 100, with elections | 100, without one (first window rule) |
+| 5 Mbit/s, 50 ms | 2.9 Mbit/s | 100, p99 0.6 s | 100 in both runs, p99 2.0 s |
+| 5 Mbit/s, 50 ms | 8 Mbit/s | 62 of 100, with elections | 6 and 13; 16 to 100 with other window rules |
+
+So an overloaded link with a short queue does worse than with one connection. We infer that many connections cause retransmission timeouts there, on which the in-order commit waits.
+A window that reacts to the kernel's retransmission count might do better, and was not tried.
+
+On loopback, a checkpoint of 2 GiB took 15.5 s instead of 7.8 s, in one run each, because its chunks have 16 KiB instead of 1 MiB.
