@@ -1,4 +1,5 @@
 package com.finchpost.client;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,18 +18,20 @@ class BrowserModelTest {
 
     @Test
     void attemptsFromThePreflightThresholdStartWithARequestForTheRoot() throws IOException {
-        network.addMirrors("near", 8)
-                .forEach(mirror -> mirror.behavior = (path, response) ->
-                        (path.equals("/v1/lookup") ? FakeNetwork.SILENT : FakeNetwork.HONEST).respond(path, response));
+        List<FakeNetwork.Node> mirrors = network.addMirrors("near", 2);
+        // Only a node that has had a preflight answers.
+        for (FakeNetwork.Node node : List.of(mirrors.get(0), mirrors.get(1), network.origin)) {
+            node.behavior = (path, response) -> {
+                boolean lacksPreflight = path.equals("/v1/lookup")
+                        && !network.listAskedNodes("/v1/root").contains(node);
+                return (lacksPreflight ? FakeNetwork.SILENT : FakeNetwork.HONEST).respond(path, response);
+            };
+        }
+        PolicyParameters parameters = PolicyParameters.BROWSER.withValues(Map.of("preflight_threshold", 1));
 
-        FakeNetwork.lookupOnce(network.configureClient().parameters(PolicyParameters.BROWSER));
-
-        List<String> paths = network.requests.stream()
-                .filter(request -> request.node().equals(network.origin))
-                .map(FakeNetwork.Request::path)
-                .filter(path -> !path.equals("/v1/time"))
-                .toList();
-        assertThat(paths).startsWith("/v1/root", "/v1/lookup");
+        try (FinchpostClient client = network.configureClient().parameters(parameters).build()) {
+            assertThat(client.lookupCompany(FakeNetwork.COMPANY, 0)).succeedsWithin(Duration.ofSeconds(60));
+        }
     }
 
     @Test

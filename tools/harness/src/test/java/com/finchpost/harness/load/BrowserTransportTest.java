@@ -124,6 +124,8 @@ class BrowserTransportTest {
         Polling.waitUntil("the request", TIMEOUT, () -> requestCount.get() == 1);
 
         cancelled.cancel(false);
+        // A reset of the first stream would reach the server before this request.
+        transport.fetchResponse(HttpRequest.get(request.url() + "/unknown").withTimeout(TIMEOUT));
         responseAllowed.complete(true);
 
         Polling.waitUntil("the body", TIMEOUT, () -> receivedBytes.get() > BODY_BYTES);
