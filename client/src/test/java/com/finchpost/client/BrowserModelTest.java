@@ -1,5 +1,4 @@
 package com.finchpost.client;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +29,8 @@ class BrowserModelTest {
         }
         PolicyParameters parameters = PolicyParameters.BROWSER.withValues(Map.of("preflight_threshold", 1));
 
-        try (FinchpostClient client = network.configureClient().parameters(parameters).build()) {
+        try (FinchpostClient client =
+                network.configureClient().parameters(parameters).build()) {
             assertThat(client.lookupCompany(FakeNetwork.COMPANY, 0)).succeedsWithin(Duration.ofSeconds(60));
         }
     }
