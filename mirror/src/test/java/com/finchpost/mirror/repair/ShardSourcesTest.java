@@ -2,6 +2,7 @@ package com.finchpost.mirror.repair;
 
 import static com.finchpost.mirror.peer.SimulatedFleet.ORIGIN_URL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.replica.PeerOutcome;
@@ -144,7 +145,21 @@ class ShardSourcesTest {
 
     @Test
     void anotherSourceIsTriedWhileFourHoldersSupply256KibPer7Seconds() {
-        for (int index = 0; index <= RepairSources.PREFERRED_HOLDER_COUNT; index++) {
+        assertThat(selectSlowHolders(5)).hasSizeGreaterThan(4);
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void anotherSourceIsTriedWhileEightHoldersAreSlow() {
+        Set<String> selectedUrls = selectSlowHolders(9);
+
+        assertThat(selectedUrls).hasSizeGreaterThanOrEqualTo(8);
+        assertThrows(AssertionError.class, () -> assertThat(selectedUrls).hasSizeGreaterThan(8));
+    }
+
+    /** Returns the sources that are used in 700 s, while each step takes 7 s for 64 KiB. */
+    private Set<String> selectSlowHolders(int holderCount) {
+        for (int index = 0; index < holderCount; index++) {
             var _ = addHolder(true);
         }
         ShardSources sources = createSources(true);
@@ -160,8 +175,7 @@ class ShardSourcesTest {
                 source.release().accept(new RepairSource.StepResult(PeerOutcome.VERIFIED, 64 << 10, ""));
             }
         }
-
-        assertThat(selectedUrls).hasSizeGreaterThan(RepairSources.PREFERRED_HOLDER_COUNT);
+        return selectedUrls;
     }
 
     @Test
