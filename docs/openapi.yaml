@@ -210,7 +210,7 @@ paths:
     get:
       operationId: getLogFormat
       tags: [origin]
-      summary: Read the log format; the guards of a write take effect from 4
+      summary: Read the log format; the guards of a write take effect from 4, and cover converted text ids from 5
       security: [token: [moderator]]
       responses:
         '200':
@@ -239,6 +239,8 @@ paths:
       tags: [origin]
       summary: Find keys that are not stored, of companies that have reviews
       security: [token: [moderator]]
+      parameters:
+        - {name: any_id, in: query, description: "1 also lists companies whose median review has no integer id", schema: {$ref: '#/components/schemas/Count'}}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/KeyList'}}}

@@ -19,6 +19,7 @@ import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.company.CompanyRecord;
@@ -71,6 +72,7 @@ final class EditFile implements Closeable {
     private boolean hasAlias;
     private long reviewPutCount;
     private boolean hasPutAfterDelete;
+    private boolean hasConvertedTextPut;
 
     /** @param otherForm what a run with the opposite {@code --allow-missing} sends for this line, if that differs */
     record Edit(
@@ -127,6 +129,11 @@ final class EditFile implements Closeable {
         } finally {
             // Invalid lines are listed even if the origin cannot be asked.
             errors.throwIfAny();
+        }
+        if (hasConvertedTextPut) {
+            try (RecordClient client = new RecordClient(config)) {
+                client.requireTextIdForms();
+            }
         }
     }
 
@@ -293,6 +300,7 @@ final class EditFile implements Closeable {
             rules.checkPut(company, given.key());
             rules.checkValue(given.key(), requireNonNull(given.value()));
             hasPutAfterDelete |= isReviewPut(given) && (deleteCount > 0 || !deletedCompanies.isEmpty());
+            hasConvertedTextPut |= AscendingIds.isConvertedText(rules.convertKey(given.key()));
             reviewPutCount += isReviewPut(given) ? 1 : 0;
             hasAlias |= !ImportRecord.deriveAlias(given.company(), company).isEmpty();
         } else {

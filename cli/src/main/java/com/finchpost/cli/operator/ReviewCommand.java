@@ -7,6 +7,8 @@ import com.finchpost.cli.terminal.ReasonOption;
 import com.finchpost.cli.terminal.TakedownOptions;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.origin.admin.RecordApi;
+import com.finchpost.origin.admin.RecordClient;
+import com.finchpost.protocol.company.AscendingIds;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.write.Guard;
@@ -43,6 +45,11 @@ public final class ReviewCommand extends PrintingCommand {
             throws IOException, InterruptedException {
         String review = edit.checkReview(value.readValue());
         String key = id != null ? edit.parseKey(id) : edit.createNewestKey();
+        if (AscendingIds.isConvertedText(key)) {
+            try (RecordClient client = edit.admin.openRecordClient()) {
+                client.requireTextIdForms();
+            }
+        }
         commitTransaction(
                 edit.admin,
                 edit.createTransaction(edit.createPut(key, review), false),

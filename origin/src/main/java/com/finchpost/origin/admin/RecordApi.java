@@ -14,6 +14,10 @@ public final class RecordApi {
     static final String NAMES_PATH = "/v1/admin/names";
     static final String REMOVED_KEYS_PATH = "/v1/admin/removed-keys";
     static final String NEW_REVIEWS_PATH = "/v1/admin/new-reviews";
+
+    /** Also lists median reviews without an integer id, which the {@code write} of release 0.6.0 would report as conflicts. */
+    static final String ANY_ID_PARAMETER = "any_id";
+
     static final String LOG_FORMAT_PATH = "/v1/admin/log-format";
     static final String AUDIT_PATH = "/v1/admin/audit";
     static final String EXPORTS_PATH = "/v1/admin/exports";

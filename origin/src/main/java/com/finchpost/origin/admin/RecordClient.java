@@ -1,6 +1,9 @@
 package com.finchpost.origin.admin;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.finchpost.origin.state.AuditTrail;
+import com.finchpost.origin.state.LogFormat;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.AdminConfig;
@@ -37,6 +40,18 @@ public final class RecordClient implements AutoCloseable {
         return client.fetchJson(RecordApi.COMPANIES_PATH + "/" + company.formatHash(), RecordApi.CompanySummary.class);
     }
 
+    /** Call before a put of a converted text id. Throws if the origin would accept it after a takedown of the text id. */
+    public void requireTextIdForms() throws IOException, InterruptedException {
+        int format = client.fetchJson(RecordApi.LOG_FORMAT_PATH, RecordApi.LogFormatReply.class)
+                .logFormat();
+        checkState(
+                format >= LogFormat.TEXT_ID_FORMS,
+                "converted text ids need log format %s, or they could undo a takedown, but it is %s"
+                        + " until every origin node is upgraded and running; nothing was changed",
+                LogFormat.TEXT_ID_FORMS,
+                format);
+    }
+
     /** Returns those of {@code keys} whose put would undo a takedown. */
     public List<RecordApi.CompanyKey> selectRemovedKeys(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
@@ -47,7 +62,10 @@ public final class RecordClient implements AutoCloseable {
     /** Returns those of {@code keys} that are not stored, each with its company's median review. */
     public List<RecordApi.NewReview> selectNewReviews(List<RecordApi.CompanyKey> keys)
             throws IOException, InterruptedException {
-        return client.queryJson(RecordApi.NEW_REVIEWS_PATH, new RecordApi.KeyList(keys), RecordApi.NewReviewList.class)
+        return client.queryJson(
+                        RecordApi.NEW_REVIEWS_PATH + "?" + RecordApi.ANY_ID_PARAMETER + "=1",
+                        new RecordApi.KeyList(keys),
+                        RecordApi.NewReviewList.class)
                 .reviews();
     }
 

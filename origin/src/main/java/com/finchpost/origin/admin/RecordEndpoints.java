@@ -129,13 +129,14 @@ public final class RecordEndpoints {
         state.authenticateAfterBarrier(request, Credential.Role.MODERATOR);
         List<RecordApi.CompanyKey> keys =
                 JsonBodies.decodeRequest(request, RecordApi.KeyList.class).keys();
+        boolean listsAnyId = request.getLongParameter(RecordApi.ANY_ID_PARAMETER, 0) != 0;
         List<RecordApi.NewReview> reviews = new ArrayList<>();
         try (StoreSnapshot snapshot = state.openCurrentSnapshot()) {
             for (int index = 0; index < keys.size(); index++) {
                 RecordApi.CompanyKey given = keys.get(index);
                 RecordKey key = JsonBodies.validateInput(() -> CompanyKeys.parseKey(given.company(), given.key()));
                 ReviewOrder stored = findMedianReview(snapshot, key);
-                if (stored != null) {
+                if (stored != null && (listsAnyId || ReviewOrder.hasIntegerId(stored.key()))) {
                     reviews.add(new RecordApi.NewReview(index, stored));
                 }
             }

@@ -9,7 +9,10 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
+import com.finchpost.cli.terminal.CredentialFiles;
+import com.finchpost.origin.admin.RecordApi;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -17,13 +20,19 @@ import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -151,6 +160,31 @@ class TakedownTest {
         origin.runSuccessfully("review", "takedown", COMPANY, 2);
 
         assertThat(origin.runSuccessfully("write", "--id-prefix=repeat", edits)).isEqualTo(outcome);
+    }
+
+    /** The {@code write} of release 0.6.0 refuses an integer id beside any listed review whose id has another length. */
+    @Test
+    void newReviewsRouteListsOnlyIntegerIdsByDefault() throws Exception {
+        origin.startNetwork(formatRecord("integer.test", "review/17", "text")
+                + formatRecord("text.test", "review/R17", "text")
+                + formatRecord("generated.test", "review/8200460161794", "text"));
+        AdminConfig config = CredentialFiles.readCredential(origin.getConfigFile());
+        List<RecordApi.CompanyKey> keys = Stream.of("integer.test", "text.test", "generated.test")
+                .map(company -> new RecordApi.CompanyKey(company, "review/16"))
+                .toList();
+
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            HttpRequest request = HttpRequest.newBuilder(
+                            URI.create(config.origins().getFirst() + "/v1/admin/new-reviews"))
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .header("authorization", "Bearer " + config.token())
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(Map.of("keys", keys))))
+                    .build();
+            String response =
+                    client.send(request, HttpResponse.BodyHandlers.ofString()).body();
+
+            assertThat(Json.MAPPER.readTree(response).findValuesAsString("key")).containsExactly("review/17");
+        }
     }
 
     @Test
