@@ -38,6 +38,18 @@ class ConnectorTest {
                 .containsExactly("127.0.0.2", "0:0:0:0:0:0:0:1", "127.0.0.3", "127.0.0.4", "127.0.0.5", "127.0.0.6");
     }
 
+    /** The policy limits plain HTTP to loopback. */
+    @Test
+    void addressPolicyAppliesToEveryAddressOfARace() {
+        try (EventLoops eventLoops = createEventLoops("127.0.0.2", "192.0.2.1", "2001:db8::1", "::1", "192.0.2.2");
+                HttpTransport transport =
+                        createTransport(eventLoops, promise -> promise.setFailure(new ConnectException("no route")))) {
+            assertThatThrownBy(() -> transport.fetchResponse(HttpRequest.get("http://node.test/")))
+                    .hasMessageContaining("no route");
+        }
+        assertThat(attemptedHosts).containsExactly("127.0.0.2", "0:0:0:0:0:0:0:1");
+    }
+
     @Test
     void silentAddressesAreOvertakenAndThenClosed() throws Exception {
         try (ServerSocket server = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));

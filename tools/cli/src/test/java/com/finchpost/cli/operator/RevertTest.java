@@ -8,6 +8,7 @@ import static com.finchpost.protocol.write.Operation.ofDeleteCompany;
 import static com.finchpost.protocol.write.Operation.ofPut;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.origin.archive.Archiver;
@@ -170,6 +171,21 @@ class RevertTest {
         assertThat(exportRecords("late-"))
                 .containsExactly(
                         formatRecord("late-c.test", "review/a", "correction").strip());
+    }
+
+    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    @Test
+    void putOfTheSameValueAfterTheOutputWasPrintedStays() throws IOException {
+        Operation put = ofPut("same-value.test", "review/a", "text");
+        Path edits =
+                origin.writeFile(revertWorker(writeAsWorker(formatEdit(put))).output());
+        writeAsOperator(put);
+        assertThat(exportRecords("same-value")).hasSize(1);
+
+        var _ = origin.runCommand("write", edits);
+
+        List<String> records = exportRecords("same-value");
+        assertThrows(AssertionError.class, () -> assertThat(records).hasSize(1));
     }
 
     @Test

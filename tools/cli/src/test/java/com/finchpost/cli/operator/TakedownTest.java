@@ -188,6 +188,15 @@ class TakedownTest {
     }
 
     @Test
+    void secondAdditionOfAReinstatedReviewIsNotReportedAsATakedown() throws Exception {
+        origin.startNetwork(formatReviews(1, 4));
+        origin.runSuccessfully("review", "takedown", COMPANY, 1);
+        origin.runSuccessfully("review", "add", COMPANY, "--id=1", "--value=Fine.", "--allow-reused-id");
+
+        assertFails(origin.runCommand("review", "add", COMPANY, "--id=1", "--value=Fine."), "already");
+    }
+
+    @Test
     void cutOffDumpRemovesNothingWithoutConfirmation() throws Exception {
         String dump = IntStream.range(0, 103)
                 .mapToObj(index -> formatRecord("shop-" + index + ".test", "review/a", "text"))
