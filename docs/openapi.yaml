@@ -1013,10 +1013,11 @@ components:
         index: {$ref: '#/components/schemas/Count'}
     ArchiveReport:
       type: object
-      required: [progress, known_version]
+      required: [progress, known_version, trust_digest]
       properties:
         history_id: {type: string}
         known_version: {type: integer, format: int64, description: The reply lists the recent seals after it.}
+        trust_digest: {type: string, description: The SHA-256 of the archive's concatenated trust roots.}
         progress:
           type: object
           required: [copied_index, restorable, base_millis, purged_version]
@@ -1027,7 +1028,7 @@ components:
             purged_version: {$ref: '#/components/schemas/Count'}
     ArchiveNodeState:
       type: object
-      required: [history_id, version, position, purge_version, seals, origin_urls]
+      required: [history_id, version, position, purge_version, seals, origin_urls, trust_roots]
       properties:
         history_id: {type: string}
         version: {$ref: '#/components/schemas/Count'}
@@ -1043,6 +1044,7 @@ components:
               position: {$ref: '#/components/schemas/LogPosition'}
               root_digest: {type: string}
         origin_urls: {type: array, items: {type: string}}
+        trust_roots: {type: array, items: {type: string}, description: Empty if they match the report's digest.}
     ReadyShards:
       type: object
       required: [format, latest_version, shard_count, shards]

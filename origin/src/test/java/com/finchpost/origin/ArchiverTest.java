@@ -1,5 +1,6 @@
 package com.finchpost.origin;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -28,11 +29,14 @@ import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Response;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
@@ -83,6 +87,23 @@ class ArchiverTest {
             cluster.awaitReady();
         }
         assertThat(openReader().listTimelines()).hasSize(1);
+    }
+
+    @Test
+    void restartedArchiverNeedsNoneOfItsInitialUrls() throws Exception {
+        startNetwork(3, SETTINGS);
+        awaitCondition(() -> JsonFiles.readFile(getConfigFile(), ArchiverConfig.class)
+                        .origin()
+                        .origins()
+                        .size()
+                == 3);
+        stopArchiver();
+        cluster.stopNode("origin-0");
+
+        archiver = Archiver.start(getConfigFile(), cluster.runtime);
+        writeReview("origin-1", "written without origin-0");
+
+        awaitCondition(() -> readArchivedLog().contains("written without origin-0"));
     }
 
     @Test
@@ -163,6 +184,19 @@ class ArchiverTest {
                         before.bases().getLast().getFileName(),
                         before.segments().getLast().getFileName())
                 .noneMatch(name -> Files.exists(directory.resolve("archive").resolve(name))));
+    }
+
+    @Test
+    void storedBaseHasNoTextThatWasRemovedBeforeAPurge() throws Exception {
+        startNetwork(1, SETTINGS);
+        // Random, so that no compression hides it.
+        String text = new BigInteger(2400, new Random(1)).toString(Character.MAX_RADIX);
+        purgeArchive(writeReview("origin-0", text));
+        assertThat(readBases()).contains(text.substring(100, 116));
+
+        purgeArchive(cluster.writeOperation("origin-0", Operation.ofDelete(OriginCluster.COMPANY, "review/7")));
+
+        assertThat(readBases()).doesNotContain(text.substring(100, 116));
     }
 
     @Test
@@ -301,6 +335,13 @@ class ArchiverTest {
         cluster.awaitReady();
     }
 
+    /** Requests a purge, and returns once every base is later than {@code version}. */
+    private void purgeArchive(long version) throws IOException, InterruptedException {
+        cluster.admin.requestPurge();
+        awaitCondition(
+                () -> openReader().requireLatestTimeline().bases().getFirst().version() > version);
+    }
+
     private long writeReview(String id, String text) {
         return cluster.writeOperation(id, Operation.ofPut(OriginCluster.COMPANY, "review/7", text));
     }
@@ -321,6 +362,21 @@ class ArchiverTest {
                     timeline,
                     timeline.getFirstIndex() - 1,
                     (_, entry) -> text.append(entry == null ? "" : new String(entry, UTF_8)));
+        }
+        return text.toString();
+    }
+
+    /** Returns the bytes of every file of every base. */
+    private String readBases() throws IOException {
+        StringBuilder text = new StringBuilder();
+        ArchiveReader reader = openReader();
+        Timeline timeline = reader.requireLatestTimeline();
+        for (Base base : timeline.bases()) {
+            Path target = Files.createTempDirectory(directory, "base");
+            reader.extractBase(timeline, base, target);
+            for (Path file : MoreFiles.listFiles(target)) {
+                text.append(Files.readString(file, ISO_8859_1));
+            }
         }
         return text.toString();
     }

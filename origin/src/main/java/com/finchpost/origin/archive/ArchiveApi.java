@@ -1,5 +1,7 @@
 package com.finchpost.origin.archive;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.codec.Hash;
@@ -18,6 +20,10 @@ public final class ArchiveApi {
     static final int STATUS_COMPACTED = 410;
 
     private ArchiveApi() {}
+
+    static String digestTrustRoots(List<String> trustRoots) {
+        return Hash.digest(String.join("", trustRoots).getBytes(UTF_8)).toString();
+    }
 
     /**
      * What the archive durably holds of one history. Each component only grows.
@@ -44,14 +50,16 @@ public final class ArchiveApi {
      *
      * @param historyId that of {@code progress}; null before the archive has a timeline
      * @param knownVersion the reply lists the seals after this version
+     * @param trustDigest the {@link #digestTrustRoots} of the archive's trust roots
      */
-    record Report(@Nullable UUID historyId, Progress progress, long knownVersion) {}
+    record Report(@Nullable UUID historyId, Progress progress, long knownVersion, String trustDigest) {}
 
     /**
      * A node's reply to a {@link Report}.
      *
      * @param position the entry that sealed {@code version}, which is the node's latest
      * @param purgeVersion the version through which an operator has requested a purge, or 0
+     * @param trustRoots that of every key epoch, oldest first; empty if they match the report's digest
      */
     record NodeState(
             UUID historyId,
@@ -59,7 +67,8 @@ public final class ArchiveApi {
             LogPosition position,
             long purgeVersion,
             List<Seal> seals,
-            List<String> originUrls) {}
+            List<String> originUrls,
+            List<String> trustRoots) {}
 
     /** Identifies the state of a version. All correct nodes compute the same. */
     public record Seal(long version, LogPosition position, String rootDigest) {

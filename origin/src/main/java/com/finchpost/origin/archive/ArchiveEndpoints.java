@@ -7,6 +7,7 @@ import com.finchpost.consensus.Member;
 import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.codec.Json;
@@ -117,6 +118,9 @@ public final class ArchiveEndpoints {
         if (historyId.equals(report.historyId())) {
             tracker.recordProgress(report.progress());
         }
+        List<String> trustRoots = state.machine().getControl().keyEpochs().stream()
+                .map(KeyEpoch::trustRoot)
+                .toList();
         try (StoreSnapshot snapshot = state.requireStore().records().openSnapshot()) {
             StateHead head = StateHead.read(snapshot);
             return JsonBodies.createResponse(new ArchiveApi.NodeState(
@@ -127,7 +131,8 @@ public final class ArchiveEndpoints {
                     tracker.listSealsAfter(report.knownVersion()),
                     state.machine().getControl().origins().values().stream()
                             .map(DirectoryEntry::url)
-                            .toList()));
+                            .toList(),
+                    ArchiveApi.digestTrustRoots(trustRoots).equals(report.trustDigest()) ? List.of() : trustRoots));
         }
     }
 

@@ -4,7 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogReader;
+import com.finchpost.origin.control.KeyEpoch;
+import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.trust.TrustChain;
+import com.finchpost.protocol.trust.TrustRoot;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -13,12 +17,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads an archive as it was when it was opened, also while its archiver runs. A method either delivers everything that the
  * catalog lists, or throws {@link ArchiveDamageException} after the intact part. Thread-safe.
  */
 public final class ArchiveReader {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveReader.class);
+
     private final ArchiveDirectory directory;
     private final Catalog catalog;
 
@@ -39,6 +48,29 @@ public final class ArchiveReader {
     /** Returns the timelines, oldest first. */
     public List<Timeline> listTimelines() {
         return catalog.timelines();
+    }
+
+    /**
+     * Returns the origin's latest trust roots, if they are more than {@code known} and follow from its first, and otherwise
+     * {@code known}. A replay misses those after a gap.
+     */
+    public List<TrustRoot> extendTrustChain(List<TrustRoot> known) {
+        if (catalog.trustRoots().size() <= known.size()) {
+            return known;
+        }
+        try {
+            List<TrustRoot> successors = catalog.trustRoots().stream()
+                    .skip(1)
+                    .map(KeyEpoch::parseTrustRoot)
+                    .toList();
+            new TrustChain(successors).verifyFrom(known.getFirst());
+            return Stream.concat(Stream.of(known.getFirst()), successors.stream())
+                    .toList();
+        } catch (VerificationException | IllegalArgumentException e) {
+            // Compromised nodes must not be able to prevent a recovery.
+            LOGGER.warn("Ignoring the trust roots in the catalog of {}: {}", directory.path(), e.getMessage());
+            return known;
+        }
     }
 
     /** Returns the newest timeline if it has a base. Otherwise any restore would lose entries, which the error names. */

@@ -39,7 +39,7 @@ public final class ArchiveWriter implements AutoCloseable {
         this.lockFile = lockFile;
         boolean isNew = !Files.exists(directory.path().resolve(ArchiveDirectory.CATALOG_NAME))
                 && directory.listDataFiles().isEmpty();
-        catalog = isNew ? new Catalog(UUID.randomUUID(), 1, List.of()) : directory.readCatalog();
+        catalog = isNew ? new Catalog(UUID.randomUUID(), 1, List.of(), List.of()) : directory.readCatalog();
         // First, because a partial base can have filled the disk.
         deleteFiles(Sets.difference(directory.listDataFiles().keySet(), catalog.listFileNames()));
         try (DirectoryStream<Path> temporaryFiles =
@@ -74,6 +74,17 @@ public final class ArchiveWriter implements AutoCloseable {
     /** Returns the timelines, oldest first. */
     public List<Timeline> listTimelines() {
         return catalog.timelines();
+    }
+
+    List<String> listTrustRoots() {
+        return catalog.trustRoots();
+    }
+
+    /** Replaces the stored trust roots, which are oldest first. */
+    synchronized void storeTrustRoots(List<String> trustRoots) throws IOException {
+        if (!trustRoots.equals(listTrustRoots())) {
+            commitStructure(catalog.withTrustRoots(trustRoots));
+        }
     }
 
     /** Starts a timeline whose first entry will have {@code firstIndex}. */

@@ -11,18 +11,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The process that fills an archive. Every failure is retried, and reaches the operator as the origin's archive lag. */
 public final class Archiver implements AutoCloseable {
     private static final Duration MAX_LOG_RETRY_DELAY = Duration.ofSeconds(1);
     private static final Duration MAX_BASE_RETRY_DELAY = Duration.ofMinutes(5);
+    private static final Duration MEMBERS_SAVE_INTERVAL = Duration.ofSeconds(1);
 
     private final Closer resources;
     private final ArchiveWriter writer;
 
     /** Null during the construction, when the first reports can already be sent. */
     private volatile @Nullable BaseScheduler scheduler;
+
+    /** The origin nodes in the configuration file. Used only by the thread that calls {@link #saveMembers}. */
+    private Set<String> savedUrls;
 
     private Archiver(Path configFile, NodeRuntime runtime, Closer resources) throws IOException {
         this.resources = resources;
@@ -45,6 +50,9 @@ public final class Archiver implements AutoCloseable {
         resources.register(
                 new RetryLoop("copy the log", MAX_LOG_RETRY_DELAY, new LogCopier(group, writer)::copyEntries)::close);
         resources.register(new RetryLoop("take a base backup", MAX_BASE_RETRY_DELAY, bases::maintainBases)::close);
+        savedUrls = Set.copyOf(config.origin().origins());
+        resources.register(new RetryLoop(
+                "save the membership", MAX_BASE_RETRY_DELAY, () -> saveMembers(group, configFile))::close);
     }
 
     /** Starts the archiver of an {@link ArchiverConfig}. It downloads each base beside {@code configFile}. */
@@ -68,11 +76,22 @@ public final class Archiver implements AutoCloseable {
         resources.close();
     }
 
+    /** A restarted archiver needs a majority of the configured nodes, so these must follow every replacement. */
+    private void saveMembers(OriginGroup group, Path configFile) throws IOException, InterruptedException {
+        Set<String> urls = group.getUrls();
+        if (!urls.equals(savedUrls)) {
+            ArchiverConfig.saveOriginUrls(configFile, urls.stream().sorted().toList());
+            savedUrls = urls;
+        }
+        Thread.sleep(MEMBERS_SAVE_INTERVAL);
+    }
+
     private ArchiveApi.Report createReport() {
         List<Timeline> timelines = writer.listTimelines();
         BaseScheduler bases = scheduler;
+        String trustDigest = ArchiveApi.digestTrustRoots(writer.listTrustRoots());
         if (timelines.isEmpty() || bases == null) {
-            return new ArchiveApi.Report(null, ArchiveApi.Progress.NONE, 0);
+            return new ArchiveApi.Report(null, ArchiveApi.Progress.NONE, 0, trustDigest);
         }
         Timeline timeline = timelines.getLast();
         boolean isComplete = writer.isComplete(timeline);
@@ -83,6 +102,7 @@ public final class Archiver implements AutoCloseable {
                         isComplete ? timeline.getLastPosition() : LogPosition.INITIAL,
                         isComplete ? timeline.bases().getLast().cutoff().timeMillis() : 0,
                         bases.getPurgedVersion()),
-                0);
+                0,
+                trustDigest);
     }
 }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,20 @@ public record ArchiverConfig(
                             hexKey,
                             null));
         }
+    }
+
+    /** Replaces the origin nodes' URLs in {@code configFile}, and keeps any edit since the archiver's start. */
+    static void saveOriginUrls(Path configFile, List<String> urls) throws IOException {
+        ArchiverConfig config = JsonFiles.readFile(configFile, ArchiverConfig.class);
+        AdminConfig origin = new AdminConfig(
+                AdminConfig.FORMAT,
+                urls,
+                config.origin().token(),
+                config.origin().caCertificate());
+        JsonFiles.writePrivateFile(
+                configFile,
+                new ArchiverConfig(
+                        FORMAT, origin, config.archiveDirectory(), config.archiveKey(), config.baseIntervalSeconds()));
     }
 
     public ArchiveKey getKey() {

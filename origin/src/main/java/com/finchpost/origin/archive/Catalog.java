@@ -12,10 +12,15 @@ import java.util.stream.Stream;
  * than {@code nextFileNumber} is garbage, and any other shows that the catalog is outdated.
  *
  * @param timelines oldest first
+ * @param trustRoots the origin's latest chain. It is apart from the log, so that no gap hides a key epoch that clients have
  */
-record Catalog(UUID archiveId, long nextFileNumber, List<Timeline> timelines) {
+record Catalog(UUID archiveId, long nextFileNumber, List<Timeline> timelines, List<String> trustRoots) {
+    Catalog withTrustRoots(List<String> newTrustRoots) {
+        return new Catalog(archiveId, nextFileNumber, timelines, List.copyOf(newTrustRoots));
+    }
+
     Catalog withTimelines(List<Timeline> newTimelines) {
-        return new Catalog(archiveId, nextFileNumber, List.copyOf(newTimelines));
+        return new Catalog(archiveId, nextFileNumber, List.copyOf(newTimelines), trustRoots);
     }
 
     Catalog withLastTimeline(Timeline timeline) {
@@ -26,7 +31,7 @@ record Catalog(UUID archiveId, long nextFileNumber, List<Timeline> timelines) {
 
     /** Reserves {@code nextFileNumber}. */
     Catalog withReservedFile() {
-        return new Catalog(archiveId, nextFileNumber + 1, timelines);
+        return new Catalog(archiveId, nextFileNumber + 1, timelines, trustRoots);
     }
 
     Set<String> listFileNames() {

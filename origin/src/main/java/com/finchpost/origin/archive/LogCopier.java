@@ -66,6 +66,10 @@ final class LogCopier {
             startTimeline(majority);
             return;
         }
+        List<String> trustRoots = group.findChangedTrustRoots().orElse(null);
+        if (majority != null && trustRoots != null) {
+            writer.storeTrustRoots(trustRoots);
+        }
         OriginLink.Observation source =
                 timelines.isEmpty() ? null : selectSource().orElse(null);
         if (source != null) {

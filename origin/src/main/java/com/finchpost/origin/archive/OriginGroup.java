@@ -5,6 +5,7 @@ import com.finchpost.transport.HttpTransport;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -35,6 +36,10 @@ final class OriginGroup implements AutoCloseable {
         setUrls(context.config().origins());
     }
 
+    synchronized Set<String> getUrls() {
+        return Set.copyOf(links.keySet());
+    }
+
     int getMajoritySize() {
         return links.size() / 2 + 1;
     }
@@ -63,6 +68,13 @@ final class OriginGroup implements AutoCloseable {
 
     boolean confirmsSeal(ArchiveApi.Seal seal) {
         return links.values().stream().filter(link -> link.confirmsSeal(seal)).count() >= getMajoritySize();
+    }
+
+    /** Returns the trust roots that a majority reports because they differ from the archive's. */
+    Optional<List<String>> findChangedTrustRoots() {
+        return findLargeGroup(ArchiveApi.NodeState::trustRoots, getMajoritySize())
+                .map(states -> states.getFirst().trustRoots())
+                .filter(trustRoots -> !trustRoots.isEmpty());
     }
 
     /** Follows the replacement of nodes. */

@@ -98,7 +98,8 @@ final class OriginLink implements AutoCloseable {
 
     private void exchangeProgress() throws IOException, InterruptedException {
         ArchiveApi.Report progress = context.reports().get();
-        ArchiveApi.Report report = new ArchiveApi.Report(progress.historyId(), progress.progress(), knownVersion);
+        ArchiveApi.Report report =
+                new ArchiveApi.Report(progress.historyId(), progress.progress(), knownVersion, progress.trustDigest());
         ArchiveApi.NodeState state;
         try {
             HttpRequest request = authorizeRequest(

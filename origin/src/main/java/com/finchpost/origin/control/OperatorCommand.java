@@ -17,6 +17,12 @@ public sealed interface OperatorCommand extends ControlCommand {
                             .equals(credential),
                     "credential '%s' already exists",
                     credential.name());
+            // Nodes would take the further of two archives as the position of both.
+            checkArgument(
+                    credential.role() != Credential.Role.ARCHIVER
+                            || !state.withCredential(credential.name(), null).hasArchiver(),
+                    "the network already has an archiver; revoke its credential before adding '%s'",
+                    credential.name());
             return state.withCredential(credential.name(), credential);
         }
     }

@@ -45,7 +45,9 @@ public final class ArchiveVerifier {
                         base.version(),
                         recordCount,
                         replay.getVersion(),
-                        replay.getControl().listTrustRoots().getLast().getKeyEpoch(),
+                        archive.extendTrustChain(replay.getControl().listTrustRoots())
+                                .getLast()
+                                .getKeyEpoch(),
                         Instant.ofEpochMilli(signingMillis.get()));
             }
         }

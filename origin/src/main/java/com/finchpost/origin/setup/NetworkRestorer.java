@@ -49,6 +49,9 @@ public record NetworkRestorer(RestoreOptions options, Function<TrustRoot, NextEp
                     // Clients can know of a rotation that no version has sealed.
                     sources.addTrustRoots(localSources.getLatestControl(copy).listTrustRoots());
                 }
+                if (options.archive() != null) {
+                    sources.addTrustRoots(options.archive().extendTrustChain(sources.getTrustRoots()));
+                }
                 // Reports unusable keys before the remaining long steps. Rolling forward can reveal a later epoch.
                 boolean isRecovery = createNextEpoch(sources.getTrustRoots())
                         .trustRoot()

@@ -67,6 +67,18 @@ class ArchiveCommandTest {
                                     "--output=" + directory.resolve("second.json"))
                             .errors())
                     .contains("credential 'archiver' already exists");
+
+            Object[] secondInit = {
+                "archive",
+                "init",
+                admin,
+                "--archive=" + archive,
+                "--output=" + directory.resolve("second.json"),
+                "--name=second"
+            };
+            assertThat(runCommand(secondInit).errors()).contains("already has an archiver");
+            runSuccessfully("admin", "revoke-credential", admin, "archiver");
+            runSuccessfully(secondInit);
         }
         Path keyFile = network.resolve("offline/archive.key");
         Timeline timeline =

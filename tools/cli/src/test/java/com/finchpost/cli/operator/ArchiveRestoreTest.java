@@ -2,6 +2,7 @@ package com.finchpost.cli.operator;
 
 import static com.finchpost.cli.operator.OriginFixture.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.finchpost.cli.CommandResult;
 import com.finchpost.consensus.CommittedEntry;
@@ -10,7 +11,10 @@ import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.OriginCluster;
 import com.finchpost.origin.TestSpecs;
+import com.finchpost.origin.archive.ArchiveKey;
+import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.ArchiveWriter;
+import com.finchpost.origin.archive.Archiver;
 import com.finchpost.origin.archive.Timeline;
 import com.finchpost.origin.config.NetworkSpec;
 import com.finchpost.origin.config.OriginSettings;
@@ -27,6 +31,7 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -194,6 +199,38 @@ class ArchiveRestoreTest {
         assertThat(startRestoredOrigin()).contains("defamatory");
         assertThat(origin.admin.fetchOverview().trustRoots()).hasSize(3);
         assertFails(executeCommand("review spread " + takedownVersion + RESTORED_ADMIN), "was lost in a restore");
+    }
+
+    @Test
+    void archiverFollowsARestoreWhoseKeyEpochASecondRestoreKeeps() throws Exception {
+        runCommand("archive init --archive @archive --output @archiver/archiver.json" + ADMIN);
+        try (Archiver archiver = Archiver.start(directory.resolve("archiver/archiver.json"), origin.runtime)) {
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> archiver.getRestorablePosition().index() > 0);
+        }
+        origin.stopNodes();
+        long firstVersion = parseRecoveredVersion(runCommand(CONFIRMED_RESTORE));
+        assertThat(startRestoredOrigin()).contains("new.example");
+        try (Archiver _ = Archiver.start(directory.resolve("archiver/archiver.json"), origin.runtime)) {
+            var _ = writeEdit("last", RESTORED_ADMIN, Operation.ofPut("last.example", "score", "1"));
+            await().atMost(Duration.ofMinutes(1))
+                    .ignoreExceptions()
+                    .until(() -> openArchive()
+                                    .requireLatestTimeline()
+                                    .bases()
+                                    .getLast()
+                                    .version()
+                            > firstVersion);
+        }
+        List<String> trustRoots = origin.admin.fetchOverview().trustRoots();
+        origin.stopNodes();
+        DurableFiles.deleteRecursively(directory.resolve("restored"));
+        DurableFiles.deleteRecursively(directory.resolve("run"));
+
+        runCommand(RESTORE + " --discard-after-version " + firstVersion);
+
+        assertThat(startRestoredOrigin()).contains("new.example").doesNotContain("last.example");
+        assertThat(origin.admin.fetchOverview().trustRoots()).hasSize(3).containsAll(trustRoots);
     }
 
     @Test
@@ -379,6 +416,15 @@ class ArchiveRestoreTest {
 
     private static long parseVersion(String output) {
         return Long.parseLong(output.replaceFirst("(?s).*version\\D+(\\d+).*", "$1"));
+    }
+
+    private static long parseRecoveredVersion(String output) {
+        return Long.parseLong(output.replaceFirst("(?s).*Recovered version (\\d+).*", "$1"));
+    }
+
+    private ArchiveReader openArchive() throws IOException {
+        return ArchiveReader.open(
+                directory.resolve("archive"), ArchiveKey.readFile(directory.resolve("network/offline/archive.key")));
     }
 
     private String runCommand(String commandLine) {
