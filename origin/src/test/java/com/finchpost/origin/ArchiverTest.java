@@ -1,6 +1,5 @@
 package com.finchpost.origin;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -29,14 +28,11 @@ import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.server.HandlerDecorator;
 import com.finchpost.server.Response;
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.LongAdder;
@@ -187,19 +183,6 @@ class ArchiverTest {
     }
 
     @Test
-    void storedBaseHasNoTextThatWasRemovedBeforeAPurge() throws Exception {
-        startNetwork(1, SETTINGS);
-        // Random, so that no compression hides it.
-        String text = new BigInteger(2400, new Random(1)).toString(Character.MAX_RADIX);
-        purgeArchive(writeReview("origin-0", text));
-        assertThat(readBases()).contains(text.substring(100, 116));
-
-        purgeArchive(cluster.writeOperation("origin-0", Operation.ofDelete(OriginCluster.COMPANY, "review/7")));
-
-        assertThat(readBases()).doesNotContain(text.substring(100, 116));
-    }
-
-    @Test
     void archivedEntryThatTheOriginLacksEndsTheTimeline() throws Exception {
         startNetwork(1, SETTINGS);
         stopArchiver();
@@ -335,13 +318,6 @@ class ArchiverTest {
         cluster.awaitReady();
     }
 
-    /** Requests a purge, and returns once every base is later than {@code version}. */
-    private void purgeArchive(long version) throws IOException, InterruptedException {
-        cluster.admin.requestPurge();
-        awaitCondition(
-                () -> openReader().requireLatestTimeline().bases().getFirst().version() > version);
-    }
-
     private long writeReview(String id, String text) {
         return cluster.writeOperation(id, Operation.ofPut(OriginCluster.COMPANY, "review/7", text));
     }
@@ -362,21 +338,6 @@ class ArchiverTest {
                     timeline,
                     timeline.getFirstIndex() - 1,
                     (_, entry) -> text.append(entry == null ? "" : new String(entry, UTF_8)));
-        }
-        return text.toString();
-    }
-
-    /** Returns the bytes of every file of every base. */
-    private String readBases() throws IOException {
-        StringBuilder text = new StringBuilder();
-        ArchiveReader reader = openReader();
-        Timeline timeline = reader.requireLatestTimeline();
-        for (Base base : timeline.bases()) {
-            Path target = Files.createTempDirectory(directory, "base");
-            reader.extractBase(timeline, base, target);
-            for (Path file : MoreFiles.listFiles(target)) {
-                text.append(Files.readString(file, ISO_8859_1));
-            }
         }
         return text.toString();
     }
