@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -67,9 +68,20 @@ class TransportTest extends ServerFixture {
                         "/large",
                         TrafficClass.CLIENT,
                         request -> Response.ofBinary(new byte[(1 << 20) + 1]).toFuture());
+        // Never ends either, but stops at 1.5 MiB. More data in flight would rightly exhaust the connection's
+        // InputBudget.
+        server.getRouter().get("/unfinished", TrafficClass.CLIENT, request -> {
+            AtomicInteger chunkCount = new AtomicInteger();
+            return Response.ofStream(
+                            "text/plain",
+                            () -> chunkCount.incrementAndGet() <= 192
+                                    ? CompletableFuture.completedFuture(new byte[8192])
+                                    : new CompletableFuture<>())
+                    .toFuture();
+        });
         HttpTransport transport = createTransport();
         for (int repetition = 0; repetition < 20; repetition++) {
-            assertThat(awaitFailure(sendGet(transport, server, "/endless")).getReason())
+            assertThat(awaitFailure(sendGet(transport, server, "/unfinished")).getReason())
                     .isEqualTo(Reason.RESPONSE_TOO_LARGE);
             assertThat(awaitFailure(sendGet(transport, server, "/large")).getReason())
                     .isEqualTo(Reason.RESPONSE_TOO_LARGE);
@@ -77,6 +89,10 @@ class TransportTest extends ServerFixture {
         assertThat(sendGet(transport, server, "/hello").join().status()).isEqualTo(200);
         awaitMetric(server, "finchpost_http_active_requests", 0);
         awaitMetric(server, "finchpost_http_accepted_connections_total", 1);
+
+        assertThat(awaitFailure(sendGet(transport, server, "/endless")).getReason())
+                .isEqualTo(Reason.RESPONSE_TOO_LARGE);
+        awaitMetric(server, "finchpost_http_active_requests", 0);
     }
 
     @Test
