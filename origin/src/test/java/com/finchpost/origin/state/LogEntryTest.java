@@ -7,6 +7,14 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
+import com.finchpost.protocol.tree.TreeLayout;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +42,16 @@ class LogEntryTest {
                         "token", List.of(EncodedTransaction.of("a", first), EncodedTransaction.of("b", second))));
     }
 
+    /** Release 0.6.0 wrote these entries. They have many mutations per shard, and fragments of several zstd blocks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16, TreeLayout.MAX_SHARD_COUNT})
+    void largeShardedEntryOfRelease060Decodes(int shardCount) throws IOException, VerificationException {
+        byte[] entry = Resources.toByteArray(
+                Resources.getResource(LogEntryTest.class, "sharded-entry-" + shardCount + ".bin"));
+
+        assertThat(LogEntry.decode(entry)).isEqualTo(createBatch());
+    }
+
     @Test
     void shardedEntryWhoseTransactionsDoNotMatchItsFragmentsIsRejected() {
         shardedEntry[shardedEntry.length - 1] ^= 1;
@@ -59,5 +77,31 @@ class LogEntryTest {
                         .decode("AQMFdG9rZW4BawG3CGcotS/9YDcD7QIARAUBAmlkBqIHvcFvUBwBTquo+uWvB4DHhk0Gyo2SY6x3TOw0"
                                 + "npUAAQAPWUY8YGxbDl09qB824/fBdawjDGDnXCFEzjt1IkdgfAVzY29yZegHdGV4dCABABR4VCUK")))
                 .isEqualTo(new LogEntry.Transactions("token", List.of(EncodedTransaction.of("id", put))));
+    }
+
+    /** The stored entries encode this batch, so it must not change. */
+    private static LogEntry.Transactions createBatch() {
+        Random random = new Random(1);
+        List<EncodedTransaction> transactions = new ArrayList<>();
+        while (transactions.size() < 500) {
+            List<Precondition> preconditions = random.nextInt(8) == 0
+                    ? List.of(new Precondition("shop-0.example", "review/0", random.nextBoolean(), null))
+                    : List.of();
+            List<Operation> operations = Stream.generate(() -> createOperation(random))
+                    .limit(random.nextInt(20) == 0 ? 200 : 3)
+                    .toList();
+            transactions.add(EncodedTransaction.of(
+                    "id-" + random.nextInt(5_000), new Transaction(null, preconditions, operations)));
+        }
+        return new LogEntry.Transactions("token", transactions);
+    }
+
+    private static Operation createOperation(Random random) {
+        String company = "shop-" + random.nextInt(100) + ".example";
+        return switch (random.nextInt(8)) {
+            case 0 -> Operation.ofDeleteCompany(company);
+            case 1 -> Operation.ofDelete(company, "review/0");
+            default -> Operation.ofPut(company, "review/" + random.nextInt(2), "text ".repeat(random.nextInt(400)));
+        };
     }
 }

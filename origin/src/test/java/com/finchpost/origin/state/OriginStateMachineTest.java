@@ -134,6 +134,13 @@ class OriginStateMachineTest {
                 .hasSize(3)
                 .allMatch(mutation ->
                         deltas.get(mutation.partitionHash().getBucketIndex(5)).contains(mutation));
+        assertThat(versions.getLast().control().listMirrorEntries().getFirst().shards())
+                .containsExactly(6, 7);
+        for (int restartIndex = 1; restartIndex <= 6; restartIndex++) {
+            applyLog("restart-" + restartIndex, log.subList(0, restartIndex), 6);
+            assertThat(applyLog("restart-" + restartIndex, log, 6).getLast().manifest())
+                    .isEqualTo(versions.getLast().manifest());
+        }
     }
 
     /** Releases that disagree here would sign two roots for one version during a rolling upgrade. */
