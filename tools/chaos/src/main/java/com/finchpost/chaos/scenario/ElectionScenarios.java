@@ -27,6 +27,7 @@ final class ElectionScenarios {
     private final List<String> leaderMajority;
     private final List<String> challengerMajority;
     private final Breakpoint proposals;
+    private final Breakpoint seals;
 
     /** Stalls the leader's proposals, so that all logs become equal and any node can be elected. */
     ElectionScenarios(ScenarioRun run) throws IOException, InterruptedException {
@@ -40,6 +41,8 @@ final class ElectionScenarios {
         challengerMajority = origins.subList(run.getMinoritySize(), origins.size());
         proposals = run.setBreakpoint(leader, Location.PROPOSAL);
         run.waiter.awaitBreakpoint(proposals);
+        // Queued seals would later commit at once, and no client would see the roots that conflict with the challenger's.
+        seals = run.setBreakpoint(leader, Location.SEAL);
         run.sleepSeconds(1, 2);
     }
 
@@ -54,7 +57,7 @@ final class ElectionScenarios {
     /** The voter's disk forgets a vote, and another candidate asks for one in the same term. */
     void forgetVote() throws IOException, InterruptedException {
         isolateAllNodes();
-        proposals.releaseThreads();
+        releaseProposals();
         copyVoterDisk();
         Breakpoint firstWinner = stallWinner(leader, leaderMajority);
         restoreVoterDisk();
@@ -68,7 +71,7 @@ final class ElectionScenarios {
     /** An election's winner stalls until a later term has another leader, and it is a candidate again. */
     void promoteStaleWinner() throws IOException, InterruptedException {
         isolateAllNodes();
-        proposals.releaseThreads();
+        releaseProposals();
         Breakpoint staleWinner = stallWinner(leader, leaderMajority);
         // A vote request must depose it: an append would wait for the stalled thread, and suspend the election timer.
         electChallenger(origins);
@@ -86,14 +89,14 @@ final class ElectionScenarios {
         commitAndForgetTerm();
         reconnectLeader();
         resignation.releaseThreads();
-        proposals.releaseThreads();
+        releaseProposals();
         finishScenario();
     }
 
     /** The voter's disk forgets a whole term, and the voter asks the nodes that missed it for their votes. */
     void nominateOldDisk() throws IOException, InterruptedException {
         commitAndForgetTerm();
-        proposals.releaseThreads();
+        releaseProposals();
         links.connectOnly(voter, leaderMajority);
         run.sleepSeconds(4, 5);
         finishScenario();
@@ -116,7 +119,7 @@ final class ElectionScenarios {
         links.connectOnly(leader, List.of(voter));
         startVoter();
         run.sleepSeconds(2, 3);
-        proposals.releaseThreads();
+        releaseProposals();
         run.sleepSeconds(2, 3);
         resignation.releaseThreads();
         reconnectLeader();
@@ -131,7 +134,7 @@ final class ElectionScenarios {
         Breakpoint resignation = stallResignation();
         copyVoterDisk();
         links.connectOnly(leader, List.of(voter));
-        proposals.releaseThreads();
+        releaseProposals();
         run.sleepSeconds(4, 5);
         stopVoter();
         run.injector.getDisk(voter).deleteRuntimeDirectory();
@@ -160,7 +163,7 @@ final class ElectionScenarios {
         links.connectOnly(leader, leaderMajority);
         links.setMode(List.of(challenger), challengerMajority, LinkMode.OPEN);
         run.waiter.awaitBreakpoint(election);
-        proposals.releaseThreads();
+        releaseProposals();
         run.waiter.awaitBreakpoint(append);
         links.setMode(List.of(leader), List.of(voter), LinkMode.REQUESTS_BLOCKED);
         Thread.sleep(MIN_ELECTION_TIMEOUT);
@@ -174,6 +177,11 @@ final class ElectionScenarios {
         run.sleepSeconds(1, 1);
         winner.releaseThreads();
         finishScenario();
+    }
+
+    private void releaseProposals() {
+        proposals.releaseThreads();
+        seals.releaseThreads();
     }
 
     private Breakpoint stallWinner(String candidate, List<String> voters) throws IOException, InterruptedException {
