@@ -41,7 +41,8 @@ final class ElectionScenarios {
         challengerMajority = origins.subList(run.getMinoritySize(), origins.size());
         proposals = run.setBreakpoint(leader, Location.PROPOSAL);
         run.waiter.awaitBreakpoint(proposals);
-        // Queued seals would later commit at once, and no client would see the roots that conflict with the challenger's.
+        // Queued seals would later commit at once, and no client would see the roots that conflict with the
+        // challenger's.
         seals = run.setBreakpoint(leader, Location.SEAL);
         run.sleepSeconds(1, 2);
     }
