@@ -39,7 +39,18 @@ alternating pairs of 30 s, on four cores of a busy shared machine. Bases bypasse
 The median visibility grew by at most 50 ms in the first run, and by 120 to 250 ms in the second. No root bypassed the archive in either. The second run
 misses the target of 1 s at the p99. Its cause is not established: the emulator delivered 8% of its packets late instead of 2%, and the code differed
 by the change below and by unrelated ones. The likely one is that a stalled response also delays the versions behind it. A hedged request to a second node is in
-`experiments/archive-hedging/hedged-log-requests.patch`; its run did not finish.
+`experiments/archive-hedging/hedged-log-requests.patch`.
+
+On an otherwise idle machine, three runs of one pair each on six cores, at `2fa48ca9`:
+
+| Code | Added to the visibility p99, ms | Runs with a bypass | Catch-up, Mbit/s |
+|---|---|---|---|
+| Unchanged | -11, **1690**, -11 | 1 | 22.4, 22.7, 24.7 |
+| Hedged requests | -12, 348, -11 | 0 | 26.0, 25.2, 25.0 |
+| [Other probe schedule](bulk-transfers.md#on-an-idle-machine), no hedging | **1182**, 1, **1920** | 1 | 22.1, 24.8, 28.2 |
+
+So the stall does not come from a busy machine. No run added to the acknowledgement's p99. Three of six runs without hedging missed the target, and none of three with it.
+That favours hedging, but one in eight such samples would look so by chance. It was not adopted: it needs more rounds, and the archive's tests have not run with it.
 
 ## What went wrong
 

@@ -82,3 +82,11 @@ So the HTTP server does not select it. BBR for only the additional connections w
 Its effect on lookups that share a full uplink cannot be measured on the emulated network, which has no queue, so that was not adopted either.
 The same gap applies to 48 CUBIC connections; they stay only while they raise the rate, which they do not on a full link.
 A host whose default is BBR keeps it.
+
+## On an idle machine
+
+[transfers.md](../docs/performance/transfers.md) has three runs on pinned cores. Repair stayed at 18.4, 16.5 and 18.3 Mbit/s, so competing work was not its limit.
+
+The next guess was the ramp-up: each connection limit takes 1.5 s, and after one failed probe at 4 or 16 connections, no higher limit is tried for over 32 s.
+`experiments/bulk-probe-schedule/separate-probe-schedules.patch` (for `2fa48ca9`) skips limits and repeats that probe after 2 s. Beside those runs it repaired at
+16.6, 13.9 and 18.2 Mbit/s, which is no gain, so it was not adopted. Repair's bottleneck is still unknown.

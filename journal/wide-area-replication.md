@@ -74,3 +74,5 @@ So an overloaded link with a short queue does worse than with one connection. We
 A window that reacts to the kernel's retransmission count might do better, and was not tried.
 
 On loopback, a checkpoint of 2 GiB took 15.5 s instead of 7.8 s, in one run each, because its chunks have 16 KiB instead of 1 MiB.
+
+[write-backpressure.md](write-backpressure.md) has the runs of whole origin nodes on an idle machine.

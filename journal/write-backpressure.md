@@ -47,3 +47,16 @@ Backpressure alone keeps the signing alive, and adds no throughput. **The p99 of
 
 **Open.** A transaction larger than the window still delays the next seal by its transfer time; dividing it needs a new kind of log entry. Where a commit takes over 1.5 s even
 without load, as on a very slow disk, a node commits only 64 KiB per round.
+
+**On an idle machine**, at `2fa48ca9` ([method](../docs/performance/origin.md#lossy-links)), every edit was acknowledged:
+
+| Loss, edits/s | p99, ms | p50, ms | Longest wait in the first 5 s | Afterwards |
+|---|---|---|---|---|
+| 1%, 300 | 2011, 2166, 1828 | 1035, 1056, 1026 | 2.4, 2.8, 2.2 s | 2.0, 2.6, 1.9 s |
+| 0.1%, 3,000 | **4851**, **3284**, 2571 | 1004, 986, 788 | 6.6, 4.3, 3.4 s | 1.9, 2.0, 1.4 s |
+
+The miss is the step from no load to 3,000 edits/s on cold nodes; later their 18 cores are under 25% busy. Whether JIT compilation, the window's growth or the opening of
+connections dominates was not separated. On ten shared cores the same step took 30 s to drain, for a p99 of 22 s, which points to processor time.
+
+The peak rate was 31,350, 35,310 and 31,110 edits/s, against 41,700 to 49,700 at `cdf5c168`, and the CPU per edit 415 µs against 312. The two were not measured alternately, and
+backpressure, pipelined replication and write guards all lie between them, so the cause is not established.
