@@ -51,5 +51,5 @@ It has not been profiled, and would put the roofline of this benchmark near 154 
 
 ## The badge
 
-The documented 0 ms from parsing to the badge predates 0.6.0, which [attaches the badge only after parsing](bug-badge-breaks-react-hydration.md). On 3 cores of a busy machine, the extension of 0.6.0 took 23 ms with a stopped worker
+The documented 0 ms from parsing to the badge predates 0.6.0, which [attaches the badge only after parsing](bugs/badge-breaks-react-hydration.md). On 3 cores of a busy machine, the extension of 0.6.0 took 23 ms with a stopped worker
 and 48 with a closed connection (one run of 9 samples), within today's ranges of 22 to 28 and 40 to 63. How much of that is the machine has not been measured.

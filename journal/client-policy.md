@@ -136,4 +136,4 @@ quarter of a percent for every lost packet. Half of the fleet lost sends 3.3 to 
 
 `SimulatedPolicyTest` forwards 28% of the lookups, where the tests of 0.4.0 forwarded 60%, so its workload is easier. With 60%, one of its 40 cases fails: mirrors near their
 capacity send 0.65% to the origin, against a limit of 0.5%. Before tail probes it was another: 1.001 connections per lookup far above the capacity, against 1.
-[policy-revision.md](policy-revision.md) has the cause, and [bug-k7-policy-workload.md](bug-k7-policy-workload.md) the later fix.
+[policy-revision.md](policy-revision.md) has the cause, and [bugs/k7-policy-workload.md](bugs/k7-policy-workload.md) the later fix.

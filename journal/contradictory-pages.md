@@ -6,7 +6,7 @@ Each pair now says what the code does. Where that is the weaker statement, this 
 |---|---|
 | A refused lookup gets 429; a viewer can read the shard status; no log has the key as plaintext | Kept. The other page was wrong |
 | A write reaches honest mirrors within 60 s | Kept, by the fixes to the feed |
-| No wrong clock lets an expired root pass | [Impossible without a signer](bug-k4-expired-root.md) |
+| No wrong clock lets an expired root pass | [Impossible without a signer](bugs/k4-expired-root.md) |
 | The extension drops no mirror | Impossible with the privacy promise: a request to a tracking mirror carries its identifier |
 | A write of log format 1 applies at most once after a restore | Impossible: its id was only on the lost disks |
 | SIGTERM finishes every request | Impossible with the exit within 10 s, because a client can read slowly |

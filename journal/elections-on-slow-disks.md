@@ -1,7 +1,7 @@
 # Elections that wait for slow disks
 
 **Problem.** Two known issues had one cause, fixed timers around fsyncs. A round of votes needs three fsyncs, but Ratis ends it after
-0.5 to 1 s, and the [backoff](bug-slow-disk-prevents-election.md) began only after two wasted terms. And a vote counted for 3 s, so that
+0.5 to 1 s, and the [backoff](bugs/slow-disk-prevents-election.md) began only after two wasted terms. And a vote counted for 3 s, so that
 over 1.5 s per fsync no election could ever succeed. A third fault was in Ratis's transfer of leadership, which keeps to a follower that has
 just stopped (24 of 60 trials timed out), and never accepts a proposal again if it fails at its start (RATIS-2834).
 

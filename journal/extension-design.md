@@ -31,7 +31,7 @@ apart; a second one narrows site access to do so.
 
 ## Isolation
 
-In Chromium the badge is a closed shadow root, not an extension iframe (Firefox [needs one](bug-firefox-page-reaches-into-badge.md)): an iframe needs a web-accessible resource and
+In Chromium the badge is a closed shadow root, not an extension iframe (Firefox [needs one](bugs/firefox-page-reaches-into-badge.md)): an iframe needs a web-accessible resource and
 a second document on every shop page. A `<style>` element worked in Chromium, but Firefox applied the page's
 content security policy to it and drew an unstyled badge 463 px high. Adopted style sheets work in both. They
 were tested only in Firefox 153, which is therefore the declared minimum.
@@ -81,7 +81,7 @@ A permanent exclusion would be simpler, but a proxy's block page with such a hea
 | **An offscreen document** | Always there in Chromium. It keeps the extension's process, but not its worker, running |
 
 The offscreen API demands a reason from a fixed list, and none describes a clock. A store review may object.
-Closing the idle document and using the tabs in Chromium too [gave a wrong answer](bug-chromium-clock-step-accepts-expired-root.md).
+Closing the idle document and using the tabs in Chromium too [gave a wrong answer](bugs/chromium-clock-step-accepts-expired-root.md).
 
 ## Start-up
 

@@ -11,9 +11,9 @@ Release 0.5.0 and the fixed code ran alternately, three times each, on an otherw
 | A full mirror's lookups/s on one core, Zipf | 18,280; 17,280; 16,590 | 13,870; 20,930; 11,050 |
 
 For writes, the command was `finchpost bench write --runs 1 --etcd-load --edits 2000000 --latency-seconds 5`, and the fixed commit e32036f5. The peak write rate fell by
-about a sixth at the same CPU per edit. We suspect [the followers' backpressure](bug-catch-up-oom.md), but did not isolate it. The benchmark sends no takedown guards.
+about a sixth at the same CPU per edit. We suspect [the followers' backpressure](bugs/catch-up-oom.md), but did not isolate it. The benchmark sends no takedown guards.
 
 For lookups it was `finchpost bench mirror --no-peers --records 100000 --coverage 0.25 --runs 1 --duration 5 --warmup 8 --workloads ZIPF,COLD`, at commit 60d4336f.
-The Zipf runs vary too much to show a difference. Uncached lookups fell by about a third, probably because [forwarded sections are compressed again](bug-relayed-zstd-frame.md).
+The Zipf runs vary too much to show a difference. Uncached lookups fell by about a third, probably because [forwarded sections are compressed again](bugs/relayed-zstd-frame.md).
 The full mirror ran at d883d75c, after the changes to admission, with `--coverage 1 --duration 10 --warmup 20 --workloads ZIPF`. Its median is a fifth lower, but its runs
 lie on both sides of the release's.

@@ -322,7 +322,7 @@ seed 8 each feature is switched for all nodes first.
 | Excuse of release 0.5.0 | Now |
 |---|---|
 | No 60 s bound for a device with any faulty mirror | Only a mirror that may replay is exempt. A node's fault only restarts the 60 s |
-| A set-back extended the stolen-key deadline, and two thieves voided it | Removed. That exposed [a bug](bug-set-back-delays-key-epoch-check.md) |
+| A set-back extended the stolen-key deadline, and two thieves voided it | Removed. That exposed [a bug](bugs/set-back-delays-key-epoch-check.md) |
 | The sum of all steps forward, or any unobserved set-back, excused a failure | Steps count with their sign. Only an observed set-back is left out, because the freshness check forbids following it |
 | Any set-back between processes, and a failed time request of any age, excused a stale answer | Not with a boot clock, and only a request of the last 305 s |
 
@@ -336,7 +336,7 @@ A model that wrote none of these changes compared each with its predecessor.
 | The 60 s bound (237f4b1) | Restored for every honest node |
 | The stolen-key deadline (ec52c2a) | Restored, but its hour was longer than the clients' new intervals. It now follows both timers. `recent-recovery` reports the mutants `mirror-epoch-check` and `ts-mirror-epoch-check` |
 | Undone clock steps (dae0a3e, b558b4c) | Narrower for unobserved steps, and still wider for an observed set-back. The earlier rule cannot return: a client that met it would accept an expired root after a suspension and a set-back |
-| Time requests, 3 s in an outage (772780c), the workload (bc5a765), `FailoverTest` (4cf1fae) | The [first](bug-k4-expired-root.md) [two](bug-k7-policy-workload.md) are less strict, which freshness requires. The others are restored |
+| Time requests, 3 s in an outage (772780c), the workload (bc5a765), `FailoverTest` (4cf1fae) | The [first](bugs/k4-expired-root.md) [two](bugs/k7-policy-workload.md) are less strict, which freshness requires. The others are restored |
 | Nine scenarios became random draws (87dc54a) | Less strict, since a full schedule could miss them. They are fixed scenarios again |
 | Overriding the vote gate on every waiting node (237f4b1) | It stays. It needs a majority of damaged disks, and excuses no lost write |
 | Journals from the network (21e6aed, 7dd36fa) | Unchanged and documented. Their contents are not derived, but every answer and repeated write is still compared |
@@ -362,11 +362,11 @@ A second reader, a model, checked the later changes, and wrote none of them.
 |---|---|
 | `ShardSizeTest.lowerQuotaIsAccepted…` (672123f3) | Stricter. It enables audits, and also requires the old assignment until the rebalancer runs. It fails if the enrolment scans the store |
 | `OriginDisk` (56d86158) | As strict; read only. It still syncs every moved file and directory, and no longer those of running mirrors. It decides no verdict |
-| The dry-run cases of `RestartedMirrorTest` and `SynchronizerTest` (e7fa1aa7) | Less strict, and not restorable: they called the removed dry run; read only. The lost property is a [known issue](bug-saved-root-replaces-complete-version.md). Its expected failure uses a failing source, not a partial peer |
+| The dry-run cases of `RestartedMirrorTest` and `SynchronizerTest` (e7fa1aa7) | Less strict, and not restorable: they called the removed dry run; read only. The lost property is a [known issue](bugs/saved-root-replaces-complete-version.md). Its expected failure uses a failing source, not a partial peer |
 | `StolenKeyCheck` (2ec9ab13) | Stricter: no interval exceeds the earlier hour, and the mirror timer is new. It allows a whole period, so it does not enforce the later spacing of 30 minutes |
 | The retargeted mutants `key-epoch-check` and `ts-key-epoch-check` (69deb146) | The same mutation: no timer expires. Both were reported as `authentic`, the second in one of two runs |
 | The limit of 64 in `client.test.ts` (e23c8f32) | It omits aborted requests, of which five runs had none, and fails with a limit of 80. `origin-slots.test.ts` now counts every attempt, in virtual time |
-| `OriginPolicyTest.slotHoldersAnnouncements…` (ea84e7aa) | As strict as its predecessor for later announcements, and fails if they are not charged. It omits a slot's first one, which is a [known issue](bug-slot-announcements-exceed-budget.md) with an expected failure |
+| `OriginPolicyTest.slotHoldersAnnouncements…` (ea84e7aa) | As strict as its predecessor for later announcements, and fails if they are not charged. It omits a slot's first one, which is a [known issue](bugs/slot-announcements-exceed-budget.md) with an expected failure |
 
 On two cores, `ts-key-epoch-check` survived a run beside a build, and `ts-mirror-epoch-check` survived both of its runs. In each, the slowed client also
 got an honest node's time proof, and accepted no forged answer after its first lookup. So the checker was right, but whether these scenarios exercise the timers depends on timing.
@@ -434,12 +434,12 @@ All ran on one busy machine, with both clients. None showed a lost write.
 |---|---|---|--:|--:|---|
 | 3101 | 78985359 | Fixed, 3 nodes, full mirrors | 2,186 s | 201,340 | Passed |
 | 3104 | 5ba9b098 | Fixed, 5 nodes, partial mirrors | 2,586 s | 220,431 | Failed: the recorder omitted the directory's new partition. Not repeated |
-| 3105 | 5ba9b098 | Random, 3 nodes | 1,555 s | 107,240 | Failed likewise, and on two lookups: [a wrong `Date`](bug-origin-date-from-wrong-clock.md) and [an early rotation](bug-past-recovery-adopts-rotation.md) |
+| 3105 | 5ba9b098 | Random, 3 nodes | 1,555 s | 107,240 | Failed likewise, and on two lookups: [a wrong `Date`](bugs/origin-date-from-wrong-clock.md) and [an early rotation](bugs/past-recovery-adopts-rotation.md) |
 | 3105 | 5c82fbd4 | The same, with those fixes | 124 s | 2,307 | Aborted: a paused mirror process disappeared without a log line. Cause unknown |
 | 3105 | 5c82fbd4 | The same again | 1,659 s | 113,103 | Passed |
 | 3109 | 5c82fbd4 | `random-nodes`, 5 nodes, 100 partial mirrors | 510 s | 30,881 | Passed |
 | 3104 | 4a1e2fc1 | Fixed, in the new order; 5 nodes, partial mirrors | 919 s | 66,685 | Aborted during a restore, so no final audit confirmed its writes. The harness had synced a running mirror's files, and no longer does |
-| 3104 | 56d86158 | Six of those scenarios, with both restores | 434 s | 39,845 | Failed on one lookup: [busy mirrors hid the honest one](bug-busy-mirrors-hide-honest-one.md) |
+| 3104 | 56d86158 | Six of those scenarios, with both restores | 434 s | 39,845 | Failed on one lookup: [busy mirrors hid the honest one](bugs/busy-mirrors-hide-honest-one.md) |
 
 ## The check for 0.6.0
 
@@ -447,11 +447,11 @@ Seeds were fixed beforehand. All runs had both clients, and shared one busy mach
 
 | Seed | Commit | Schedule | History | Answers compared | Result |
 |---|---|---|--:|--:|---|
-| 3104 | 9628575b | Every scenario but the long one; 5 nodes, partial mirrors | 5,527 s | 283,217 | Failed two expectations: [`busy-region`](bug-empty-retry-budget-repeats-busy-mirrors.md) and [`block-page`](bug-probe-backoff-keeps-client-on-origin.md) |
+| 3104 | 9628575b | Every scenario but the long one; 5 nodes, partial mirrors | 5,527 s | 283,217 | Failed two expectations: [`busy-region`](bugs/empty-retry-budget-repeats-busy-mirrors.md) and [`block-page`](bugs/probe-backoff-keeps-client-on-origin.md) |
 | 5100 | 02fbdab4 | Fixed, 3 nodes, full mirrors | 2,212 s | 126,734 | Passed |
 | 5101 | 02fbdab4 | Fixed, 3 nodes, partial mirrors | 2,147 s | 116,958 | Failed `busy-region` |
 | 5102 | 02fbdab4 | Expiry, 3 nodes | 397 s | 9,308 | Passed |
-| 5103 | 02fbdab4 | Random, 3 nodes | 2,245 s | 101,762 | [Failed 7 lookups](bug-starved-client-fails-lookups.md) |
+| 5103 | 02fbdab4 | Random, 3 nodes | 2,245 s | 101,762 | [Failed 7 lookups](bugs/starved-client-fails-lookups.md) |
 | 5104 | 02fbdab4 | Fixed, 5 nodes, full mirrors | 2,185 s | 126,946 | Passed |
 | 5105 | 02fbdab4 | Fixed, 5 nodes, partial mirrors | 2,240 s | 116,453 | Failed 1 lookup |
 | 5106 | 02fbdab4 | Expiry, 5 nodes | 410 s | 11,853 | Passed |

@@ -33,7 +33,7 @@ A restore always starts a new key epoch. The backup has no usable key, and the n
 alive. It also voids all credentials, since the backup would bring revoked ones back.
 
 With a stolen key, the newest signed version on a mirror may be the thief's. `--recovery` therefore rolls forward only
-[on the operator's evidence](bug-recovery-drops-writes-since-backup.md).
+[on the operator's evidence](bugs/recovery-drops-writes-since-backup.md).
 
 ## How 0.4.0 undid takedowns
 

@@ -1,7 +1,7 @@
 # The tail of the lookup, and a revision of the policy
 
 Only the nonce in the lookup is in release 0.5.0. The other changes stayed in `experiments/policy-revision/revision.patch`, which applies to dd62d7f, because one simulator test still failed with them.
-[bug-k6-origin-stampede.md](bug-k6-origin-stampede.md) says which were adopted later.
+[bugs/k6-origin-stampede.md](bugs/k6-origin-stampede.md) says which were adopted later.
 
 ## The tail by cause
 

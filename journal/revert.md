@@ -1,6 +1,6 @@
 # Undoing a bulk mistake
 
-**Problem.** A dump that was cut off removed 1,470 of 1,500 records, all as takedowns. [A confirmation](bug-cut-off-dump-removes-records.md) makes that rarer, but a job
+**Problem.** A dump that was cut off removed 1,470 of 1,500 records, all as takedowns. [A confirmation](bugs/cut-off-dump-removes-records.md) makes that rarer, but a job
 with `--yes`, or one that overwrites values, still does it. The only remedy was a restore, which stops the network and discards everyone's later edits, takedowns included.
 
 **Source.** The audit trail has keys but no values, and the store has one version. The archive has both a base and the log, and only a replay tells which
@@ -18,7 +18,7 @@ edit's previous value, including those of other credentials. The heap holds one 
 |---|---|
 | Value preconditions, and `write --allow-reused-id` | They cannot see a takedown of a record that is already absent, and database workers send exactly those. Writing the file again after a takedown would also reinstate the review |
 | Also ids derived from the content | They stop a repeat, but only for the 24 hours that outcomes are kept |
-| `write` reads the audit trail first | It leaves the race that [the guard was built to close](bug-write-undoes-concurrent-takedown.md) |
+| `write` reads the audit trail first | It leaves the race that [the guard was built to close](bugs/write-undoes-concurrent-takedown.md) |
 | Also `ignore_deletions_through` (chosen) | The origin records each deletion's version. A line waives only the deletions that `revert` has examined, at its position in the log |
 
 The last costs one more metadata row per deletion, and is part of log format 5. These options were compared by argument; only the chosen one was built.

@@ -97,4 +97,4 @@ Separating the two meanings would need a patched Ratis and save almost nothing, 
 
 A floor from a survey can name an entry that the leader has not flushed. If both followers of three survey at that moment and the
 leader then loses power, nobody reaches the floor and an operator must override. Surveying again would fix it, but would also lower
-the floor after a second disk is lost, when waiting is right. [Reports now wait for the flush](bug-unreachable-watermark.md).
+the floor after a second disk is lost, when waiting is right. [Reports now wait for the flush](bugs/unreachable-watermark.md).

@@ -122,7 +122,7 @@ class FreshnessTest {
         assertThat(lookupDuringSilentRenewal(Duration.ofMinutes(5))).isEqualTo(TimeSource.PROOF);
     }
 
-    /** Expected failure (README, known issues): the slew allowance exceeds a root's lifetime, so the lookup waits. */
+    /** Expected failure (docs/known-issues.md): the slew allowance exceeds a root's lifetime, so the lookup waits. */
     @Test
     void hourlyRenewalDoesNotDelayTheLookup() throws IOException {
         TimeSource source = lookupDuringSilentRenewal(Duration.ofMinutes(61));
@@ -266,7 +266,7 @@ class FreshnessTest {
         }
     }
 
-    /** Expected failure (README, known issues): the readings equal those of a slewed clock with an expired root. */
+    /** Expected failure (docs/known-issues.md): the readings equal those of a slewed clock with an expired root. */
     @Test
     void fastClockAcceptsANewRootAnHourAfterItsProofWithoutASigner() throws IOException {
         try (FinchpostClient client = openProvenClient(Duration.ofHours(1))) {

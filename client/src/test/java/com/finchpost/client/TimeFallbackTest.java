@@ -210,7 +210,7 @@ class TimeFallbackTest {
         }
     }
 
-    /** Expected failure (README, known issues): the readings equal those of a correct clock 31 s earlier. */
+    /** Expected failure (docs/known-issues.md): the readings equal those of a correct clock 31 s earlier. */
     @Test
     void slewWithoutARawClockRejectsAnExpiredRoot() throws IOException {
         lookupInBoot("current");

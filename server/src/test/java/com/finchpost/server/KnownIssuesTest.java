@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Expected failures for the README's known issues. Each test passes only while its last assertion fails. */
+/** Expected failures for docs/known-issues.md. Each test passes only while its last assertion fails. */
 class KnownIssuesTest extends ServerFixture {
     @Test
     void saturatedEventLoopAnswersOrRefusesAtOnce() throws Exception {

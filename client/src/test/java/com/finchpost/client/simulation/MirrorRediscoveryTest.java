@@ -20,7 +20,7 @@ class MirrorRediscoveryTest {
     private SimulatedFleet fleet;
     private SimulatedDevice device;
 
-    /** Expected to fail: journal/bug-empty-retry-budget-repeats-busy-mirrors.md. */
+    /** Expected to fail: journal/bugs/empty-retry-budget-repeats-busy-mirrors.md. */
     @Test
     void busyMirrorsGetAQuarterOfTheAttemptsAfterASlowLookup() {
         startFleet(1, 10, "r0");
@@ -40,7 +40,7 @@ class MirrorRediscoveryTest {
                 .isInstanceOf(AssertionError.class);
     }
 
-    /** Expected to fail: journal/bug-probe-backoff-keeps-client-on-origin.md. A block page counts as a network error. */
+    /** Expected to fail: journal/bugs/probe-backoff-keeps-client-on-origin.md. A block page counts as a network error. */
     @Test
     void lookupsLeaveTheOriginWithinThreeMinutesAfterABlockPage() {
         startFleet(9, 4, null);

@@ -39,7 +39,7 @@ class OriginLoadTest {
         }
     }
 
-    /** Expected to fail: journal/bug-k6-browser-stampede.md. */
+    /** Expected to fail: journal/bugs/k6-browser-stampede.md. */
     @ParameterizedTest
     @CsvSource({"cpu 15 ms, false", "cpu 8 ms, true"})
     void mirrorsAnswerMostLookupsFarAboveTheirCapacity(String scenarioName, boolean hasBrowsers) {

@@ -81,7 +81,7 @@ class SingleSearchTest {
         assertThat(fleet.origins).allMatch(node -> Collections.frequency(device.askedNodes, node) >= 2);
     }
 
-    /** Expected to fail: journal/bug-starved-client-fails-lookups.md. */
+    /** Expected to fail: journal/bugs/starved-client-fails-lookups.md. */
     @Test
     void mirrorThatRecoversWhileTheTimersAreDelayedIsAskedAgain() {
         startFleet(1, Behavior.REFUSING, Behavior.REFUSING);
@@ -137,7 +137,7 @@ class SingleSearchTest {
         }
     }
 
-    /** Expected to fail: journal/bug-slow-link-hedging-collapse.md. */
+    /** Expected to fail: journal/bugs/slow-link-hedging-collapse.md. */
     @Test
     void browserLookupSucceedsIfOneDownloadTakesOverFiveSeconds() {
         startSlowBrowser("r0", 64, 90_000);
@@ -214,7 +214,7 @@ class SingleSearchTest {
         assertThat(runLookup(1_000)).isEqualTo(honest);
     }
 
-    /** Expected to fail: journal/bug-k3-one-honest-mirror.md. */
+    /** Expected to fail: journal/bugs/k3-one-honest-mirror.md. */
     @Test
     void browserReaches1400SilentMirrorsInOneSearch() {
         fleet.useBrowsers();
@@ -266,7 +266,7 @@ class SingleSearchTest {
         assertThat(fleet.connectCount / lookupCount).isLessThan(50);
     }
 
-    /** Expected to fail: journal/bug-expired-roots-handshake-storm.md. */
+    /** Expected to fail: journal/bugs/expired-roots-handshake-storm.md. */
     @Test
     void firstPassOverExpiredRootsLimitsItsConnections() {
         startFleet(175, Behavior.FROZEN, Behavior.REFUSING);

@@ -71,7 +71,7 @@ class RestartedMirrorTest extends FleetTestBase {
         assertThat(restarted.getServedRoot().getVersion()).isEqualTo(complete.version() + 1);
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void mirrorThatStoredOnlySomeDeltasOfAVersionCanCompleteThePreviousOne() throws Exception {
         // Shard 1 is empty, so a holder of shard 0 can supply the whole version.
@@ -150,7 +150,7 @@ class RestartedMirrorTest extends FleetTestBase {
         }
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void fullMirrorAnswersIfItsOnlySourceFailsAfterSupplyingTheTopTree() throws Exception {
         origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")));
@@ -192,7 +192,7 @@ class RestartedMirrorTest extends FleetTestBase {
         assertThat(tryCopyVersion(restartWithoutOrigin(), complete)).isTrue();
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void undoLogRevertsATakedownOfTwentyMegabytes() throws Exception {
         PublishedVersion complete = stopAfterTakedown(200, 100_000);
@@ -236,7 +236,7 @@ class RestartedMirrorTest extends FleetTestBase {
         }
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void undoLogRevertsScatteredDeletesInACompanyOfThirtyMegabytes() throws Exception {
         PublishedVersion complete = stopAfterScatteredDeletes(200_000);

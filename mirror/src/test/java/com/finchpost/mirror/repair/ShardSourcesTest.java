@@ -148,7 +148,7 @@ class ShardSourcesTest {
         assertThat(selectSlowHolders(5)).hasSizeGreaterThan(4);
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void anotherSourceIsTriedWhileEightHoldersAreSlow() {
         Set<String> selectedUrls = selectSlowHolders(9);

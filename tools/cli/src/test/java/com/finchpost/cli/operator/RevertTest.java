@@ -173,7 +173,7 @@ class RevertTest {
                         formatRecord("late-c.test", "review/a", "correction").strip());
     }
 
-    /** An expected failure for the README's known issues: it passes only while its last assertion fails. */
+    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void putOfTheSameValueAfterTheOutputWasPrintedStays() throws IOException {
         Operation put = ofPut("same-value.test", "review/a", "text");

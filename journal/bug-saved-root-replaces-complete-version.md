@@ -1,7 +1,0 @@
-# A mirror left a complete version for one that no node could complete (open)
-
-- **Found by** an independent tester of the mirror fixes, a model. It is a regression of [this fix](bug-saved-root-is-not-followed.md).
-- **Symptom.** With the origin down, a restarted full mirror moved from version 57 to a restarted partial mirror's version 61. Lookups of a company that had changed in a shard which that peer lacked then failed.
-- **Cause.** The mirror followed any verified newer root, without checking that a source had the changed buckets.
-- **Failed attempt.** The mirror moved only after a dry run had fetched and verified every changed bucket within 10 s. That kept removed reviews online, [behind an incomplete newer version](bug-newest-saved-root-blocks-takedown.md) and [for large changes](bug-dry-run-never-completes.md), so it was undone. Any rule that keeps the older version has this fault, because an unavailable change may be a takedown.
-- **Expected failure.** `RestartedMirrorTest.fullMirrorAnswersIfItsOnlySourceFailsAfterSupplyingTheTopTree`.
