@@ -1,5 +1,15 @@
 package com.finchpost.origin.state;
 
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.apply.OriginStateMachine;
+import com.finchpost.origin.log.AnnotatedBatch;
+import com.finchpost.origin.moderation.RemovedKeys;
+import com.finchpost.origin.outcome.Outcome;
+import com.finchpost.origin.apply.RecordingListener;
+import com.finchpost.origin.log.Annotation;
+import com.finchpost.origin.log.EncodedTransaction;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.consensus.LogPosition;

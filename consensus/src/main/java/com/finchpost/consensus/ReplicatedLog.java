@@ -1,7 +1,5 @@
 package com.finchpost.consensus;
 
-import com.finchpost.consensus.node.RaftNode;
-import com.finchpost.consensus.storage.LogDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -19,23 +17,6 @@ public interface ReplicatedLog extends AutoCloseable {
     int MAX_SEGMENT_BYTES = 8 << 20;
 
     Duration APPEND_TIMEOUT = Duration.ofSeconds(10);
-
-    /**
-     * Founds a new history. Call it once, on the one node whose state machine holds the initial state, at {@link
-     * LogPosition#INITIAL}. The other members start empty and copy that state.
-     *
-     * @throws IOException if {@code config.directory()} already belongs to a history
-     */
-    static void format(LogConfig config) throws IOException {
-        try (LogDirectory directory = new LogDirectory(config)) {
-            directory.format();
-        }
-    }
-
-    /** Binds the peer port and returns without waiting for peers. */
-    static ReplicatedLog start(LogConfig config, StateMachine stateMachine) throws IOException {
-        return RaftNode.open(config, stateMachine);
-    }
 
     /**
      * Proposes an entry through the leader, from any node, and never retries it. Concurrent appends are unordered.
@@ -70,7 +51,7 @@ public interface ReplicatedLog extends AutoCloseable {
 
     LogStatus getStatus();
 
-    /** Returns the id that {@link #format} drew, or null until this node has its first checkpoint. */
+    /** Returns the id that {@code ReplicatedLogs.format} drew, or null until this node has its first checkpoint. */
     @Nullable
     UUID getHistoryId();
 

@@ -4,6 +4,7 @@ import static com.finchpost.consensus.TestGroup.awaitCondition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.consensus.TestGroup.Node;
+import com.finchpost.consensus.setup.ReplicatedLogs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -83,6 +84,6 @@ class MissedReplacementTest {
 
     private static void startNode(Node node, LogConfig config) throws Exception {
         node.state = new ListStateMachine(node.disk);
-        node.log = ReplicatedLog.start(config, node.state);
+        node.log = ReplicatedLogs.start(config, node.state);
     }
 }

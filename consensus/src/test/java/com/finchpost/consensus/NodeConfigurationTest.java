@@ -8,6 +8,7 @@ import com.finchpost.consensus.peer.Futures;
 import com.finchpost.consensus.peer.PeerClient;
 import com.finchpost.consensus.peer.PeerCredentials;
 import com.finchpost.consensus.peer.PeerMethod;
+import com.finchpost.consensus.setup.ReplicatedLogs;
 import com.finchpost.server.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -80,10 +81,10 @@ class NodeConfigurationTest {
     @Test
     void directoryIsFormattedOnceAndBelongsToOneNode() throws IOException {
         LogConfig config = createConfig("test", new Member("a", "127.0.0.1:0"), null);
-        ReplicatedLog.format(config);
+        ReplicatedLogs.format(config);
 
-        assertThatThrownBy(() -> ReplicatedLog.format(config)).hasMessageContaining("already formatted");
-        assertThatThrownBy(() -> ReplicatedLog.start(
+        assertThatThrownBy(() -> ReplicatedLogs.format(config)).hasMessageContaining("already formatted");
+        assertThatThrownBy(() -> ReplicatedLogs.start(
                         createConfig("test", new Member("b", "127.0.0.1:0"), null), new ListStateMachine(root)))
                 .hasMessageContaining("belongs to node a");
     }

@@ -2,6 +2,7 @@ package com.finchpost.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.consensus.setup.ReplicatedLogs;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.transport.LoopbackPorts;
 import java.io.IOException;
@@ -66,7 +67,7 @@ public final class TestGroup implements AutoCloseable {
 
         public void start() throws IOException {
             state = new ListStateMachine(disk);
-            log = ReplicatedLog.start(createConfig(), state);
+            log = ReplicatedLogs.start(createConfig(), state);
         }
 
         public void stop() {
@@ -167,7 +168,7 @@ public final class TestGroup implements AutoCloseable {
 
     void format() throws IOException {
         ListStateMachine.importInitialState(nodes.getFirst().disk);
-        ReplicatedLog.format(nodes.getFirst().createConfig());
+        ReplicatedLogs.format(nodes.getFirst().createConfig());
     }
 
     public void formatAndStart() throws IOException {

@@ -1,6 +1,6 @@
 package com.finchpost.origin;
 
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.store.StoreSnapshot;
 import com.google.common.base.Stopwatch;

@@ -1,10 +1,10 @@
 package com.finchpost.origin;
 
 import com.finchpost.consensus.LogStatus;
+import com.finchpost.origin.apply.OriginStateMachine;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.archive.ArchiveEndpoints;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.OriginStateMachine;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;

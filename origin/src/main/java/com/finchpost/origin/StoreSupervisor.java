@@ -1,7 +1,7 @@
 package com.finchpost.origin;
 
-import com.finchpost.origin.state.ReplicatedState;
-import com.finchpost.origin.state.StoreHealth;
+import com.finchpost.origin.apply.ReplicatedState;
+import com.finchpost.origin.integrity.StoreHealth;
 import java.io.IOException;
 import java.time.Duration;
 

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.consensus.AppendException;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.OriginStateMachine;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.apply.OriginStateMachine;
+import com.finchpost.origin.apply.ReplicatedState;
+import com.finchpost.origin.log.LogEntry;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.write.Operation;
 import java.nio.file.Path;

@@ -8,12 +8,12 @@ import static org.awaitility.Awaitility.await;
 
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
+import com.finchpost.origin.apply.OriginStateMachine;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
-import com.finchpost.origin.state.OriginStateMachine;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.AdminConfig;

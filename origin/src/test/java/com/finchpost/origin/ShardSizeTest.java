@@ -4,12 +4,12 @@ import static com.finchpost.origin.OriginCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.directory.ShardRebalancer;
 import com.finchpost.origin.directory.ShardSplitter;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.ShardSizes;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;

@@ -1,8 +1,6 @@
 package com.finchpost.replica;
 
-import static com.finchpost.replica.feed.FeedServer.VERSION_ORDER;
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.finchpost.protocol.Limits;
@@ -18,26 +16,20 @@ import com.finchpost.store.StoreReader;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.google.common.base.Ticker;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,15 +57,12 @@ public final class Replica implements AutoCloseable {
     private final SnapshotWindow snapshots = new SnapshotWindow();
 
     private final ForkDetector forkDetector = new ForkDetector();
-    private final ManifestChain manifestChain = new ManifestChain();
-    private final Set<Waiter> waiters = ConcurrentHashMap.newKeySet();
+    private final RestoreVersions restoreVersions;
+    private final ConditionWaiters waiters = new ConditionWaiters();
 
     /** Verified roots whose versions are not published yet. */
     @GuardedBy("this")
     private final NavigableMap<Long, SignedRoot> pendingRoots = new TreeMap<>();
-
-    /** The offered manifests of the versions in the window. */
-    private final Map<VersionHeader, VersionManifest> manifests = new ConcurrentHashMap<>();
 
     /** The highest version of the current key epoch whose root was seen. An earlier version without a root no longer awaits one. */
     @GuardedBy("this")
@@ -89,17 +78,8 @@ public final class Replica implements AutoCloseable {
     private volatile List<PublishedVersion> versions = List.of();
     private volatile @Nullable PublishedVersion active;
     private volatile @Nullable PublishedVersion newestComplete;
-    private volatile @Nullable VersionManifest newestManifest;
-    private volatile @Nullable RestorePoint restorePoint;
-    private volatile @Nullable UndoVersion undoVersion;
     private volatile TrustHistory trustHistory;
     private volatile CorruptionListener corruptionListener = (_, _) -> {};
-
-    /** A full mirror's last whole version, or that of a partial mirror's most outdated shard. It outlives the window, for repair only. */
-    private record RestorePoint(PublishedVersion version, VersionManifest manifest) {}
-
-    /** A full mirror's last whole version before its start, which no snapshot holds. For repair only. */
-    private record UndoVersion(PublishedVersion version, VersionManifest manifest, BucketRollback rollback) {}
 
     /** Reverts one data bucket of a snapshot in memory. Thread-safe. */
     @FunctionalInterface
@@ -110,8 +90,6 @@ public final class Replica implements AutoCloseable {
          */
         boolean rollBackBucket(StoreSnapshot snapshot, int bucketIndex, Predicate<StoreReader> reader);
     }
-
-    private record Waiter(BooleanSupplier condition, CompletableFuture<Boolean> result) {}
 
     /** Receives the buckets whose stored data could not be read or did not match its hash. Must not block. */
     @FunctionalInterface
@@ -135,6 +113,7 @@ public final class Replica implements AutoCloseable {
         this.budget = new WindowBudget(heapBytes);
         this.trustHistory = new TrustHistory(trustRoots);
         this.clock = clock;
+        this.restoreVersions = new RestoreVersions(snapshots, ticker);
     }
 
     /**
@@ -174,7 +153,7 @@ public final class Replica implements AutoCloseable {
             setVersions(window);
             trimWindow(topTree, snapshot.getTopTree(TreeId.DATA));
         }
-        notifyWaiters();
+        waiters.checkConditions();
     }
 
     /**
@@ -202,14 +181,7 @@ public final class Replica implements AutoCloseable {
                 required,
                 Lists.newArrayList(getRepairVersions()),
                 snapshots.getEntries());
-        RestorePoint point = restorePoint;
-        if (point != null && !retained.contains(point.version().topTree())) {
-            releaseRestorePoint();
-        }
-        UndoVersion undo = undoVersion;
-        if (undo != null && !retained.contains(undo.version().topTree())) {
-            releaseUndoVersion();
-        }
+        restoreVersions.retainTrees(retained);
         snapshots.retainEntries(entry -> retained.contains(entry.getTopTree()));
         setVersions(versions.stream()
                 .filter(version -> retained.contains(version.topTree()))
@@ -268,7 +240,7 @@ public final class Replica implements AutoCloseable {
                             : version)
                     .toList());
         }
-        notifyWaiters();
+        waiters.checkConditions();
     }
 
     /** Compares a root that will not be activated with the known ones. Only a conflict costs a signature check. */
@@ -287,47 +259,30 @@ public final class Replica implements AutoCloseable {
     /** Offers the authenticated manifest of a published version to a restore. */
     public synchronized void offerManifest(VersionManifest manifest) {
         forkDetector.recordHeader(manifest.header(), manifest.getEncoded());
-        manifests.put(manifest.header(), manifest);
-        manifests.keySet().retainAll(Lists.transform(versions, PublishedVersion::header));
-        VersionManifest offered = newestManifest;
-        if (offered == null || VERSION_ORDER.compare(manifest.header(), offered.header()) >= 0) {
-            newestManifest = manifest;
-            manifestChain.addManifest(manifest);
-        }
-        if (!holdsAllShards) {
-            restorePoint = findOldestStoredVersion(manifest.shardDeltas().size());
-        }
-        updateRestorePoint();
+        restoreVersions.offerManifest(manifest, versions, holdsAllShards);
     }
 
     public ManifestChain getManifestChain() {
-        return manifestChain;
+        return restoreVersions.getManifestChain();
     }
 
     /** Lets the next publication close the snapshot of the last complete version, if it has left the window. */
     public synchronized void releaseRestorePoint() {
-        restorePoint = null;
-        var _ = snapshots.pinSnapshot(null);
+        restoreVersions.releaseRestorePoint();
     }
 
     /** Returns the manifest of a full mirror's last complete version, if that has {@code dataRoot}. */
     public synchronized @Nullable VersionManifest findCompleteManifest(Hash dataRoot) {
-        RestorePoint point = restorePoint;
-        return holdsAllShards
-                        && point != null
-                        && point.manifest().header().dataRoot().equals(dataRoot)
-                ? point.manifest()
-                : null;
+        return holdsAllShards ? restoreVersions.findRestorePointManifest(dataRoot) : null;
     }
 
     /** Offers the version of the authenticated {@code manifest} to repair and restore. It is not published. */
     public synchronized void offerUndoVersion(VersionManifest manifest, TopTree topTree, BucketRollback rollback) {
-        undoVersion = new UndoVersion(
-                new PublishedVersion(manifest.header(), topTree, null, ticker.read(), null), manifest, rollback);
+        restoreVersions.offerUndoVersion(manifest, topTree, rollback);
     }
 
     public synchronized void releaseUndoVersion() {
-        undoVersion = null;
+        restoreVersions.releaseUndoVersion();
     }
 
     /**
@@ -335,39 +290,16 @@ public final class Replica implements AutoCloseable {
      * not yield {@code bucketHash}. Reads the disk. Only repair may call it, because the bucket can have removed records.
      */
     public boolean readUndoBucket(int bucketIndex, Hash bucketHash, Consumer<StoreReader> reader) {
-        UndoVersion undo = undoVersion;
-        if (undo == null
-                || !undo.version().getBucketHash(TreeId.DATA, bucketIndex).equals(bucketHash)) {
-            return false;
-        }
-        try (StoreSnapshot snapshot = acquireLatestSnapshot()) {
-            if (snapshot == null) {
-                return false;
-            }
-            return undo.rollback().rollBackBucket(snapshot, bucketIndex, bucket -> {
-                if (!bucket.getBucketHash(TreeId.DATA, bucketIndex).equals(bucketHash)) {
-                    return false;
-                }
-                reader.accept(bucket);
-                return true;
-            });
-        }
+        return restoreVersions.readUndoBucket(bucketIndex, bucketHash, reader);
     }
 
     public @Nullable VersionManifest getNewestManifest() {
-        return newestManifest;
+        return restoreVersions.getNewestManifest();
     }
 
     /** Returns the newest offered manifest up to {@code maxVersion}, whether or not clients may still read its version. */
     public @Nullable VersionManifest findManifest(long maxVersion) {
-        return Streams.concat(
-                        Stream.ofNullable(newestManifest),
-                        versions.stream().map(version -> manifests.get(version.header())),
-                        Stream.ofNullable(restorePoint).map(RestorePoint::manifest),
-                        Stream.ofNullable(undoVersion).map(UndoVersion::manifest))
-                .filter(manifest -> manifest != null && manifest.getVersion() <= maxVersion)
-                .findFirst()
-                .orElse(null);
+        return restoreVersions.findManifest(maxVersion, versions);
     }
 
     public ForkDetector getForkDetector() {
@@ -412,11 +344,7 @@ public final class Replica implements AutoCloseable {
 
     /** Returns the window, followed by the restore point and the undo version. */
     public Iterable<PublishedVersion> getRepairVersions() {
-        RestorePoint point = restorePoint;
-        UndoVersion undo = undoVersion;
-        Iterable<PublishedVersion> retained =
-                point == null ? versions : Iterables.concat(versions, List.of(point.version()));
-        return undo == null ? retained : Iterables.concat(retained, List.of(undo.version()));
+        return restoreVersions.appendTo(versions);
     }
 
     public @Nullable PublishedVersion getLatest() {
@@ -521,14 +449,7 @@ public final class Replica implements AutoCloseable {
 
     /** Completes with true once a publication or activation makes {@code condition} hold, or false on timeout. */
     public CompletableFuture<Boolean> waitUntil(BooleanSupplier condition, Duration timeout) {
-        Waiter waiter = new Waiter(condition, new CompletableFuture<>());
-        waiters.add(waiter);
-        if (condition.getAsBoolean()) {
-            waiter.result().complete(true);
-        }
-        return waiter.result()
-                .completeOnTimeout(false, timeout.toNanos(), NANOSECONDS)
-                .whenComplete((_, _) -> waiters.remove(waiter));
+        return waiters.waitUntil(condition, timeout);
     }
 
     public void setCorruptionListener(CorruptionListener listener) {
@@ -564,61 +485,7 @@ public final class Replica implements AutoCloseable {
                 updated.stream().filter(version -> version.root() != null).toList();
         newestComplete = holdsAllShards ? findNewestComplete(released) : null;
         active = released.isEmpty() ? null : released.getFirst();
-        updateRestorePoint();
-    }
-
-    /** Finds for each non-empty shard the newest version that equals its stored state, and returns the oldest of these. */
-    @GuardedBy("this")
-    private @Nullable RestorePoint findOldestStoredVersion(int shardCount) {
-        if (snapshots.getEntries().isEmpty()) {
-            return null;
-        }
-        TopTree stored = snapshots.getEntries().getFirst().getTopTree();
-        List<RestorePoint> candidates = new ArrayList<>();
-        for (PublishedVersion version : versions) {
-            VersionManifest manifest = manifests.get(version.header());
-            if (manifest != null) {
-                candidates.add(new RestorePoint(version, manifest));
-            }
-        }
-        Stream.ofNullable(restorePoint).forEach(candidates::add);
-        int depth = Integer.numberOfTrailingZeros(shardCount);
-        Hash emptyHash = TopTree.createEmpty(stored.getBucketBits()).getNodeHash(depth, 0);
-        return IntStream.range(0, shardCount)
-                .filter(shard -> !stored.getNodeHash(depth, shard).equals(emptyHash))
-                .boxed()
-                .flatMap(shard -> candidates.stream()
-                        .filter(point -> point.version()
-                                .topTree()
-                                .getNodeHash(depth, shard)
-                                .equals(stored.getNodeHash(depth, shard)))
-                        .limit(1))
-                .min(Comparator.comparing(point -> point.version().header(), VERSION_ORDER))
-                .orElse(null);
-    }
-
-    @GuardedBy("this")
-    private void updateRestorePoint() {
-        if (!holdsAllShards) {
-            // A late shard is in the newest snapshot. A pinned one would keep dropped shards on disk.
-            var _ = snapshots.pinSnapshot(null);
-            return;
-        }
-        VersionManifest complete = Stream.concat(
-                        versions.stream().map(version -> manifests.get(version.header())),
-                        Stream.ofNullable(restorePoint).map(RestorePoint::manifest))
-                .filter(manifest -> manifest != null
-                        && snapshots.containsDataRoot(manifest.header().dataRoot()))
-                .findFirst()
-                .orElse(null);
-        if (complete == null) {
-            releaseRestorePoint();
-            return;
-        }
-        // The snapshot's tree, because the heap budget counts that one.
-        TopTree topTree = requireNonNull(snapshots.pinSnapshot(complete.header().dataRoot()));
-        restorePoint =
-                new RestorePoint(new PublishedVersion(complete.header(), topTree, null, ticker.read(), null), complete);
+        restoreVersions.updateRestorePoint(versions, holdsAllShards);
     }
 
     /** Ignores the versions before a gap or a new key epoch. */
@@ -630,13 +497,5 @@ public final class Replica implements AutoCloseable {
                 .filter(version -> snapshots.containsDataRoot(version.header().dataRoot()))
                 .findFirst()
                 .orElse(null);
-    }
-
-    private void notifyWaiters() {
-        for (Waiter waiter : waiters) {
-            if (waiter.condition().getAsBoolean()) {
-                waiter.result().complete(true);
-            }
-        }
     }
 }

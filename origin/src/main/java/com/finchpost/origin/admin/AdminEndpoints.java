@@ -3,6 +3,7 @@ package com.finchpost.origin.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.consensus.Member;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.ClusterSecret;
@@ -12,9 +13,8 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.OperatorCommand;
-import com.finchpost.origin.state.LogFormat;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.state.LostVersions;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.server.Handler;

@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.StagingDirectory;
+import com.finchpost.origin.integrity.StoreVerifier;
 import com.finchpost.origin.state.StateStore;
-import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.store.IncompatibleStoreException;

@@ -1,9 +1,9 @@
 package com.finchpost.origin.admin;
 
 import com.finchpost.files.DurableFiles;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;

@@ -2,10 +2,10 @@ package com.finchpost.origin.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.JournalPartitions;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.journal.JournalPartitions;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Hash;

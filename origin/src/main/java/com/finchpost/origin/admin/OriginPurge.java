@@ -1,12 +1,12 @@
 package com.finchpost.origin.admin;
 
 import com.finchpost.files.DiskUsage;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.LogFormat;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.state.LogIndexTable;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.replica.PurgeStatus;
 import com.finchpost.replica.cache.EntryCache;

@@ -2,8 +2,8 @@ package com.finchpost.origin.admin;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.finchpost.origin.state.AuditTrail;
-import com.finchpost.origin.state.LogFormat;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.moderation.AuditTrail;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.config.AdminConfig;

@@ -1,12 +1,12 @@
 package com.finchpost.origin.admin;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.AuditTrail;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.RemovedKeys;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.moderation.AuditTrail;
+import com.finchpost.origin.moderation.RemovedKeys;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.protocol.VerificationException;

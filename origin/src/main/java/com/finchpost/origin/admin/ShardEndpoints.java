@@ -1,12 +1,12 @@
 package com.finchpost.origin.admin;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.directory.ShardSplitter;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.server.Handler;
 import com.finchpost.server.Request;
 import com.finchpost.server.Response;

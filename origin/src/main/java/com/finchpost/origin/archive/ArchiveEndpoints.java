@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.Member;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Authenticator;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.KeyEpoch;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;

@@ -3,7 +3,7 @@ package com.finchpost.origin.archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.consensus.CommittedEntry;
-import com.finchpost.consensus.LogReader;
+import com.finchpost.consensus.setup.LogReader;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;

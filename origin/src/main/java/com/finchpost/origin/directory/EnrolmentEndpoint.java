@@ -2,6 +2,7 @@ package com.finchpost.origin.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.config.AdvertisedUrl;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.control.ControlState;
@@ -10,8 +11,7 @@ import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.Tokens;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.DirectoryEntry;

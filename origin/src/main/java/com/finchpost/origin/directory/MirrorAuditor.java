@@ -3,12 +3,12 @@ package com.finchpost.origin.directory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.AuditResult;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.Tokens;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyKeys;

@@ -2,10 +2,10 @@ package com.finchpost.origin.directory;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.directory.ShardPlanner.Capacity;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.replica.enrolment.MirrorStatement;

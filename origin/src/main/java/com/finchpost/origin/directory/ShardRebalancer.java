@@ -1,8 +1,8 @@
 package com.finchpost.origin.directory;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
-import com.finchpost.origin.state.ReplicatedState;
 import com.finchpost.origin.state.ShardSizes;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.directory.DirectoryEntry;

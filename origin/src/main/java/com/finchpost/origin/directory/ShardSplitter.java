@@ -2,12 +2,12 @@ package com.finchpost.origin.directory;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.Sharding;
 import com.finchpost.origin.control.SplitCommand;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;

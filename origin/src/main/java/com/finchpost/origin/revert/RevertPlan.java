@@ -4,11 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.Timeline;
+import com.finchpost.origin.log.EncodedTransaction;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.setup.ArchiveReplay;
 import com.finchpost.origin.setup.LogReplay;
-import com.finchpost.origin.state.EncodedTransaction;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.Outcome;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.tree.Mutation;

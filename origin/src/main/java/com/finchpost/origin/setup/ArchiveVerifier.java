@@ -4,7 +4,7 @@ import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.archive.ArchiveReader;
 import com.finchpost.origin.archive.Base;
 import com.finchpost.origin.archive.Timeline;
-import com.finchpost.origin.state.StoreVerifier;
+import com.finchpost.origin.integrity.StoreVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

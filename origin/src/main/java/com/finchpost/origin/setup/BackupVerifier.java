@@ -1,7 +1,7 @@
 package com.finchpost.origin.setup;
 
 import com.finchpost.origin.config.NetworkSpec;
-import com.finchpost.origin.state.StoreVerifier;
+import com.finchpost.origin.integrity.StoreVerifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.finchpost.origin.setup;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
-import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.consensus.setup.ReplicatedLogs;
 import com.finchpost.files.DurableFiles;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.config.NetworkSpec;
@@ -67,7 +67,7 @@ public record Genesis(
                 files.getDataDirectory());
         ImportResult result = JsonFiles.readFile(files.getGenesisFile(), Genesis.class)
                 .buildStore(files, records, rules, progressListener);
-        ReplicatedLog.format(config.toLogConfig());
+        ReplicatedLogs.format(config.toLogConfig());
         DurableFiles.deleteRecursively(files.getGenesisFile());
         return result;
     }

@@ -1,10 +1,10 @@
 package com.finchpost.origin.setup;
 
 import com.finchpost.consensus.LogPosition;
+import com.finchpost.origin.apply.OriginStateMachine;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.KeyEpoch;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.OriginStateMachine;
+import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.VerificationException;

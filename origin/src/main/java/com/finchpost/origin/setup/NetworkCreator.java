@@ -2,7 +2,7 @@ package com.finchpost.origin.setup;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.consensus.setup.ReplicatedLogs;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
@@ -134,7 +134,7 @@ public final class NetworkCreator {
             NetworkFiles files = new NetworkFiles(staging.getPath());
             NodeFiles firstNode = getFirstNode(files);
             writeFiles(files, initialState);
-            ReplicatedLog.format(
+            ReplicatedLogs.format(
                     OriginConfig.readFile(firstNode.getConfigFile()).toLogConfig());
             T result = storeFactory.createStore(firstNode);
             staging.mergeIntoParent(firstNode.getDataDirectory());

@@ -2,9 +2,9 @@ package com.finchpost.origin.setup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.consensus.LogReader;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.OutcomeJournal;
+import com.finchpost.consensus.setup.LogReader;
+import com.finchpost.origin.journal.OutcomeJournal;
+import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;

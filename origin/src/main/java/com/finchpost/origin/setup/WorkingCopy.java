@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.files.StagingDirectory;
 import com.finchpost.origin.config.NetworkSpec;
-import com.finchpost.origin.state.RemovalJournal;
+import com.finchpost.origin.integrity.StoreVerifier;
+import com.finchpost.origin.journal.RemovalJournal;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
-import com.finchpost.origin.state.StoreVerifier;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;

@@ -20,7 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /** Stores a {@link ControlState} as one metadata entry per row, so that a seal writes only the changed rows. */
-final class ControlTables {
+public final class ControlTables {
     private static final Table<KeyEpoch> KEY_EPOCHS = new Table<>(
             "key-epoch/",
             KeyEpoch.class,
@@ -67,7 +67,7 @@ final class ControlTables {
 
     private ControlTables() {}
 
-    static ControlState readState(StoreReader store) {
+    public static ControlState readState(StoreReader store) {
         return new ControlState(
                 List.copyOf(KEY_EPOCHS.readRows(store).values()),
                 CREDENTIALS.readRows(store),
@@ -77,7 +77,7 @@ final class ControlTables {
                 SHARDING.readRows(store).getOrDefault("", Sharding.INITIAL));
     }
 
-    static void writeChanges(WriteTransaction store, ControlState previous, ControlState next) {
+    public static void writeChanges(WriteTransaction store, ControlState previous, ControlState next) {
         List.of(KEY_EPOCHS, CREDENTIALS, INVITATIONS, MIRRORS, ORIGINS, SHARDING)
                 .forEach(table -> table.writeChanges(store, previous, next));
     }

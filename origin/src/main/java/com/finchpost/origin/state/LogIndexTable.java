@@ -25,19 +25,19 @@ public final class LogIndexTable {
                 .orElse(0);
     }
 
-    /** Returns the index of the latest {@link LogEntry.Purge}, or 0. */
+    /** Returns the index of the latest {@code LogEntry.Purge}, or 0. */
     public static long readPurgeIndex(StoreReader store) {
         Bytes index = store.getMetadata(PURGE_INDEX_KEY);
         return index == null ? 0 : Longs.fromByteArray(index.array());
     }
 
-    static void recordSeal(WriteTransaction store, long index, long version) {
+    public static void recordSeal(WriteTransaction store, long index, long version) {
         if (version % VERSIONS_PER_ROW == 0) {
             store.putMetadata(createKey(index), encodeLong(version));
         }
     }
 
-    static void recordPurgeRequest(WriteTransaction store, long index, long sealedVersion) {
+    public static void recordPurgeRequest(WriteTransaction store, long index, long sealedVersion) {
         store.putMetadata(createKey(index), encodeLong(sealedVersion));
         store.putMetadata(PURGE_INDEX_KEY, encodeLong(index));
     }

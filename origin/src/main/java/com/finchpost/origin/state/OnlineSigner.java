@@ -12,7 +12,7 @@ import java.util.List;
 
 /** The online key of one key epoch. */
 public record OnlineSigner(String networkId, long keyEpoch, SigningKey key) {
-    static OnlineSigner of(ControlState control, OnlineKeySource keySource) {
+    public static OnlineSigner of(ControlState control, OnlineKeySource keySource) {
         KeyEpoch epoch = control.keyEpochs().getLast();
         TrustPolicy policy = epoch.decodeTrustRoot().policy();
         return new OnlineSigner(policy.networkId(), policy.keyEpoch(), keySource.getOnlineKey(epoch));

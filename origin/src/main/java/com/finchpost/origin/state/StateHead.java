@@ -1,6 +1,7 @@
 package com.finchpost.origin.state;
 
 import com.finchpost.consensus.LogPosition;
+import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
@@ -17,7 +18,7 @@ public record StateHead(
         long timestampMillis,
         Hash manifestHash,
         OutcomeTable outcomes) {
-    static final int FORMAT = 1;
+    public static final int FORMAT = 1;
 
     private static final Bytes KEY = Bytes.ofUtf8("head");
 
@@ -33,7 +34,7 @@ public record StateHead(
         return Json.decode(encoded.array(), StateHead.class);
     }
 
-    void write(WriteTransaction store) {
+    public void write(WriteTransaction store) {
         store.putMetadata(KEY, Bytes.wrap(Json.encode(this)));
     }
 }

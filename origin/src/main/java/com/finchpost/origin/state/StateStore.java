@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.tree.TreeLayout;
@@ -70,7 +72,7 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout, ShardSiz
     }
 
     /** Makes the latest completed commit survive power loss, and returns its log position. */
-    LogPosition syncHead() {
+    public LogPosition syncHead() {
         LogPosition position = readHead().position();
         records.sync();
         return position;

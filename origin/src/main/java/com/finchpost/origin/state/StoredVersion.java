@@ -34,7 +34,8 @@ public record StoredVersion(
         return Optional.of(new StoredVersion(root, ControlTables.readState(snapshot), readCheckpoint(snapshot, root)));
     }
 
-    static void write(WriteTransaction transaction, SignedRoot root, VersionManifest manifest, byte[] encodedSummary) {
+    public static void write(
+            WriteTransaction transaction, SignedRoot root, VersionManifest manifest, byte[] encodedSummary) {
         transaction.putMetadata(ROOT_KEY, root.getEncoded());
         transaction.putMetadata(MANIFEST_KEY, manifest.getEncoded());
         transaction.putMetadata(SUMMARY_KEY, Bytes.wrap(encodedSummary));

@@ -2,9 +2,9 @@ package com.finchpost.origin.write;
 
 import com.finchpost.consensus.Member;
 import com.finchpost.consensus.ReplicatedLog;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.apply.ReplicatedState;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.log.LogFormat;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

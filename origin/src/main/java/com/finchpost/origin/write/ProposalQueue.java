@@ -1,7 +1,7 @@
 package com.finchpost.origin.write;
 
-import com.finchpost.origin.state.EncodedTransaction;
-import com.finchpost.origin.state.Outcome;
+import com.finchpost.origin.log.EncodedTransaction;
+import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.protocol.codec.Bytes;
 import com.google.common.base.Ticker;
 import java.util.ArrayList;

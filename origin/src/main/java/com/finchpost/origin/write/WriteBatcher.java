@@ -1,12 +1,12 @@
 package com.finchpost.origin.write;
 
 import com.finchpost.consensus.AppendException;
-import com.finchpost.origin.state.AnnotatedBatch;
-import com.finchpost.origin.state.EncodedTransaction;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.Outcome;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.apply.ReplicatedState;
+import com.finchpost.origin.log.AnnotatedBatch;
+import com.finchpost.origin.log.EncodedTransaction;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.log.LogFormat;
+import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.origin.write.ProposalQueue.Entry;
 import com.finchpost.origin.write.ProposalQueue.Prefix;
 import com.finchpost.origin.write.ProposalQueue.Submission;

@@ -2,11 +2,11 @@ package com.finchpost.origin.write;
 
 import static java.util.Objects.requireNonNull;
 
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
-import com.finchpost.origin.state.LogEntry;
-import com.finchpost.origin.state.LogFormat;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.log.LogEntry;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.time.ClusterTime;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.protocol.write.WriteRequest;

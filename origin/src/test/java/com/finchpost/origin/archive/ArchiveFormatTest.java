@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
-import com.finchpost.origin.state.OutcomeTable;
+import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.version.VersionManifest;
 import com.google.common.io.MoreFiles;

@@ -2,7 +2,7 @@ package com.finchpost.origin.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.finchpost.origin.state.EncodedTransaction;
+import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.write.ProposalQueue.Entry;
 import com.finchpost.origin.write.ProposalQueue.Submission;
 import com.finchpost.protocol.codec.Bytes;

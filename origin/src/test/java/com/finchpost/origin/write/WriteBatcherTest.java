@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.consensus.AppendException;
 import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.origin.apply.OriginStateMachine;
+import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.ClusterSecret;
-import com.finchpost.origin.state.OriginStateMachine;
-import com.finchpost.origin.state.Outcome;
-import com.finchpost.origin.state.ReplicatedState;
+import com.finchpost.origin.outcome.Outcome;
 import com.finchpost.server.HttpException;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;

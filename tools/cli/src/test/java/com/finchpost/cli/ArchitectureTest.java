@@ -8,6 +8,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,10 +57,23 @@ class ArchitectureTest {
                 .that()
                 .resideOutsideOfPackage("com.finchpost.consensus..")
                 .should()
-                .dependOnClassesThat()
-                .resideInAPackage("com.finchpost.consensus.*")
+                .dependOnClassesThat(JavaClass.Predicates.resideInAPackage("com.finchpost.consensus.*")
+                        .and(JavaClass.Predicates.resideOutsideOfPackage("com.finchpost.consensus.setup")))
                 .check(CLASSES);
-        slices().matching("com.finchpost.consensus.(*)")
+        slices().matching("com.finchpost.(**)")
+                .that(DescribedPredicate.describe(
+                        "are in consensus", slice -> slice.getNamePart(1).startsWith("consensus")))
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES);
+    }
+
+    @Test
+    void packagesOfTheOriginStateAreAcyclic() {
+        Set<String> names = Set.of("log", "outcome", "state", "moderation", "journal", "integrity", "apply");
+        slices().matching("com.finchpost.origin.(*)")
+                .that(DescribedPredicate.describe(
+                        "hold replicated state", slice -> names.contains(slice.getNamePart(1))))
                 .should()
                 .beFreeOfCycles()
                 .check(CLASSES);

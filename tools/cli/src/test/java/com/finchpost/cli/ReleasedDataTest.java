@@ -12,7 +12,7 @@ import com.finchpost.origin.OriginNode;
 import com.finchpost.origin.admin.AdminApi;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.OriginConfig;
-import com.finchpost.origin.state.JournalPartitions;
+import com.finchpost.origin.journal.JournalPartitions;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyKeys;

@@ -6,7 +6,7 @@ import com.finchpost.chaos.workload.Readers;
 import com.finchpost.checker.Event;
 import com.finchpost.checker.HistoryWriter;
 import com.finchpost.consensus.Member;
-import com.finchpost.consensus.ReplicatedLog;
+import com.finchpost.consensus.setup.ReplicatedLogs;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.config.NodeFiles;
 import com.finchpost.origin.config.OriginConfig;
@@ -190,7 +190,7 @@ final class KeyScenarios {
                     HistoryWriter.readTime(),
                     StolenKey.FIRST_FORGED_VERSION));
         }
-        ReplicatedLog.format(config.toLogConfig());
+        ReplicatedLogs.format(config.toLogConfig());
         return config;
     }
 }

@@ -21,7 +21,7 @@ import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.OperatorCommand;
-import com.finchpost.origin.state.LogEntry;
+import com.finchpost.origin.log.LogEntry;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.trust.TrustRoot;

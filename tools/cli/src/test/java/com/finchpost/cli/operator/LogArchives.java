@@ -2,7 +2,7 @@ package com.finchpost.cli.operator;
 
 import com.finchpost.consensus.CommittedEntry;
 import com.finchpost.consensus.LogPosition;
-import com.finchpost.consensus.LogReader;
+import com.finchpost.consensus.setup.LogReader;
 import com.finchpost.origin.archive.ArchiveKey;
 import com.finchpost.origin.archive.ArchiveWriter;
 import com.finchpost.origin.archive.Base;

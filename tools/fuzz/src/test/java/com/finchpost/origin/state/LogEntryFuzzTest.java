@@ -14,6 +14,8 @@ import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.origin.control.RegisterMirror;
 import com.finchpost.origin.control.SplitCommand;
 import com.finchpost.origin.control.Tokens;
+import com.finchpost.origin.log.EncodedTransaction;
+import com.finchpost.origin.log.LogEntry;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.replica.enrolment.MirrorStatement;
 import java.util.Base64;

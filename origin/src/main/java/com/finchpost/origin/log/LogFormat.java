@@ -1,0 +1,54 @@
+package com.finchpost.origin.log;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.finchpost.protocol.codec.Bytes;
+import com.finchpost.store.StoreReader;
+import com.finchpost.store.WriteTransaction;
+
+/**
+ * Which entries the log may hold, and how they apply. It is replicated state, so all nodes change at the same entry, and
+ * it never goes back. Release 0.4.0 knows only {@link #INITIAL}.
+ */
+public final class LogFormat {
+    public static final int INITIAL = 1;
+
+    /** Adds annotations, names, purges, viewers and the outcome journal. */
+    public static final int MODERATION = 2;
+
+    /** Adds shard splits. */
+    public static final int SPLITS = 3;
+
+    /** The same format adds the {@code RemovalJournal}, and records each key of a deleted company as removed. */
+    public static final int REMOVAL_JOURNAL = SPLITS;
+
+    /** Adds transaction guards, the {@code CommandLedger}, and bounds on the records that company deletions remove. */
+    public static final int GUARDS = 4;
+
+    /** Adds the archiver's credential. */
+    public static final int ARCHIVE = 5;
+
+    /** From this format, the takedown of a text id also holds for its converted form, and the reverse. */
+    public static final int TEXT_ID_FORMS = ARCHIVE;
+
+    /** From this format, each deletion's version is recorded, and a transaction can ignore those up to a version. */
+    public static final int DELETION_VERSIONS = ARCHIVE;
+
+    /** The format of a new or restored network. */
+    public static final int LATEST = ARCHIVE;
+
+    private static final Bytes KEY = Bytes.ofUtf8("log-format");
+
+    private LogFormat() {}
+
+    public static int read(StoreReader store) {
+        Bytes stored = store.getMetadata(KEY);
+        int format = stored == null ? INITIAL : stored.array()[0];
+        checkState(format <= LATEST, "the store has log format %s; this release applies up to %s", format, LATEST);
+        return format;
+    }
+
+    public static void write(WriteTransaction store, int format) {
+        store.putMetadata(KEY, Bytes.wrap(new byte[] {(byte) format}));
+    }
+}
