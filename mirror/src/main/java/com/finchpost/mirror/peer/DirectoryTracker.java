@@ -96,7 +96,8 @@ public final class DirectoryTracker {
                             stored.key(),
                             stored.operator(),
                             stored.shardCount(),
-                            stored.shards()));
+                            stored.shards(),
+                            stored.shield()));
         }
         // The mirror's own entry determines its status and its origin slots, which need the current directory.
         mirrorsById.remove(peers.getOwnId());

@@ -8,8 +8,13 @@ import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.ShardSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** One node in the signed directory. Unknown members are ignored, so that a newer origin can add some. */
+/**
+ * One node in the signed directory. Unknown members are ignored, so that a newer origin can add some.
+ *
+ * @param shield true for a mirror that the network's operator runs as a shield; otherwise null, so that it is omitted
+ */
 @JsonIgnoreProperties(ignoreUnknown = true)
 public record DirectoryEntry(
         String id,
@@ -20,7 +25,8 @@ public record DirectoryEntry(
         String key,
         String operator,
         int shardCount,
-        List<Integer> shards) {
+        List<Integer> shards,
+        @Nullable Boolean shield) {
     public static final Hash MIRROR_PARTITION = RecordKey.hashPartition("mirror");
     public static final Hash ORIGIN_PARTITION = RecordKey.hashPartition("origin");
 
@@ -33,6 +39,21 @@ public record DirectoryEntry(
     public DirectoryEntry {
         url = new NodeAddress(id, url, region, weight).url();
         shards = List.copyOf(shards);
+        shield = Boolean.TRUE.equals(shield) ? true : null;
+    }
+
+    /** Creates the entry of a node that is not a shield. */
+    public DirectoryEntry(
+            String id,
+            String region,
+            String url,
+            int weight,
+            Status status,
+            String key,
+            String operator,
+            int shardCount,
+            List<Integer> shards) {
+        this(id, region, url, weight, status, key, operator, shardCount, shards, null);
     }
 
     /** Throws {@link IllegalArgumentException} if {@code value} is not an entry. */
@@ -40,12 +61,21 @@ public record DirectoryEntry(
         return Json.decode(value.array(), DirectoryEntry.class);
     }
 
+    public boolean isShield() {
+        return shield != null;
+    }
+
+    /** Returns this entry as a shield's. Its weight is 0, so that clients which ignore the role ask it last. */
+    public DirectoryEntry toShield() {
+        return new DirectoryEntry(id, region, url, 0, status, key, operator, shardCount, shards, true);
+    }
+
     public DirectoryEntry withStatus(Status newStatus) {
-        return new DirectoryEntry(id, region, url, weight, newStatus, key, operator, shardCount, shards);
+        return new DirectoryEntry(id, region, url, weight, newStatus, key, operator, shardCount, shards, shield);
     }
 
     public DirectoryEntry withShards(List<Integer> newShards) {
-        return new DirectoryEntry(id, region, url, weight, status, key, operator, shardCount, newShards);
+        return new DirectoryEntry(id, region, url, weight, status, key, operator, shardCount, newShards, shield);
     }
 
     /** Returns the entry that assigns the same buckets after a split into {@code newShardCount} shards. */
@@ -55,7 +85,7 @@ public record DirectoryEntry(
         }
         List<Integer> newShards = List.copyOf(
                 ShardSet.of(shardCount, shards).withShardCount(newShardCount).indexes());
-        return new DirectoryEntry(id, region, url, weight, status, key, operator, newShardCount, newShards);
+        return new DirectoryEntry(id, region, url, weight, status, key, operator, newShardCount, newShards, shield);
     }
 
     public RecordKey toKey(Hash partitionHash) {
