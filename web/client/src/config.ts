@@ -10,13 +10,23 @@ export interface NodeAddress {
   readonly weight: number;
 }
 
+/** A point on the earth, in degrees north and east. */
+export interface Coordinates {
+  readonly latitude: number;
+  readonly longitude: number;
+}
+
 /** The contents of `client.json`. */
 export interface ClientConfig {
-  readonly format: 1;
+  readonly format: 1 | 2;
   readonly trust_root: string;
   readonly verifier_key: string;
   readonly origins: readonly NodeAddress[];
   readonly mirrors: readonly NodeAddress[];
+  /** Only in format 2. `mirrors` does not repeat them. */
+  readonly shields?: readonly NodeAddress[] | null;
+  /** Only in format 2: the located regions by name. */
+  readonly regions?: Readonly<Record<string, Coordinates>> | null;
   readonly region?: string | null;
   readonly ca_certificate?: string | null;
   readonly allow_private_addresses?: boolean;
@@ -39,12 +49,19 @@ const NODE_RULES: MemberRules = {
   weight: ['a non-negative number', (value) => Number.isFinite(value) && Number(value) >= 0],
 };
 
+const COORDINATE_RULES: MemberRules = {
+  latitude: ['-90 to 90', (value) => typeof value === 'number' && Math.abs(value) <= 90],
+  longitude: ['-180 to 180', (value) => typeof value === 'number' && Math.abs(value) <= 180],
+};
+
 const CONFIG_RULES: MemberRules = {
-  format: ['1', (value) => value === 1],
+  format: ['1 or 2', (value) => value === 1 || value === 2],
   trust_root: ['a signed note', isString],
   verifier_key: ['a verifier key', isString],
   origins: ['an array', Array.isArray],
   mirrors: ['an array', Array.isArray],
+  shields: ['an array', (value) => value == null || Array.isArray(value)],
+  regions: ['an object', (value) => value == null || isObject(value)],
   region: ['a lowercase name', (value) => value == null || isName(value)],
   ca_certificate: ['PEM text', (value) => value == null || isString(value)],
   allow_private_addresses: [
@@ -64,16 +81,33 @@ export async function parseClientConfig(
 ): Promise<{ config: ClientConfig; trustRoot: TrustRoot }> {
   checkMembers('config', json, CONFIG_RULES);
   const listed = json as ClientConfig;
-  listed.origins.forEach((node, index) =>
-    checkMembers(`config.origins[${index}]`, node, NODE_RULES),
-  );
+  if (listed.format === 1 && (listed.shields ?? listed.regions)) {
+    throw new TypeError('config.format is 1, but shields and regions need format 2');
+  }
+  for (const member of ['origins', 'shields'] as const) {
+    listed[member]?.forEach((node, index) =>
+      checkMembers(`config.${member}[${index}]`, node, NODE_RULES),
+    );
+  }
+  for (const [name, coordinates] of Object.entries(listed.regions ?? {})) {
+    if (!isName(name)) {
+      throw new TypeError(
+        `config.regions has the key ${JSON.stringify(name)}, expected a lowercase name`,
+      );
+    }
+    checkMembers(`config.regions.${name}`, coordinates, COORDINATE_RULES);
+  }
+  const shieldUrls = new Set(listed.shields?.map(({ url }) => url));
   const mirrors = listed.mirrors.filter((node, index) => {
     if (hasUnparsableHost(node)) return false;
     checkMembers(`config.mirrors[${index}]`, node, NODE_RULES);
+    if (shieldUrls.has(node.url)) {
+      throw new TypeError(`${node.url} is listed in both config.mirrors and config.shields`);
+    }
     return true;
   });
   const config = { ...listed, mirrors };
-  if (config.origins.length + config.mirrors.length === 0) {
+  if (config.origins.length + config.mirrors.length + shieldUrls.size === 0) {
     throw new TypeError('config.origins and config.mirrors are both empty');
   }
   let trustRoot;

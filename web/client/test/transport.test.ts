@@ -191,7 +191,7 @@ it('Node trusts the public authorities besides ca_certificate', async (context) 
 describe('a configuration is refused by name for', () => {
   const cases: [string, object, RegExp][] = [
     ['an unknown key', { mirorrs: [] }, /unknown key "mirorrs"/],
-    ['another format', { format: 2 }, /config.format is 2, expected 1/],
+    ['another format', { format: 3 }, /config.format is 3, expected 1 or 2/],
     ['no nodes', { mirrors: [], origins: [] }, /both empty/],
     [
       'plain HTTP off loopback',

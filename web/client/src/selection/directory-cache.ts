@@ -45,8 +45,12 @@ export class DirectoryCache {
     private readonly hints: HintStore,
     private readonly readRange: RangeReader,
   ) {
+    const addresses = {
+      mirror: config.mirrors.concat(config.shields ?? []),
+      origin: config.origins,
+    };
     this.#configuredNodes = (['mirror', 'origin'] as const).flatMap((role) =>
-      config[`${role}s`].map((node): NodeEntry => ({ ...node, role, status: 'online' })),
+      addresses[role].map((node): NodeEntry => ({ ...node, role, status: 'online' })),
     );
     // Random phases spread the refreshes of clients that were installed together.
     const { wallMs } = clock();

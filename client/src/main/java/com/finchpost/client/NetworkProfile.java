@@ -13,17 +13,19 @@ import com.finchpost.transport.ClientTls;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.NettyTransport;
+import java.util.List;
 
 /** A parsed {@code client.json}: everything about a client that is expensive to create. Immutable and shareable. */
 public record NetworkProfile(
         ClientConfig config, TrustRoot trustRoot, NodeDirectory directory, ClientTls tls, AddressPolicy addressPolicy) {
     /** Throws {@link IllegalArgumentException} naming the invalid member of {@code config}. */
     public static NetworkProfile of(ClientConfig config) {
-        checkArgument(!config.origins().isEmpty() || !config.mirrors().isEmpty(), "origins and mirrors are both empty");
+        List<NodeAddress> mirrors = config.listMirrorsAndShields();
+        checkArgument(!config.origins().isEmpty() || !mirrors.isEmpty(), "origins and mirrors are both empty");
         return new NetworkProfile(
                 config,
                 config.decodeTrustRoot(),
-                new NodeDirectory(config.origins(), config.mirrors()),
+                new NodeDirectory(config.origins(), mirrors),
                 ClientTls.create(config.caCertificate()),
                 // Volunteers chose the mirrors' URLs, so only the origin's are exempt.
                 AddressPolicy.of(

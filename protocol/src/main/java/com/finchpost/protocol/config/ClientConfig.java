@@ -1,13 +1,20 @@
 package com.finchpost.protocol.config;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The contents of {@code client.json}; see docs/protocol.md. */
@@ -17,17 +24,43 @@ public record ClientConfig(
         String verifierKey,
         List<NodeAddress> origins,
         List<NodeAddress> mirrors,
+        @JsonInclude(NON_EMPTY) @Nullable List<NodeAddress> shields,
+        @JsonInclude(NON_EMPTY) @Nullable Map<String, Coordinates> regions,
         @Nullable String region,
         @Nullable String caCertificate,
         @Nullable Boolean allowPrivateAddresses) {
-    public static final int FORMAT = 1;
+    public static final int FORMAT = 2;
+
+    /** The format without {@code shields} and {@code regions}. Release 0.6.0 reads no other. */
+    public static final int FORMAT_1 = 1;
 
     public ClientConfig {
-        ConfigFormat.checkFormat(format, FORMAT);
+        checkArgument(
+                format == FORMAT_1 || format == FORMAT,
+                "format is %s, but this release reads formats %s and %s",
+                format,
+                FORMAT_1,
+                FORMAT);
+        checkArgument(
+                format == FORMAT || (shields == null && regions == null),
+                "format is %s, but shields and regions need format %s",
+                format,
+                FORMAT);
         origins = List.copyOf(origins);
         mirrors = List.copyOf(mirrors);
+        shields = shields == null || shields.isEmpty() ? null : List.copyOf(shields);
+        regions = regions == null || regions.isEmpty() ? null : ImmutableSortedMap.copyOf(regions);
+        if (shields != null) {
+            Set<String> shieldUrls = collectUrls(shields);
+            mirrors.forEach(mirror -> checkArgument(
+                    !shieldUrls.contains(mirror.url()), "%s is listed in both mirrors and shields", mirror.url()));
+        }
+        if (regions != null) {
+            regions.keySet().forEach(name -> NodeAddress.checkLabel("region", name));
+        }
     }
 
+    /** Returns a configuration of format 1. */
     public static ClientConfig of(
             TrustRoot trustRoot,
             List<NodeAddress> origins,
@@ -35,11 +68,13 @@ public record ClientConfig(
             @Nullable String caCertificate,
             boolean allowPrivateAddresses) {
         return new ClientConfig(
-                FORMAT,
+                FORMAT_1,
                 trustRoot.getEncoded().toUtf8(),
                 trustRoot.policy().onlineKey().toString(),
                 origins,
                 mirrors,
+                null,
+                null,
                 null,
                 caCertificate,
                 allowPrivateAddresses);
@@ -62,13 +97,70 @@ public record ClientConfig(
         return requireNonNullElse(allowPrivateAddresses, false);
     }
 
+    /** Returns the listed shields, which {@link #mirrors} does not repeat. */
+    @Override
+    public List<NodeAddress> shields() {
+        return requireNonNullElse(shields, List.of());
+    }
+
+    /** Returns the located regions by name. */
+    @Override
+    public Map<String, Coordinates> regions() {
+        return requireNonNullElse(regions, Map.of());
+    }
+
+    public List<NodeAddress> listMirrorsAndShields() {
+        return Stream.concat(mirrors.stream(), shields().stream()).toList();
+    }
+
+    /** Returns a configuration that lists no other node, and so no shield. */
     public ClientConfig withNodes(List<NodeAddress> newOrigins, List<NodeAddress> newMirrors) {
-        return new ClientConfig(
-                format, trustRoot, verifierKey, newOrigins, newMirrors, region, caCertificate, allowPrivateAddresses);
+        return copyWith(format, newOrigins, newMirrors, null, regions, region);
+    }
+
+    /** Returns a configuration of format 2 with these shields, which it removes from the mirrors. */
+    public ClientConfig withShields(List<NodeAddress> newShields) {
+        Set<String> urls = collectUrls(newShields);
+        List<NodeAddress> volunteers =
+                mirrors.stream().filter(mirror -> !urls.contains(mirror.url())).toList();
+        return copyWith(FORMAT, origins, volunteers, newShields, regions, region);
+    }
+
+    /** Returns a configuration of format 2 with these located regions. */
+    public ClientConfig withRegions(Map<String, Coordinates> newRegions) {
+        return copyWith(FORMAT, origins, mirrors, shields, newRegions, region);
     }
 
     public ClientConfig withRegion(@Nullable String newRegion) {
+        return copyWith(format, origins, mirrors, shields, regions, newRegion);
+    }
+
+    /** Returns the configuration that release 0.6.0 reads: it lists shields as mirrors, and locates no region. */
+    public ClientConfig toFormat1() {
+        return copyWith(FORMAT_1, origins, listMirrorsAndShields(), null, null, region);
+    }
+
+    private ClientConfig copyWith(
+            int newFormat,
+            List<NodeAddress> newOrigins,
+            List<NodeAddress> newMirrors,
+            @Nullable List<NodeAddress> newShields,
+            @Nullable Map<String, Coordinates> newRegions,
+            @Nullable String newRegion) {
         return new ClientConfig(
-                format, trustRoot, verifierKey, origins, mirrors, newRegion, caCertificate, allowPrivateAddresses);
+                newFormat,
+                trustRoot,
+                verifierKey,
+                newOrigins,
+                newMirrors,
+                newShields,
+                newRegions,
+                newRegion,
+                caCertificate,
+                allowPrivateAddresses);
+    }
+
+    private static Set<String> collectUrls(List<NodeAddress> nodes) {
+        return nodes.stream().map(NodeAddress::url).collect(toSet());
     }
 }
