@@ -3,6 +3,7 @@ package com.finchpost.server;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.finchpost.protocol.QueueTime;
 import com.finchpost.transport.Headers;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * share them among responses; they must not change afterwards. A response without a stream can be sent many times.
  *
  * <p>Every response starts with {@code Cache-Control: no-store} and the CORS headers that let any web page read it,
- * {@code Date} and {@code Retry-After} included.
+ * {@code Date}, {@code Retry-After} and the {@link QueueTime} included.
  */
 public final class Response {
     private static final Map<String, String> BINARY_HEADERS = createHeaders("application/octet-stream");
@@ -90,6 +91,11 @@ public final class Response {
         return new Response(status, Headers.copyWith(headers, name, value), stream, parts);
     }
 
+    /** Replaces all headers by the immutable {@code headers}, whose names are in lower case. */
+    public Response withHeaders(Map<String, String> headers) {
+        return new Response(status, headers, stream, parts);
+    }
+
     public Response withBody(byte[]... parts) {
         return new Response(status, headers, null, parts);
     }
@@ -147,7 +153,7 @@ public final class Response {
                         "access-control-allow-origin",
                         "*",
                         "access-control-expose-headers",
-                        "date, retry-after",
+                        "date, retry-after, " + QueueTime.HEADER_NAME,
                         "cache-control",
                         "no-store"),
                 "content-type",

@@ -213,7 +213,8 @@ class HttpServerTest extends ServerFixture {
         HttpTransport transport = createTransport();
         HttpResponse response = sendGet(transport, server, "/hello").join();
         assertThat(response.getHeader("date")).isEqualTo("Wed, 01 May 2030 10:00:00 GMT");
-        assertThat(response.getHeader("access-control-expose-headers")).isEqualTo("date, retry-after");
+        assertThat(response.getHeader("access-control-expose-headers"))
+                .isEqualTo("date, retry-after, finchpost-queue-ms");
 
         now.set(Instant.parse("2030-05-01T10:00:01Z"));
         assertThat(sendGet(transport, server, "/missing").join().getHeader("date"))

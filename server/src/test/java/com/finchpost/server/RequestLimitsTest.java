@@ -272,7 +272,8 @@ class RequestLimitsTest extends ServerFixture {
         HttpResponse shed = await().atMost(TIMEOUT)
                 .until(() -> sendGet(transport, server, "/page").join(), response -> response.status() != 200);
         assertThat(shed.getBodyText()).contains("uplink_mbps");
-        assertThat(shed.getHeader("access-control-expose-headers")).isEqualTo("date, retry-after");
+        assertThat(shed.getHeader("access-control-expose-headers")).isEqualTo("date, retry-after, finchpost-queue-ms");
+        assertThat(shed.getHeader("finchpost-queue-ms")).asInt().isGreaterThanOrEqualTo(128);
         assertThat(sendGet(transport, server, "/delta").join().status()).isEqualTo(204);
     }
 

@@ -53,7 +53,8 @@ class TimeHandlerTest {
         var headers = lookup.handle(REQUEST).resultNow().getHeaders();
         TimeProof.decode(BinaryParameters.decode("header", headers.get(TimeProof.HEADER_NAME)))
                 .verifyPath(NONCE);
-        assertThat(headers).containsEntry("access-control-expose-headers", "date, retry-after, time-proof");
+        assertThat(headers)
+                .containsEntry("access-control-expose-headers", "date, retry-after, finchpost-queue-ms, time-proof");
     }
 
     @Test

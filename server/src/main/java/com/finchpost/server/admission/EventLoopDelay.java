@@ -37,6 +37,7 @@ public final class EventLoopDelay {
     private boolean probeScheduled;
     private long probeStartNanos;
     private long probeEndNanos;
+    private long delayNanos;
 
     /** Grows with the delay of late probes, and shrinks with all other time. */
     private long accumulatedDelayNanos;
@@ -87,6 +88,11 @@ public final class EventLoopDelay {
         return true;
     }
 
+    /** Returns how late the last probe ran; 0 without a standing queue. */
+    public long getDelayNanos() {
+        return hasStandingQueue() ? delayNanos : 0;
+    }
+
     public boolean hasStandingQueue() {
         return accumulatedDelayNanos >= STANDING_QUEUE_NANOS;
     }
@@ -105,7 +111,7 @@ public final class EventLoopDelay {
     }
 
     private void endProbe(long nowNanos) {
-        long delayNanos = nowNanos - probeStartNanos - PROBE_INTERVAL_NANOS;
+        delayNanos = nowNanos - probeStartNanos - PROBE_INTERVAL_NANOS;
         boolean late = delayNanos > TARGET_DELAY_NANOS;
         addDelay(late ? Math.min(delayNanos, STANDING_QUEUE_NANOS / 4) : -PROBE_INTERVAL_NANOS);
         connectionLimit = Math.clamp(

@@ -185,7 +185,7 @@ public final class TrafficMeter implements ChannelCustomizer {
         endNanos.updateAndGet(end -> nowNanos + Math.max(0, end - nowNanos) + (long) (byteCount * nanosPerByte));
     }
 
-    private long getBacklogNanos(long nowNanos) {
+    public long getBacklogNanos(long nowNanos) {
         return Math.max(0, backlogEndNanos.get() - nowNanos);
     }
 

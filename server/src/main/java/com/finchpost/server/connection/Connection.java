@@ -45,6 +45,7 @@ final class Connection {
     final EventLoopDelay eventLoopDelay;
     final ConnectionShedder shedder;
     final ConnectionMeter meter;
+    final QueueTimeHeader queueTimeHeader = new QueueTimeHeader();
     final ConnectionDemand demand = new ConnectionDemand(System.nanoTime());
 
     /** The shed requests whose refusal is not written yet. Maintained by {@link Exchange}. */

@@ -406,6 +406,13 @@ final class Exchange {
         if (altSvcValue != null) {
             response = response.withHeader("alt-svc", altSvcValue);
         }
+        if (trafficClass.isUsedByBrowsers()) {
+            response = connection.queueTimeHeader.addHeader(
+                    response,
+                    Math.max(
+                            dispatcher.trafficMeter.getBacklogNanos(transferStartNanos),
+                            connection.eventLoopDelay.getDelayNanos()));
+        }
         upload = null;
         bodyStream = response.getBodyStream();
         if (response.getStatus() == 500) {
