@@ -22,7 +22,12 @@ interface AnswerCase {
 
 export type VectorCase =
   | AnswerCase
-  | { readonly trust_root: string; readonly nonce: string; readonly proof: string }
+  | {
+      readonly trust_root: string;
+      readonly nonce: string;
+      readonly proof: string;
+      readonly accepts_delegated: boolean;
+    }
   | { readonly input: string };
 
 /** The members of a case that state its outcome. */
@@ -44,12 +49,12 @@ async function evaluateCase(vector: VectorCase): Promise<object> {
   try {
     if ('answer' in vector) return await verifyAnswerCase(vector);
     const verifier = new Verifier(parseTrustRoot(utf8ToBytes(vector.trust_root)));
-    return {
-      timestamp: await verifier.verifyTimeProof(
-        base64.decode(vector.proof),
-        base64.decode(vector.nonce),
-      ),
-    };
+    const { timestamp } = await verifier.verifyTimeProof(
+      base64.decode(vector.proof),
+      base64.decode(vector.nonce),
+      vector.accepts_delegated ? 'origin_or_delegated' : 'origin',
+    );
+    return { timestamp };
   } catch (error) {
     if (error instanceof VerificationError) return { rejection: error.reason };
     throw error;

@@ -257,7 +257,7 @@ describe('a zstd frame', async () => {
 it('a time proof holds for its own nonce only', async () => {
   const nonce = hashParts(1);
   const proof = createTimeProof(nonce, NOW);
-  assert.equal(await verifier.verifyTimeProof(proof, nonce), NOW);
+  assert.equal((await verifier.verifyTimeProof(proof, nonce)).timestamp, NOW);
   await assert.rejects(verifier.verifyTimeProof(proof, hashParts(2)), matchRejection('bad_proof'));
   await assert.rejects(
     verifier.verifyTimeProof(joinParts(proof, 0), nonce),

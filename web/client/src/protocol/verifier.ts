@@ -5,7 +5,12 @@ import type { RangeResult } from './proof-verifier.js';
 import type { Query, TreeName } from './query.js';
 import type { EpochDocument } from './signed-note.js';
 import type { SignedRoot } from './signed-root.js';
-import { decodeTimeProof } from './time-proof.js';
+import {
+  type AcceptedProofs,
+  decodeTimeProof,
+  type Delegation,
+  type TimeProof,
+} from './time-proof.js';
 import { type TrustRoot, verifySuccessor } from './trust-root.js';
 import { UnknownEpochError, VerificationError } from './verification-error.js';
 import { loadZstdDecoder } from './zstd.js';
@@ -22,6 +27,12 @@ export interface AuthenticAnswer {
   readonly results: readonly RangeResult[];
   /** The trust root under which the signature was checked. */
   readonly trustRoot: TrustRoot;
+}
+
+export interface ProvenTime {
+  readonly timestamp: number;
+  /** Whether a shield signed it, and not the origin. */
+  readonly isDelegated: boolean;
 }
 
 /**
@@ -135,16 +146,54 @@ export class Verifier {
   }
 
   /** Returns a time at which `nonce` had already been sent. */
-  async verifyTimeProof(bytes: Uint8Array, nonce: Uint8Array): Promise<number> {
+  async verifyTimeProof(
+    bytes: Uint8Array,
+    nonce: Uint8Array,
+    accepted: AcceptedProofs = 'origin',
+  ): Promise<ProvenTime> {
     const proof = decodeTimeProof(bytes, nonce);
-    await this.verifySignature(proof);
+    const { delegation } = proof;
+    if (delegation && accepted === 'origin') {
+      throw new VerificationError(
+        'malformed',
+        "time proof is delegated, but the origin's was requested",
+      );
+    }
+    await (delegation ? this.#verifyDelegatedTime(proof, delegation) : this.verifySignature(proof));
     if (compareBytes(proof.computedBatchRoot, proof.signedBatchRoot) !== 0) {
       throw new VerificationError('bad_proof', 'time proof does not cover the nonce');
     }
-    return proof.timestamp;
+    return { timestamp: Number(proof.timestamp), isDelegated: delegation !== undefined };
   }
 
-  async verifySignature({ networkId, keyEpoch, note }: EpochDocument): Promise<void> {
+  async #verifyDelegatedTime(proof: TimeProof, delegation: Delegation): Promise<void> {
+    this.#checkScope(proof);
+    this.#checkScope(delegation);
+    // WebCrypto verifies off this thread, so the second signature adds no wait.
+    const [, isSigned] = await Promise.all([
+      this.verifySignature(delegation),
+      delegation.key.hasSigned(proof.note),
+    ]);
+    if (!isSigned) {
+      throw new VerificationError('bad_signature', 'time has no signature by the delegated key');
+    }
+    const { notBefore, notAfter } = delegation;
+    if (proof.timestamp < notBefore || proof.timestamp > notAfter) {
+      throw new VerificationError(
+        'bad_proof',
+        `timestamp is ${proof.timestamp}, but the delegation is for ${notBefore} to ${notAfter}`,
+      );
+    }
+  }
+
+  async verifySignature(document: EpochDocument): Promise<void> {
+    this.#checkScope(document);
+    if (!(await this.trustRoot.onlineKey.hasSigned(document.note))) {
+      throw new VerificationError('bad_signature', 'note has no signature by the online key');
+    }
+  }
+
+  #checkScope({ networkId, keyEpoch }: EpochDocument): void {
     const expected = this.trustRoot;
     if (networkId !== expected.networkId) {
       throw new VerificationError(
@@ -156,9 +205,6 @@ export class Verifier {
     if (keyEpoch > expected.keyEpoch) {
       const message = `key epoch is ${keyEpoch}, expected ${expected.keyEpoch}`;
       throw new UnknownEpochError(keyEpoch, message);
-    }
-    if (!(await expected.onlineKey.hasSigned(note))) {
-      throw new VerificationError('bad_signature', 'note has no signature by the online key');
     }
   }
 }

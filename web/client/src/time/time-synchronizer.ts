@@ -97,7 +97,10 @@ export class TimeSynchronizer {
   async recordAttachedProof(header: string, nonce: Nonce, signer: CandidateTrust): Promise<void> {
     let timestamp;
     try {
-      timestamp = await signer.verifier.verifyTimeProof(base64urlnopad.decode(header), nonce.value);
+      ({ timestamp } = await signer.verifier.verifyTimeProof(
+        base64urlnopad.decode(header),
+        nonce.value,
+      ));
     } catch {
       return;
     }
@@ -169,7 +172,7 @@ export class TimeSynchronizer {
       decodeTimeProof(bytes, nonce.value);
       return bytes;
     });
-    const [timestamp, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
+    const [{ timestamp }, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
       candidate.verifyTimeProof(body, nonce.value),
     );
     await this.#recordProof(timestamp, nonce, signer);

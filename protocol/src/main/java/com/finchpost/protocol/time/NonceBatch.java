@@ -43,6 +43,6 @@ public final class NonceBatch {
             index /= 2;
         }
         steps.addAll(rootProof.steps());
-        return new TimeProof(rootProof.time(), steps);
+        return new TimeProof(rootProof.time(), steps, rootProof.delegation());
     }
 }

@@ -6,6 +6,8 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.time.AcceptedProofs;
+import com.finchpost.protocol.time.Delegation;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.version.SignedRoot;
@@ -104,12 +106,31 @@ public record TrustRoot(TrustPolicy policy, SignedNote note) {
         verifyOnlineSignature(manifest.header().networkId(), manifest.header().keyEpoch(), manifest.note());
     }
 
-    /** Returns the timestamp that the origin signed after it received {@code nonce}. */
+    /** Returns the timestamp that the origin signed after it received {@code nonce}. Rejects a delegated proof. */
     public long verifyTime(TimeProof proof, Hash nonce) throws VerificationException {
+        return verifyTime(proof, nonce, AcceptedProofs.ORIGIN);
+    }
+
+    /** Returns the timestamp that an {@code accepted} signer signed after it received {@code nonce}. */
+    public long verifyTime(TimeProof proof, Hash nonce, AcceptedProofs accepted) throws VerificationException {
+        if (!accepted.accepts(proof)) {
+            throw VerificationException.malformed("the time proof is delegated, but the origin's was requested");
+        }
         SignedTime time = proof.time();
-        verifyOnlineSignature(time.networkId(), time.keyEpoch(), time.note());
+        Delegation delegation = proof.delegation();
+        if (delegation == null) {
+            verifyOnlineSignature(time.networkId(), time.keyEpoch(), time.note());
+        } else {
+            checkScope(time.networkId(), time.keyEpoch());
+            verifyDelegation(delegation);
+            delegation.verifyTime(time);
+        }
         proof.verifyPath(nonce);
         return time.timestampMillis();
+    }
+
+    public void verifyDelegation(Delegation delegation) throws VerificationException {
+        verifyOnlineSignature(delegation.networkId(), delegation.keyEpoch(), delegation.note());
     }
 
     void checkKeyEpoch(long keyEpoch) throws VerificationException {
@@ -122,12 +143,16 @@ public record TrustRoot(TrustPolicy policy, SignedNote note) {
 
     private void verifyOnlineSignature(String networkId, long keyEpoch, SignedNote signed)
             throws VerificationException {
+        checkScope(networkId, keyEpoch);
+        signed.verifySignatures(List.of(policy.onlineKey()), 1);
+    }
+
+    private void checkScope(String networkId, long keyEpoch) throws VerificationException {
         if (!networkId.equals(policy.networkId())) {
             throw new VerificationException(
                     RejectionReason.WRONG_NETWORK, "network id is " + networkId + ", expected " + policy.networkId());
         }
         checkKeyEpoch(keyEpoch);
-        signed.verifySignatures(List.of(policy.onlineKey()), 1);
     }
 
     private void verifyOfflineSignatures(SignedNote signed) throws VerificationException {

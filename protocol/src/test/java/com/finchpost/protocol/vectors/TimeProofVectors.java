@@ -7,6 +7,8 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.AcceptedProofs;
+import com.finchpost.protocol.time.Delegation;
 import com.finchpost.protocol.time.NonceBatch;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
@@ -17,6 +19,7 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The cases of test-vectors/time-proofs.json. */
@@ -26,19 +29,103 @@ final class TimeProofVectors {
             String trustRoot,
             String nonce,
             String proof,
+            boolean acceptsDelegated,
             @Nullable RejectionReason rejection,
             @Nullable Long timestamp) {
         long verifyProof() throws VerificationException {
             return TrustRoot.decode(trustRoot.getBytes(UTF_8))
                     .verifyTime(
                             TimeProof.decode(Base64.getDecoder().decode(proof)),
-                            Hash.read(Base64.getDecoder().decode(nonce), 0));
+                            Hash.read(Base64.getDecoder().decode(nonce), 0),
+                            acceptsDelegated ? AcceptedProofs.ORIGIN_OR_DELEGATED : AcceptedProofs.ORIGIN);
         }
     }
 
     private TimeProofVectors() {}
 
     static List<TimeProofVector> buildVectors() {
+        return Stream.concat(buildOriginVectors().stream(), buildDelegatedVectors().stream())
+                .toList();
+    }
+
+    private static List<TimeProofVector> buildDelegatedVectors() {
+        String network = TestNetwork.NETWORK_ID;
+        long now = AnswerBuilder.SIGNED_AT;
+        SigningKey online = AnswerBuilder.NETWORK.onlineKey();
+        SigningKey shield = TestNetwork.deriveKey("shield");
+        SigningKey other = TestNetwork.deriveKey("other");
+        Hash nonce = Hash.digest(new byte[] {0});
+        Hash otherNonce = Hash.digest(new byte[] {1});
+        var batch = new NonceBatch(List.of(otherNonce, nonce));
+        var key = shield.getVerifierKey();
+        Delegation valid = Delegation.sign(network, 1, now, now, key, online);
+        SignedTime time = SignedTime.signDelegated(network, 1, now, nonce, shield);
+        byte[] batched = batch.proveNonce(1, valid.signTime(now, batch.getRoot(), shield))
+                .encode();
+        return List.of(
+                createVector("delegated, in a batch", nonce, batched, true, null),
+                createVector("delegated, but the origin's was requested", nonce, batched, RejectionReason.MALFORMED),
+                createVector("delegated, another nonce", otherNonce, batched, true, RejectionReason.BAD_PROOF),
+                createDelegatedVector(
+                        "the origin's, although delegation is accepted",
+                        SignedTime.sign(network, 1, now, nonce, online),
+                        null,
+                        null),
+                createDelegatedVector(
+                        "time before the interval",
+                        time,
+                        Delegation.sign(network, 1, now + 1, now + 2, key, online),
+                        RejectionReason.BAD_PROOF),
+                createDelegatedVector(
+                        "time after the interval",
+                        time,
+                        Delegation.sign(network, 1, now - 2, now - 1, key, online),
+                        RejectionReason.BAD_PROOF),
+                createDelegatedVector(
+                        "self-signed delegation",
+                        time,
+                        Delegation.sign(network, 1, now, now, key, shield),
+                        RejectionReason.BAD_SIGNATURE),
+                createDelegatedVector(
+                        "delegation of another key",
+                        time,
+                        Delegation.sign(network, 1, now, now, other.getVerifierKey(), online),
+                        RejectionReason.BAD_SIGNATURE),
+                createDelegatedVector(
+                        "delegation of another network",
+                        time,
+                        Delegation.sign("other", 1, now, now, key, online),
+                        RejectionReason.WRONG_NETWORK),
+                createDelegatedVector(
+                        "delegation of an earlier epoch",
+                        time,
+                        Delegation.sign(network, 0, now, now, key, online),
+                        RejectionReason.OLD_EPOCH),
+                createDelegatedVector(
+                        "delegated time of a later epoch",
+                        SignedTime.signDelegated(network, 2, now, nonce, shield),
+                        valid,
+                        RejectionReason.UNKNOWN_EPOCH),
+                createDelegatedVector(
+                        "delegated time of another network",
+                        SignedTime.signDelegated("other", 1, now, nonce, shield),
+                        valid,
+                        RejectionReason.WRONG_NETWORK),
+                createDelegatedVector(
+                        "delegated time in the origin's context",
+                        SignedTime.sign(network, 1, now, nonce, shield),
+                        valid,
+                        RejectionReason.MALFORMED),
+                createDelegatedVector("delegated time without its delegation", time, null, RejectionReason.MALFORMED));
+    }
+
+    private static TimeProofVector createDelegatedVector(
+            String name, SignedTime time, @Nullable Delegation delegation, @Nullable RejectionReason rejection) {
+        return createVector(
+                name, time.batchRoot(), new TimeProof(time, List.of(), delegation).encode(), true, rejection);
+    }
+
+    private static List<TimeProofVector> buildOriginVectors() {
         List<Hash> nonces = IntStream.range(0, 6)
                 .mapToObj(index -> Hash.digest(new byte[] {(byte) index}))
                 .toList();
@@ -98,11 +185,17 @@ final class TimeProofVectors {
     }
 
     private static TimeProofVector createVector(String name, Hash nonce, byte[] proof, RejectionReason rejection) {
+        return createVector(name, nonce, proof, false, rejection);
+    }
+
+    private static TimeProofVector createVector(
+            String name, Hash nonce, byte[] proof, boolean acceptsDelegated, RejectionReason rejection) {
         return new TimeProofVector(
                 name,
                 AnswerBuilder.NETWORK.trustRoot().getEncoded().toUtf8(),
                 nonce.toBase64(),
                 AnswerVector.encodeBase64(proof),
+                acceptsDelegated,
                 rejection,
                 rejection == null ? AnswerBuilder.SIGNED_AT : null);
     }

@@ -15,6 +15,8 @@ import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.note.VerifierKey;
 import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.AcceptedProofs;
+import com.finchpost.protocol.time.Delegation;
 import com.finchpost.protocol.time.NonceBatch;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
@@ -119,6 +121,30 @@ class NoteFuzzTest {
         assertEquals(
                 Optional.empty(),
                 tryDecode(input, encoded -> TRUST_ROOT.verifyTime(TimeProof.decode(encoded), otherNonce)));
+    }
+
+    static Stream<byte[]> listDelegatedProofs() {
+        SigningKey shieldKey = TestNetwork.deriveKey("shield");
+        var batch = new NonceBatch(List.of(TreeHashes.EMPTY_BUCKET, Seeds.HASH));
+        TimeProof rootProof = Delegation.sign(
+                        TestNetwork.NETWORK_ID, 1, 0, TIMESTAMP, shieldKey.getVerifierKey(), ONLINE_KEY)
+                .signTime(TIMESTAMP, batch.getRoot(), shieldKey);
+        return Stream.of(batch.proveNonce(1, rootProof).encode());
+    }
+
+    /** No seed has a time by the online key, so nothing may pass as the origin's proof. */
+    @MethodSource("listDelegatedProofs")
+    @FuzzTest
+    void fuzzDelegatedProof(byte[] input) {
+        assertCanonical(input, TimeProof::decode, TimeProof::encode);
+        tryDecode(
+                        input,
+                        encoded -> TRUST_ROOT.verifyTime(
+                                TimeProof.decode(encoded), Seeds.HASH, AcceptedProofs.ORIGIN_OR_DELEGATED))
+                .ifPresent(timestamp -> assertEquals(TIMESTAMP, timestamp));
+        assertEquals(
+                Optional.empty(),
+                tryDecode(input, encoded -> TRUST_ROOT.verifyTime(TimeProof.decode(encoded), Seeds.HASH)));
     }
 
     static Stream<byte[]> listKeys() {

@@ -9,6 +9,9 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.note.SignedNote;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.Delegation;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.trust.VerifiedAnswer;
@@ -208,13 +211,34 @@ class DifferentialTest {
         byte[] encoded = Base64.getDecoder().decode(seed.proof());
         TimeProof proof = TimeProof.decode(encoded);
         SignedTime time = proof.time();
-        SignedNote note = mutator.mutateAndSign(time.note(), List.of(AnswerBuilder.NETWORK.onlineKey()));
+        SigningKey onlineKey = AnswerBuilder.NETWORK.onlineKey();
+        Delegation delegation = proof.delegation();
+        SignedNote note = time.note();
+        if (delegation != null && random.nextBoolean()) {
+            delegation = new Delegation(
+                    delegation.networkId(),
+                    delegation.keyEpoch(),
+                    delegation.notBeforeMillis(),
+                    delegation.notAfterMillis(),
+                    delegation.key(),
+                    mutator.mutateAndSign(delegation.note(), List.of(onlineKey)));
+        } else {
+            note = mutator.mutateAndSign(
+                    note, List.of(delegation == null ? onlineKey : TestNetwork.deriveKey("shield")));
+        }
         var resigned =
                 new SignedTime(time.networkId(), time.keyEpoch(), time.timestampMillis(), time.batchRoot(), note);
-        byte[] mutated =
-                random.nextBoolean() ? mutator.mutateBytes(encoded) : new TimeProof(resigned, proof.steps()).encode();
+        byte[] mutated = random.nextBoolean()
+                ? mutator.mutateBytes(encoded)
+                : new TimeProof(resigned, proof.steps(), delegation).encode();
         return new TimeProofVectors.TimeProofVector(
-                seed.name(), seed.trustRoot(), seed.nonce(), AnswerVector.encodeBase64(mutated), null, null);
+                seed.name(),
+                seed.trustRoot(),
+                seed.nonce(),
+                AnswerVector.encodeBase64(mutated),
+                seed.acceptsDelegated(),
+                null,
+                null);
     }
 
     private TestVectorsTest.HostVector generateHost(List<String> fragments) {
