@@ -78,6 +78,9 @@ public final class Replica implements AutoCloseable {
     private volatile List<PublishedVersion> versions = List.of();
     private volatile @Nullable PublishedVersion active;
     private volatile @Nullable PublishedVersion newestComplete;
+    /** Like {@link #newestComplete}, but of any age. It stays in the window, with its snapshot, while it is fresh. */
+    private volatile @Nullable PublishedVersion lastComplete;
+
     private volatile TrustHistory trustHistory;
     private volatile CorruptionListener corruptionListener = (_, _) -> {};
 
@@ -141,9 +144,11 @@ public final class Replica implements AutoCloseable {
             window.add(new PublishedVersion(
                     header, topTree, root != null && root.header().equals(header) ? root : null, ticker.read(), null));
             boolean hasRoot = window.getFirst().root() != null;
+            PublishedVersion complete = getLastComplete();
             for (PublishedVersion version : versions) {
                 // The active version outlives the window, so that missing roots alone do not stop lookups.
-                boolean retained = window.size() < WINDOW_SIZE || (!hasRoot && version.root() != null);
+                boolean retained =
+                        window.size() < WINDOW_SIZE || (!hasRoot && version.root() != null) || version.equals(complete);
                 if (retained && version.getVersion() < header.version()) {
                     window.add(version);
                     hasRoot |= version.root() != null;
@@ -173,7 +178,8 @@ public final class Replica implements AutoCloseable {
                         served.stream().filter(isRecent),
                         versions.reversed().stream().filter(version -> version.getVersion() > released),
                         served.stream(),
-                        versions.stream().limit(1))
+                        versions.stream().limit(1),
+                        Stream.ofNullable(getLastComplete()))
                 .flatMap(Function.identity())
                 .toList();
         Set<TopTree> retained = budget.selectTrees(
@@ -387,6 +393,15 @@ public final class Replica implements AutoCloseable {
         return complete != null && complete.getVersion() >= minVersion && isServable(complete) ? complete : active;
     }
 
+    /**
+     * Returns a full mirror's newest complete version until it expires. Beyond {@link #MAX_FALLBACK_DURATION}, it may
+     * answer only a lookup for which no later version has a source.
+     */
+    public @Nullable PublishedVersion getLastComplete() {
+        PublishedVersion complete = lastComplete;
+        return complete != null && isFresh(complete) ? complete : null;
+    }
+
     /** Returns the root that a client without a version floor gets. */
     public @Nullable SignedRoot getServedRoot() {
         PublishedVersion version = selectVersion(0);
@@ -483,17 +498,23 @@ public final class Replica implements AutoCloseable {
         versions = List.copyOf(updated);
         List<PublishedVersion> released =
                 updated.stream().filter(version -> version.root() != null).toList();
-        newestComplete = holdsAllShards ? findNewestComplete(released) : null;
+        PublishedVersion complete = holdsAllShards ? findNewestComplete(released) : null;
+        lastComplete = complete;
+        snapshots.setServedDataRoot(
+                complete != null && isFresh(complete) ? complete.header().dataRoot() : null);
+        newestComplete =
+                complete != null && complete.getVersion() > released.getFirst().getVersion() - WINDOW_SIZE
+                        ? complete
+                        : null;
         active = released.isEmpty() ? null : released.getFirst();
         restoreVersions.updateRestorePoint(versions, holdsAllShards);
     }
 
-    /** Ignores the versions before a gap or a new key epoch. */
+    /** Ignores the versions before a new key epoch. */
     private @Nullable PublishedVersion findNewestComplete(List<PublishedVersion> released) {
         return released.stream()
-                .takeWhile(version -> version.getVersion() > released.getFirst().getVersion() - WINDOW_SIZE
-                        && version.header().keyEpoch()
-                                == released.getFirst().header().keyEpoch())
+                .takeWhile(version -> version.header().keyEpoch()
+                        == released.getFirst().header().keyEpoch())
                 .filter(version -> snapshots.containsDataRoot(version.header().dataRoot()))
                 .findFirst()
                 .orElse(null);

@@ -26,13 +26,17 @@ final class SnapshotWindow {
     /** The entry that {@link #addSnapshot} does not evict. */
     private @Nullable Entry pinnedEntry;
 
+    /** The data root whose newest snapshot {@link #addSnapshot} does not evict either. */
+    private @Nullable Hash servedDataRoot;
+
+    void setServedDataRoot(@Nullable Hash dataRoot) {
+        servedDataRoot = dataRoot;
+    }
+
     /** Pins the newest snapshot with {@code dataRoot} instead of the pinned one, and returns its tree. Null pins none. */
     @Nullable
     TopTree pinSnapshot(@Nullable Hash dataRoot) {
-        pinnedEntry = entries.stream()
-                .filter(entry -> dataRoot != null && hasDataRoot(entry, dataRoot))
-                .findFirst()
-                .orElse(null);
+        pinnedEntry = findEntry(dataRoot);
         return pinnedEntry == null ? null : pinnedEntry.getTopTree();
     }
 
@@ -44,8 +48,10 @@ final class SnapshotWindow {
     void addSnapshot(StoreSnapshot snapshot, long version) {
         Stream<Entry> window = Stream.concat(Stream.of(new Entry(snapshot, version)), entries.stream())
                 .limit(Replica.WINDOW_SIZE);
-        Stream<Entry> pinned =
-                entries.stream().skip(Replica.WINDOW_SIZE - 1).filter(entry -> entry.equals(pinnedEntry));
+        Entry servedEntry = findEntry(servedDataRoot);
+        Stream<Entry> pinned = entries.stream()
+                .skip(Replica.WINDOW_SIZE - 1)
+                .filter(entry -> entry.equals(pinnedEntry) || entry.equals(servedEntry));
         replaceEntries(Stream.concat(window, pinned).toList());
     }
 
@@ -87,6 +93,13 @@ final class SnapshotWindow {
             }
         }
         return null;
+    }
+
+    private @Nullable Entry findEntry(@Nullable Hash dataRoot) {
+        return entries.stream()
+                .filter(entry -> dataRoot != null && hasDataRoot(entry, dataRoot))
+                .findFirst()
+                .orElse(null);
     }
 
     private static boolean hasDataRoot(Entry entry, Hash dataRoot) {

@@ -1,5 +1,6 @@
 package com.finchpost.replica;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +21,8 @@ import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
 import com.finchpost.replica.testing.TestServer;
+import com.finchpost.store.MerkleStore;
+import com.finchpost.store.StoreOptions;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.transport.HttpResponse;
@@ -253,12 +256,46 @@ class ReplicaTest extends OriginTestBase {
         assertThat(replica.getVersions()).hasSize(Replica.WINDOW_SIZE + 1);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void supersededVersionIsServedOnlyForTheFallbackDuration(boolean holdsAllShards) throws Exception {
+    @Test
+    void partialMirrorServesASupersededVersionOnlyForTheFallbackDuration() throws Exception {
         AtomicLong nowNanos = new AtomicLong();
         Replica replica = createReplica(createTicker(nowNanos), Long.MAX_VALUE);
-        replica.setHoldsAllShards(holdsAllShards);
+        TestServer server = startOutdatedMirror(replica, nowNanos, 1);
+
+        nowNanos.addAndGet(Replica.MAX_FALLBACK_DURATION.toNanos() - 1);
+        assertThat(server.lookUpValue(SCORE_KEY)).isEqualTo("4@1");
+        nowNanos.incrementAndGet();
+        assertThat(server.sendLookup(SCORE_QUERY, "").join().status()).isEqualTo(429);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2 * Replica.WINDOW_SIZE})
+    void fullMirrorServesItsCompleteVersionUntilExpiryOnlyIfNoLaterOneHasASource(int laterVersionCount)
+            throws Exception {
+        AtomicLong nowNanos = new AtomicLong();
+        Replica replica = createReplica(createTicker(nowNanos), Long.MAX_VALUE);
+        replica.setHoldsAllShards(true);
+        TestServer server = startOutdatedMirror(replica, nowNanos, laterVersionCount);
+
+        nowNanos.addAndGet(Replica.MAX_FALLBACK_DURATION.toNanos());
+        assertThat(server.lookUpValue(RecordKey.of("unchanged.example", "score")))
+                .isEqualTo("absent@" + (1 + laterVersionCount));
+        assertThat(server.sendLookup(SCORE_QUERY, "&min_version=2").join().status())
+                .isEqualTo(429);
+
+        nowNanos.set(MILLISECONDS.toNanos(Limits.MAX_ROOT_AGE_MILLIS) - 1);
+        assertThat(server.lookUpValue(SCORE_KEY)).isEqualTo("4@1");
+        nowNanos.incrementAndGet();
+        assertThat(server.sendLookup(SCORE_QUERY, "").join().status()).isEqualTo(429);
+
+        origin.sealVersion(List.of());
+        publishLatest(replica);
+        assertThat(replica.getVersions()).hasSizeLessThanOrEqualTo(Replica.WINDOW_SIZE);
+    }
+
+    /** Starts a mirror whose store stays at version 1, while each later version changes the score. */
+    private TestServer startOutdatedMirror(Replica replica, AtomicLong nowNanos, int laterVersionCount)
+            throws Exception {
         Path nodeDirectory = directory.resolve("outdated");
         TestServer server = closeAfterTest(new TestServer(nodeDirectory, runtime));
         NodeCache cache = closeAfterTest(
@@ -267,17 +304,16 @@ class ReplicaTest extends OriginTestBase {
                 server.getHttpServer(), runtime, replica, cache.getEntries(), TestOrigin::signTime);
         replica.activate(origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4"))));
         publishLatest(replica);
-        StoreSnapshot outdated = origin.getStore().openSnapshot();
         // An outage of the origin does not shorten the fallback.
         nowNanos.addAndGet(SECONDS.toNanos(100));
-        SignedRoot root = origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5")));
-        replica.publish(root.header(), origin.getReplica().getLatest().topTree(), outdated);
-        replica.activate(root);
-
-        nowNanos.addAndGet(Replica.MAX_FALLBACK_DURATION.toNanos() - 1);
-        assertThat(server.lookUpValue(SCORE_KEY)).isEqualTo("4@1");
-        nowNanos.incrementAndGet();
-        assertThat(server.sendLookup(SCORE_QUERY, "").join().status()).isEqualTo(429);
+        MerkleStore emptyStore = closeAfterTest(
+                MerkleStore.open(directory.resolve("empty"), StoreOptions.forMirror(TestOrigin.BUCKET_BITS)));
+        for (int index = 0; index < laterVersionCount; index++) {
+            SignedRoot root = origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "5." + index)));
+            replica.publish(root.header(), origin.getReplica().getLatest().topTree(), emptyStore.openSnapshot());
+            replica.activate(root);
+        }
+        return server;
     }
 
     @Test

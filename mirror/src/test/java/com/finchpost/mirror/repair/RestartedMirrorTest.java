@@ -150,7 +150,6 @@ class RestartedMirrorTest extends FleetTestBase {
         }
     }
 
-    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void fullMirrorAnswersIfItsOnlySourceFailsAfterSupplyingTheTopTree() throws Exception {
         origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, "4")));
@@ -163,9 +162,7 @@ class RestartedMirrorTest extends FleetTestBase {
         origin.getServer().setFault(TestServer.Fault.STALL);
         Thread.sleep(Replica.MAX_FALLBACK_DURATION);
 
-        int status = full.server().sendLookup(SCORE_QUERY, "").get().status();
-        assertThat(status).isIn(200, 429);
-        assertThrows(AssertionError.class, () -> assertThat(status).isEqualTo(200));
+        assertThat(full.server().sendLookup(SCORE_QUERY, "").get().status()).isEqualTo(200);
     }
 
     @Test

@@ -188,17 +188,23 @@ public final class LookupHandler implements Handler {
                 });
     }
 
-    /** Returns the newest servable version before {@code failed} that needs none of the bucket states that failed. */
+    /**
+     * Returns the newest version before {@code failed} that needs none of the bucket states that failed, and is servable or
+     * the last complete one.
+     */
     private @Nullable PublishedVersion findOlderVersion(
             PublishedVersion failed, List<BucketQuery> buckets, List<CompletableFuture<List<byte[]>>> loads) {
         int[] failedBuckets = IntStream.range(0, buckets.size())
                 .filter(index -> loads.get(index).isCompletedExceptionally())
                 .map(index -> buckets.get(index).bucketIndex())
                 .toArray();
+        PublishedVersion complete = replica.getLastComplete();
         return replica.getVersions().stream()
                 .filter(version -> version.getVersion() < failed.getVersion() && version.root() != null)
                 .filter(version ->
-                        version.header().keyEpoch() == failed.header().keyEpoch() && replica.isServable(version))
+                        version.header().keyEpoch() == failed.header().keyEpoch())
+                .filter(version -> replica.isServable(version)
+                        || (complete != null && version.getVersion() == complete.getVersion()))
                 .filter(version -> Arrays.stream(failedBuckets)
                         .noneMatch(bucketIndex -> version.getBucketHash(tree, bucketIndex)
                                 .equals(failed.getBucketHash(tree, bucketIndex))))
