@@ -157,8 +157,8 @@ public final class CheckpointDownload {
         var _ = peers.call(sourceId, PeerMethod.REJECT_CHECKPOINT, new byte[0], CALL_TIMEOUT);
     }
 
-    /** Lets the source delete its copy and compact its log again. Best effort: an idle export expires. */
-    public void releaseSource() {
-        var _ = peers.call(sourceId, PeerMethod.RELEASE_CHECKPOINT, Json.encode(manifest.exportId()), CALL_TIMEOUT);
+    /** Lets the source delete its copy and compact its log again. After a failure, the idle export expires. */
+    public CompletableFuture<?> releaseSource() {
+        return peers.call(sourceId, PeerMethod.RELEASE_CHECKPOINT, Json.encode(manifest.exportId()), CALL_TIMEOUT);
     }
 }

@@ -125,7 +125,7 @@ public final class CheckpointFetcher {
 
     private static void discardDownload(@Nullable CheckpointDownload download, Path root) throws IOException {
         if (download != null) {
-            download.releaseSource();
+            var _ = download.releaseSource();
         }
         DurableFiles.deleteRecursively(root);
     }

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ import org.slf4j.LoggerFactory;
  * installation, which drops queued writes (RATIS-2902).
  */
 final class NodeLifecycle {
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
     private static final Logger LOG = LoggerFactory.getLogger(NodeLifecycle.class);
 
     record Progress(GateState gateState, @Nullable String waitReason) {}
@@ -72,6 +74,7 @@ final class NodeLifecycle {
 
     private @Nullable VoteGate gate;
     private @Nullable CheckpointDownload installedDownload;
+    private volatile CompletableFuture<?> sourceRelease = CompletableFuture.completedFuture(null);
     private @Nullable CompletableFuture<byte[]> barrier;
 
     NodeLifecycle(
@@ -263,9 +266,17 @@ final class NodeLifecycle {
 
     private void releaseCheckpointSource() {
         if (installedDownload != null) {
-            installedDownload.releaseSource();
+            sourceRelease = installedDownload.releaseSource();
             installedDownload = null;
         }
+    }
+
+    /** Call before the connections close. A source that misses the release compacts no log until its export expires. */
+    void awaitSourceRelease() {
+        sourceRelease
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, RELEASE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
     }
 
     private void setProgress(GateState gateState, @Nullable String waitReason) {

@@ -412,6 +412,7 @@ public final class RaftNode implements ReplicatedLog {
     @Override
     public synchronized void close() {
         stopped.set(true);
+        lifecycle.awaitSourceRelease();
         peers.close();
         peerServer.close();
         lifecycle.interruptThread(lifecycleThread);

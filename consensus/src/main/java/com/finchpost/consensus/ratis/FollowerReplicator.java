@@ -37,11 +37,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowerReplicator extends LogAppenderBase {
     private static final long HEARTBEAT_NANOS = Duration.ofMillis(100).toNanos();
-    /** Also limits the sum of the batches in flight, which exceeds it by at most one batch. */
-    private static final int MAX_BATCH_BYTES = 8 << 20;
+    /** The batches in flight exceed this by at most one batch. */
+    private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
     private static final int MAX_BATCHES_IN_FLIGHT = 16;
-    /** Between pipelined batches, so that they span a wide-area round trip, and stay few and large on a local link. */
+    /**
+     * A batch is acknowledged as a whole. If a majority needs a follower that is catching up, a larger one would delay every
+     * commit by its transfer time. Only a single entry exceeds it.
+     */
+    static final int MAX_PIPELINED_BATCH_BYTES = MAX_BYTES_IN_FLIGHT / MAX_BATCHES_IN_FLIGHT;
+
+    /**
+     * After a batch that reached the end of the log, so that batches span a wide-area round trip, and stay few and large on
+     * a local link.
+     */
     private static final long PIPELINE_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
     private static final int MAX_HEARTBEATS_IN_FLIGHT = 32;
@@ -71,7 +80,7 @@ final class FollowerReplicator extends LogAppenderBase {
     private long sentCommitIndex;
     private long nextHeartbeatNanos = System.nanoTime();
     private long nextBatchNanos = System.nanoTime();
-    private long lastBatchNanos;
+    private long nextPipelinedBatchNanos = System.nanoTime();
 
     FollowerReplicator(
             Division division,
@@ -127,6 +136,9 @@ final class FollowerReplicator extends LogAppenderBase {
                 && now - nextBatchNanos >= 0
                 && (probing || hasUnsentEntries())) {
             sendBatch();
+            if (canExtendPipeline() && hasUnsentEntries()) {
+                notifyLogAppender();
+            }
         }
         long commitIndex = probing ? 0 : Math.min(getRaftLog().getLastCommittedIndex(), nextIndex - 1);
         if (now - nextHeartbeatNanos >= 0 || commitIndex > sentCommitIndex) {
@@ -145,11 +157,15 @@ final class FollowerReplicator extends LogAppenderBase {
 
     private boolean canExtendPipeline() {
         return !probing
-                && System.nanoTime() - lastBatchNanos >= PIPELINE_INTERVAL_NANOS
+                && System.nanoTime() - nextPipelinedBatchNanos >= 0
                 && !batchFailed
                 && batchesInFlight < MAX_BATCHES_IN_FLIGHT
-                && bytesInFlight < MAX_BATCH_BYTES
-                && sender.supportsPipelining(getFollowerId().toString());
+                && bytesInFlight < MAX_BYTES_IN_FLIGHT
+                && supportsPipelining();
+    }
+
+    private boolean supportsPipelining() {
+        return sender.supportsPipelining(getFollowerId().toString());
     }
 
     private void sendBatch() throws IOException {
@@ -168,10 +184,10 @@ final class FollowerReplicator extends LogAppenderBase {
         long byteCount =
                 entries.stream().mapToLong(LogEntryProto::getSerializedSize).sum();
         boolean isPipelined = batchesInFlight > 0;
-        lastBatchNanos = System.nanoTime();
         batchesInFlight++;
         bytesInFlight += byteCount;
         pipelineEndIndex += entries.size();
+        nextPipelinedBatchNanos = System.nanoTime() + (hasUnsentEntries() ? 0 : PIPELINE_INTERVAL_NANOS);
         sendRequest(previous, entries, isPipelined, () -> {
             batchesInFlight--;
             bytesInFlight -= byteCount;
@@ -188,10 +204,11 @@ final class FollowerReplicator extends LogAppenderBase {
 
     private List<LogEntryProto> readBatch() throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
+        int maxBytes = supportsPipelining() ? MAX_PIPELINED_BATCH_BYTES : MAX_BYTES_IN_FLIGHT;
         long byteCount = 0;
         while (true) {
             LogEntryProto entry = findEntry(pipelineEndIndex + entries.size());
-            if (entry == null || (!entries.isEmpty() && byteCount + entry.getSerializedSize() > MAX_BATCH_BYTES)) {
+            if (entry == null || (!entries.isEmpty() && byteCount + entry.getSerializedSize() > maxBytes)) {
                 return entries;
             }
             byteCount += entry.getSerializedSize();

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.finchpost.consensus.peer.RaftHandler;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -78,6 +81,25 @@ class CatchUpTest {
             }
 
             awaitCondition().during(Duration.ofSeconds(1)).until(() -> !group.fatalError.isDone());
+        }
+    }
+
+    @Test
+    void laggingFollowerGetsSmallBatches() throws Exception {
+        try (UnguardedGroup group = new UnguardedGroup(root, "a", "b", "lagging")) {
+            group.startServer("a");
+            group.startServer("b");
+            for (int i = 0; i < 20; i++) {
+                group.appendAndRead(i + "x".repeat(100_000), "a");
+            }
+            group.pipelinesAppends = true;
+            Queue<Integer> batchSizes = new ConcurrentLinkedQueue<>();
+            group.appendFilter = request -> batchSizes.add(request.getSerializedSize());
+
+            group.startServer("lagging");
+
+            assertThat(group.appendAndRead("last", "lagging")).hasSizeGreaterThan(20);
+            assertThat(Collections.max(batchSizes)).isBetween(200_000, FollowerReplicator.MAX_PIPELINED_BATCH_BYTES);
         }
     }
 

@@ -56,6 +56,7 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
     volatile Duration repeatedVoteDelay = Duration.ZERO;
 
     volatile boolean losesElectionStarts;
+    volatile boolean pipelinesAppends;
 
     private final Set<String> storedVotes = ConcurrentHashMap.newKeySet();
     private final UUID historyId = UUID.randomUUID();
@@ -190,6 +191,11 @@ public final class UnguardedGroup implements RaftSender, AutoCloseable {
                     }
                 },
                 Thread::startVirtualThread);
+    }
+
+    @Override
+    public boolean supportsPipelining(String followerId) {
+        return pipelinesAppends;
     }
 
     @Override
