@@ -23,6 +23,7 @@ paths:
         - {$ref: '#/components/parameters/MinVersion'}
         - {$ref: '#/components/parameters/FloorRoot'}
         - {$ref: '#/components/parameters/Nonce'}
+        - {$ref: '#/components/parameters/Delegated'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         '409': {$ref: '#/components/responses/Behind'}
@@ -48,6 +49,7 @@ paths:
         - {$ref: '#/components/parameters/MinVersion'}
         - {$ref: '#/components/parameters/FloorRoot'}
         - {$ref: '#/components/parameters/Nonce'}
+        - {$ref: '#/components/parameters/Delegated'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         '409': {$ref: '#/components/responses/Behind'}
@@ -88,6 +90,20 @@ paths:
       operationId: getTimeProof
       tags: [origin, mirror]
       summary: A signed timestamp that covers the nonce
+      parameters:
+        - {name: nonce, in: query, required: true, description: 32 random bytes, schema: {$ref: '#/components/schemas/Base64Url'}}
+        - {$ref: '#/components/parameters/Delegated'}
+        - {name: relayed, in: query, description: 1 marks a mirror's request to a shield, schema: {$ref: '#/components/schemas/Count'}}
+      responses:
+        '200': {$ref: '#/components/responses/Binary'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/delegation:
+    get:
+      operationId: getDelegation
+      tags: [origin]
+      summary: A shield's delegation, and the time proof of its nonce (shields.md)
+      security: [{}, mirrorCredential: []]
       parameters:
         - {name: nonce, in: query, required: true, description: 32 random bytes, schema: {$ref: '#/components/schemas/Base64Url'}}
       responses:
@@ -718,6 +734,7 @@ components:
     MinVersion: {name: min_version, in: query, description: The client's version floor, schema: {$ref: '#/components/schemas/Count'}}
     FloorRoot: {name: root, in: query, description: The floor's signed root, schema: {$ref: '#/components/schemas/Base64Url'}}
     Nonce: {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
+    Delegated: {name: delegated, in: query, description: 1 accepts a shield's time proof as well as the origin's, schema: {$ref: '#/components/schemas/Count'}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: A random text. A request that repeats it with the same body changes nothing and gets the first outcome, schema: {type: string}}
   requestBodies:
     QueryString: {required: true, description: The query string of the GET form, content: {text/plain: {}}}
@@ -875,6 +892,7 @@ components:
         operator: {type: string}
         shard_count: {type: integer, format: int64}
         shards: {$ref: '#/components/schemas/ShardIndexes'}
+        shield: {const: true}
     NodeAddress:
       type: object
       required: [id, url, region, weight]
@@ -944,6 +962,7 @@ components:
       type: object
       required: [operator, token_hash, remaining_count, expires_at_millis]
       properties:
+        shield: {type: boolean, description: Whether the mirrors that it admits become shields}
         operator: {$ref: '#/components/schemas/Label'}
         token_hash: {type: string}
         remaining_count: {type: integer, format: int64}
@@ -1107,11 +1126,19 @@ components:
         fresh: {type: boolean}
         synced: {type: boolean}
         directory_entry: {$ref: '#/components/schemas/DirectoryEntry'}
+        shield: {$ref: '#/components/schemas/ShieldStatus'}
         storage: {$ref: '#/components/schemas/MirrorStorage'}
         traffic: {$ref: '#/components/schemas/MirrorTraffic'}
         sync: {$ref: '#/components/schemas/SyncStatus'}
         certificate_expiry_millis: {$ref: '#/components/schemas/Timestamp'}
         problems: {type: array, items: {$ref: '#/components/schemas/MirrorProblem'}}
+    ShieldStatus:
+      type: object
+      required: [signing, remaining_seconds]
+      properties:
+        signing: {type: boolean}
+        remaining_seconds: {type: integer, format: int64, description: For how long it signs without a renewal}
+        delegation_expiry_millis: {$ref: '#/components/schemas/Timestamp'}
     MirrorStorage:
       type: object
       required: [assigned, held_shards, ready_shards, held_bucket_count, remaining_bucket_count, used_bytes]

@@ -18,10 +18,10 @@ import com.finchpost.mirror.sync.StoreSink;
 import com.finchpost.mirror.sync.Synchronizer;
 import com.finchpost.mirror.sync.TrustChainStore;
 import com.finchpost.mirror.time.ProvenClock;
-import com.finchpost.mirror.time.TimeRelay;
-import com.finchpost.mirror.time.TimeRouter;
+import com.finchpost.mirror.time.TimeService;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.replica.ManifestChain;
@@ -111,14 +111,13 @@ public final class MirrorNode implements AutoCloseable {
         EntryCache cache =
                 resources.register(startCache(config, replica, store, runtime)).getEntries();
         PurgeStatus.register(server, () -> Math.min(store.getPurgedVersion(), cache.getPurgedVersion()));
-        var timeRouter =
-                new TimeRouter(new TimeRelay(peers, holders, replica, transport, server.getMetrics()), transport);
+        var time = new TimeService(key, runtime.getClock(), peers, holders, replica, transport, server.getMetrics());
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
                 replica,
                 cache,
-                timeRouter,
+                time,
                 new Forwarder(holders, transport, server.getMetrics()),
                 store::getReadyShards);
         // One batch at a time, so that lookups find a free disk thread.
@@ -149,16 +148,14 @@ public final class MirrorNode implements AutoCloseable {
                 runtime);
         resources.register(synchronizer::close);
         Runnable checkTime = () -> {
-            timeRouter.probeRoutes(Lists.transform(synchronizer.getStatus().upstreams(), upstream -> upstream.id()));
-            clock.requestProofIfDue(replica, timeRouter);
+            time.probeRoutes(Lists.transform(synchronizer.getStatus().upstreams(), upstream -> upstream.id()));
+            clock.requestProofIfDue(replica, time.selectSource(AcceptedProofs.ORIGIN, /* isRelayed= */ false));
         };
-        long timeCheckMillis = ProvenClock.CHECK_INTERVAL.toMillis();
-        Future<?> timeCheck = runtime.getScheduler()
-                .scheduleWithFixedDelay(checkTime, timeCheckMillis, timeCheckMillis, TimeUnit.MILLISECONDS);
-        resources.register(() -> timeCheck.cancel(false));
+        schedulePeriodicTask(runtime, ProvenClock.CHECK_INTERVAL, checkTime);
+        schedulePeriodicTask(runtime, TimeService.RENEWAL_CHECK_INTERVAL, time::renewDelegation);
         var enroller = new Enroller(config, key, transport, runtime.getClock());
         statusService = new StatusService(
-                config, key.getVerifierKey(), server, replica, peers, synchronizer, ownership, enroller, runtime);
+                config, key.getVerifierKey(), server, replica, peers, synchronizer, ownership, enroller, time, runtime);
         statusService.registerRoutes();
 
         server.start();
@@ -221,6 +218,12 @@ public final class MirrorNode implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void schedulePeriodicTask(NodeRuntime runtime, Duration interval, Runnable task) {
+        Future<?> future = runtime.getScheduler()
+                .scheduleWithFixedDelay(task, interval.toMillis(), interval.toMillis(), TimeUnit.MILLISECONDS);
+        resources.register(() -> future.cancel(false));
     }
 
     private static NodeCache startCache(MirrorConfig config, Replica replica, MirrorStore store, NodeRuntime runtime) {

@@ -29,6 +29,7 @@ import com.finchpost.origin.feed.OriginFeed;
 import com.finchpost.origin.state.SealedVersion;
 import com.finchpost.origin.time.ClusterClock;
 import com.finchpost.origin.time.ClusterTime;
+import com.finchpost.origin.time.DelegationEndpoint;
 import com.finchpost.origin.write.LogFormatUpgrader;
 import com.finchpost.origin.write.WriteEndpoint;
 import com.finchpost.protocol.codec.Json;
@@ -250,6 +251,14 @@ public final class OriginNode implements AutoCloseable {
         new WriteEndpoint(state, time, publisher.getSignedVersions(), writeExecutor, server.getMetrics())
                 .registerRoutes(router);
         new EnrolmentEndpoint(state, config, time).registerRoutes(router, runtime.getExecutor());
+        new DelegationEndpoint(
+                        () -> {
+                            state.requireQuorum();
+                            return state.requireControl();
+                        },
+                        time::requireMillis,
+                        publisher::requireTimeSigner)
+                .registerRoutes(router);
         new AdminEndpoints(state, config, secret).registerRoutes(router, runtime.getExecutor());
         new ShardEndpoints(state, splitter).registerRoutes(router, runtime.getExecutor());
         new RecordEndpoints(state, publisher.getSignedVersions()).registerRoutes(router, runtime.getExecutor());

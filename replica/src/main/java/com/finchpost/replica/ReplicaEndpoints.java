@@ -18,9 +18,9 @@ import com.finchpost.replica.lookup.SectionHandler;
 import com.finchpost.replica.lookup.SectionLoader;
 import com.finchpost.replica.lookup.SectionSource;
 import com.finchpost.replica.repair.RepairEndpoints;
-import com.finchpost.replica.time.NonceBatcher;
 import com.finchpost.replica.time.TimeHandler;
 import com.finchpost.replica.time.TimeSource;
+import com.finchpost.replica.time.TimeSourceSelector;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.HttpServer;
@@ -49,7 +49,7 @@ public final class ReplicaEndpoints {
                 runtime,
                 replica,
                 cache,
-                timeSource,
+                (_, _) -> timeSource,
                 SectionSource.NONE,
                 () -> ReadyShards.of(replica.getLatestVersion(), 1, Set.of(0)));
     }
@@ -61,7 +61,7 @@ public final class ReplicaEndpoints {
             NodeRuntime runtime,
             Replica replica,
             EntryCache cache,
-            TimeSource timeSource,
+            TimeSourceSelector timeSources,
             SectionSource forwarder,
             Supplier<ReadyShards> readyShards) {
         server.getMemoryBudget().setLimit(MemoryBudget.computeLimit(cache.getMaxHeapBytes()));
@@ -72,7 +72,7 @@ public final class ReplicaEndpoints {
                 cache,
                 new BatchingExecutor(runtime.getScheduler(), runtime.getDiskExecutor()),
                 server.getMetrics());
-        var time = new TimeHandler(new NonceBatcher(timeSource, runtime.getScheduler(), server.getMetrics()));
+        var time = new TimeHandler(timeSources, runtime.getScheduler(), server.getMetrics());
         addQueryRoute(
                 router,
                 ReadPaths.LOOKUP,

@@ -108,8 +108,12 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
                 configFile, config.toBuilder().dataDirectory(DATA_DIRECTORY).build());
         PrintWriter output = getOutput();
         output.printf(
-                "Enrolled %s in region %s with %d of %d shards%n",
-                entry.id(), entry.region(), entry.shards().size(), entry.shardCount());
+                "Enrolled %s%s in region %s with %d of %d shards%n",
+                entry.isShield() ? "shield " : "",
+                entry.id(),
+                entry.region(),
+                entry.shards().size(),
+                entry.shardCount());
         warnOfNewRegion(invitation.network(), output);
         output.println("To start it later: finchpost mirror run --config " + configFile);
         if (!enrolOnly) {

@@ -14,6 +14,7 @@ import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,24 +51,33 @@ public final class AdminCommand extends PrintingCommand {
                             defaultValue = "14",
                             paramLabel = "DAYS",
                             description = "How long the token is valid.")
-                    int validDays)
+                    int validDays,
+            @Option(
+                            names = "--shield",
+                            description =
+                                    "Admit shields, which sign time proofs. Only for machines that you run yourself.")
+                    boolean admitsShields)
             throws IOException, InterruptedException {
         checkArgument(mirrorCount > 0 && validDays > 0, "--mirrors and --days must be at least 1");
         try (AdminClient client = options.openClient()) {
             getOutput()
                     .println(client.createInvitation(
-                                    operator, mirrorCount, Instant.now().plus(Duration.ofDays(validDays)))
+                                    operator,
+                                    mirrorCount,
+                                    Instant.now().plus(Duration.ofDays(validDays)),
+                                    admitsShields)
                             .encodeToken());
         }
     }
 
     @Command(name = "invitations", description = "List the invitations that are not exhausted.")
     void listInvitations(@Mixin AdminOptions options) throws IOException, InterruptedException {
-        TextTable table = new TextTable("ID", "OPERATOR", "REMAINING", "EXPIRES");
+        TextTable table = new TextTable("ID", "ROLE", "OPERATOR", "REMAINING", "EXPIRES");
         options.fetchOverview()
                 .invitations()
                 .forEach(invitation -> table.addRow(
                         invitation.getId(),
+                        invitation.admitsShields() ? "shield" : "mirror",
                         invitation.operator(),
                         invitation.remainingCount(),
                         Instant.ofEpochMilli(invitation.expiresAtMillis())));
@@ -98,7 +108,7 @@ public final class AdminCommand extends PrintingCommand {
                     entry.region(),
                     entry.operator(),
                     entry.url(),
-                    entry.weight(),
+                    entry.isShield() ? "shield" : entry.weight(),
                     entry.shards().size() + "/" + entry.shardCount(),
                     entry.status(),
                     mirror.statusReason());
@@ -108,7 +118,7 @@ public final class AdminCommand extends PrintingCommand {
 
     @Command(
             name = "revoke-mirror",
-            description = "Remove a mirror from the directory, and void the rest of its invitation.")
+            description = "Remove a mirror or shield from the directory, and void the rest of its invitation.")
     void revokeMirror(@Mixin AdminOptions options, @Parameters(paramLabel = "ID") String id)
             throws IOException, InterruptedException {
         executeCommand(options, new OperatorCommand.RevokeMirror(id), "Revoked mirror " + id);
@@ -186,7 +196,10 @@ public final class AdminCommand extends PrintingCommand {
                 .filter(entry -> entry.status() != DirectoryEntry.Status.DELISTED)
                 .map(DirectoryEntry::toAddress)
                 .toList();
-        getOutput().println(Json.encodeIndented(overview.toClientConfig().withNodes(overview.origins(), mirrors)));
+        getOutput()
+                .println(Json.encodeIndented(overview.toClientConfig()
+                        .withNodes(overview.origins(), mirrors)
+                        .withShieldsOf(Lists.transform(overview.mirrors(), MirrorRecord::entry))));
     }
 
     @Command(name = "purge", description = "Make every node erase removed records from its disk now.")

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Keeps warm connections to a few ready holders of every shard and to the origin nodes. Background probes find and
+ * Keeps warm connections to a few ready holders of every shard, and to the shields or else the origin nodes. Background probes find and
  * replace dead holders, so that lookups rarely meet one. Thread-safe and non-blocking.
  */
 public final class HolderTable implements AutoCloseable {
@@ -110,6 +110,19 @@ public final class HolderTable implements AutoCloseable {
         return listOrigins().stream().filter(Peer::hasVersion).toList();
     }
 
+    /** Returns the other shields that are neither banned nor known to be unreachable, by ascending latency. */
+    public List<DirectoryEntry> listShields() {
+        return sortByLatency(
+                peers.getShields().stream()
+                        .filter(entry -> {
+                            Peer shield = probeIfDue(entry);
+                            return !shield.isBanned() && (shield.isReachable() || !shield.isProbed());
+                        })
+                        .toList(),
+                peers::getPeer,
+                _ -> true);
+    }
+
     /** Returns whether {@code holder} has a warm connection and no overdue request. */
     public boolean isResponsive(Peer holder) {
         return !holder.hasOverdueRequest() && transport.isConnected(holder.getUrl());
@@ -185,7 +198,10 @@ public final class HolderTable implements AutoCloseable {
         }
         var _ = getScheduler().scheduleTask(this::refreshHolders, REFRESH_INTERVAL.toNanos());
         updateRanking();
-        peers.getOrigins().forEach(this::probeIfDue);
+        // Otherwise the origin's load would grow with the number of mirrors.
+        if (listShields().isEmpty() || peers.hasShieldRole()) {
+            peers.getOrigins().forEach(this::probeIfDue);
+        }
         remainingProbeCount = prober.takeRoundBudget();
         for (int count = 0; count < ranking.getShardCount() && remainingProbeCount > 0; count++) {
             lastWarmedShard = (lastWarmedShard + 1) % ranking.getShardCount();

@@ -22,6 +22,7 @@ public final class PeerTable {
     private record State(
             long revision,
             List<DirectoryEntry> mirrors,
+            List<DirectoryEntry> shields,
             List<DirectoryEntry> origins,
             @Nullable DirectoryEntry ownEntry) {}
 
@@ -30,7 +31,7 @@ public final class PeerTable {
     private final Scheduler scheduler;
     private final Map<String, Peer> peersByUrl = new ConcurrentHashMap<>();
     private final LongAdder successCount = new LongAdder();
-    private volatile State state = new State(0, List.of(), List.of(), null);
+    private volatile State state = new State(0, List.of(), List.of(), List.of(), null);
 
     public PeerTable(
             String ownId,
@@ -49,6 +50,9 @@ public final class PeerTable {
         state = new State(
                 state.revision() + 1,
                 mirrors.stream().filter(mirror -> !mirror.id().equals(ownId)).toList(),
+                mirrors.stream()
+                        .filter(mirror -> isListedShield(mirror) && !mirror.id().equals(ownId))
+                        .toList(),
                 List.copyOf(origins),
                 mirrors.stream()
                         .filter(mirror -> mirror.id().equals(ownId))
@@ -63,17 +67,17 @@ public final class PeerTable {
     /** Returns the health record of {@code entry}, which lasts for as long as its URL is listed or banned. */
     public Peer getPeer(DirectoryEntry entry) {
         Peer peer = findPeer(entry);
-        return peer != null
-                ? peer
-                : peersByUrl.computeIfAbsent(
-                        entry.url(),
-                        url -> new Peer(
-                                url,
-                                getOrigins().stream()
-                                        .anyMatch(origin -> origin.url().equals(url)),
-                                entry.region().equals(ownRegion) ? ASSUMED_REGIONAL_LATENCY : ASSUMED_REMOTE_LATENCY,
-                                scheduler,
-                                successCount));
+        return peer != null ? peer : peersByUrl.computeIfAbsent(entry.url(), _ -> createPeer(entry));
+    }
+
+    /** Creates a health record that this table does not share, for requests with another latency or other causes of failure. */
+    public Peer createPeer(DirectoryEntry entry) {
+        return new Peer(
+                entry.url(),
+                getOrigins().stream().anyMatch(origin -> origin.url().equals(entry.url())),
+                entry.region().equals(ownRegion) ? ASSUMED_REGIONAL_LATENCY : ASSUMED_REMOTE_LATENCY,
+                scheduler,
+                successCount);
     }
 
     /** Returns null for a node that this mirror has never contacted. */
@@ -108,11 +112,26 @@ public final class PeerTable {
         return state.mirrors();
     }
 
+    /** Returns the shields among {@link #getMirrors}, except delisted ones. */
+    public List<DirectoryEntry> getShields() {
+        return state.shields();
+    }
+
+    /** Returns whether the directory lists this mirror as a shield, and has not delisted it. */
+    public boolean hasShieldRole() {
+        DirectoryEntry ownEntry = getOwnEntry();
+        return ownEntry != null && isListedShield(ownEntry);
+    }
+
     public List<DirectoryEntry> getOrigins() {
         return state.origins();
     }
 
     public @Nullable DirectoryEntry getOwnEntry() {
         return state.ownEntry();
+    }
+
+    private static boolean isListedShield(DirectoryEntry entry) {
+        return entry.isShield() && entry.status() != DirectoryEntry.Status.DELISTED;
     }
 }

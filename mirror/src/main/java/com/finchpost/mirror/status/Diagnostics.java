@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.DAYS;
 
 import com.finchpost.mirror.status.MirrorStatus.Problem;
 import com.finchpost.mirror.sync.SyncStatus;
+import com.finchpost.mirror.time.ShieldStatus;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,6 +66,7 @@ final class Diagnostics {
                     "The directory entry does not match the configuration: " + enrolmentFailure,
                     "Correct the named setting and restart. The mirror retries by itself.");
         }
+        diagnostics.checkShield();
         diagnostics.checkCapacity();
         return diagnostics.problems;
     }
@@ -155,6 +157,16 @@ final class Diagnostics {
                     "The disk quota holds " + heldCount + " of the "
                             + entry.shards().size() + " assigned shards.",
                     "Raise disk_quota_bytes and restart, or remove other files from the data directory.");
+        }
+    }
+
+    private void checkShield() {
+        ShieldStatus shield = status.shield();
+        if (shield != null && !shield.signing()) {
+            addProblem(
+                    "shield_not_signing",
+                    "This shield has no current delegation, so other signers get its region's time requests.",
+                    "Check that it reaches an origin node that has a majority, and is not delisted. It retries by itself.");
         }
     }
 

@@ -1,6 +1,7 @@
 package com.finchpost.mirror.status;
 
 import com.finchpost.mirror.sync.SyncStatus;
+import com.finchpost.mirror.time.ShieldStatus;
 import com.finchpost.protocol.config.ConfigFormat;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param fresh whether clients still accept that version
  * @param synced whether it is fresh and every held shard is ready
  * @param directoryEntry the mirror's record in the newest directory that it has
+ * @param shield null unless that record is a shield's
  * @param problems why the mirror gets less traffic than it could, most serious first
  */
 public record MirrorStatus(
@@ -27,6 +29,7 @@ public record MirrorStatus(
         boolean fresh,
         boolean synced,
         @Nullable DirectoryEntry directoryEntry,
+        @Nullable ShieldStatus shield,
         Storage storage,
         Traffic traffic,
         SyncStatus sync,
@@ -74,6 +77,7 @@ public record MirrorStatus(
                 fresh,
                 synced,
                 directoryEntry,
+                shield,
                 storage,
                 traffic,
                 sync,

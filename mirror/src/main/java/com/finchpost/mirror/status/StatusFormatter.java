@@ -4,6 +4,7 @@ import static com.google.common.html.HtmlEscapers.htmlEscaper;
 import static java.util.stream.Collectors.joining;
 
 import com.finchpost.mirror.sync.SyncStatus;
+import com.finchpost.mirror.time.ShieldStatus;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +27,8 @@ public final class StatusFormatter {
         boolean offline =
                 status.problems().stream().anyMatch(problem -> problem.code().equals("offline"));
         String servingText = offline ? " is ready, but has passed no recent audit" : " is serving";
-        return "Mirror " + status.id()
+        return (status.shield() == null ? "Mirror " : "Shield ")
+                + status.id()
                 + (unlisted ? " is not listed for clients" : serving ? servingText : " is not serving");
     }
 
@@ -57,6 +59,14 @@ public final class StatusFormatter {
                                         entry.url(),
                                         entry.region(),
                                         entry.weight()));
+        ShieldStatus shield = status.shield();
+        if (shield != null) {
+            rows.put(
+                    "Time proofs",
+                    shield.signing()
+                            ? "signing, for another " + shield.remainingSeconds() + " s without a renewal"
+                            : "not signing");
+        }
         rows.put(
                 "Shards",
                 !storage.assigned()

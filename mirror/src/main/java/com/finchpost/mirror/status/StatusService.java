@@ -9,6 +9,7 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.mirror.storage.ShardOwnership;
 import com.finchpost.mirror.sync.Synchronizer;
+import com.finchpost.mirror.time.TimeService;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.note.VerifierKey;
@@ -40,6 +41,7 @@ public final class StatusService {
     private final Synchronizer synchronizer;
     private final ShardOwnership ownership;
     private final Enroller enroller;
+    private final TimeService time;
     private final NodeRuntime runtime;
     private final LongAdder auditCount = new LongAdder();
     private final long startNanos = System.nanoTime();
@@ -56,6 +58,7 @@ public final class StatusService {
             Synchronizer synchronizer,
             ShardOwnership ownership,
             Enroller enroller,
+            TimeService time,
             NodeRuntime runtime) {
         this.config = config;
         this.key = key;
@@ -65,6 +68,7 @@ public final class StatusService {
         this.synchronizer = synchronizer;
         this.ownership = ownership;
         this.enroller = enroller;
+        this.time = time;
         this.runtime = runtime;
         this.diskUsage = Suppliers.memoizeWithExpiration(ownership::measureDiskUsage, Duration.ofSeconds(1));
     }
@@ -124,6 +128,7 @@ public final class StatusService {
                 served != null && replica.isFresh(served),
                 served != null && isSynced(),
                 peers.getOwnEntry(),
+                time.findShieldStatus().orElse(null),
                 storage,
                 describeTraffic(),
                 synchronizer.getStatus(),

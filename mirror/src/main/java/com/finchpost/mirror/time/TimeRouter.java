@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * Sends nonce batches to the origin or, while no origin node signs for this mirror, through a feed upstream. While it
+ * Sends nonce batches to a signer or, while no shield or origin node signs for this mirror, through a feed upstream. While it
  * knows neither route it fails at once, and only background probes look for one. Thread-safe.
  *
  * <p>The feed's links form cycles, but routes cannot: an upstream becomes the route only by returning a proof while
@@ -30,7 +30,7 @@ public final class TimeRouter implements TimeSource {
     /** Compared by identity, so that the outcome of a request changes nothing that a later one has established. */
     private sealed interface Route {}
 
-    private record Origin() implements Route {}
+    private record Direct() implements Route {}
 
     private record Upstream(String url) implements Route {}
 
@@ -38,7 +38,7 @@ public final class TimeRouter implements TimeSource {
 
     private final TimeRelay relay;
     private final HttpTransport transport;
-    private final AtomicReference<Route> route = new AtomicReference<>(new Origin());
+    private final AtomicReference<Route> route = new AtomicReference<>(new Direct());
     private volatile List<String> upstreamUrls = List.of();
 
     public TimeRouter(TimeRelay relay, HttpTransport transport) {
@@ -56,23 +56,28 @@ public final class TimeRouter implements TimeSource {
         Route current = requireNonNull(route.get());
         return switch (current) {
             case NoSigner _ -> failWithoutSigner();
-            case Origin _ -> recordOutcome(current, new Origin(), batchRoot, relay.prove(batchRoot));
+            case Direct _ -> recordOutcome(current, new Direct(), batchRoot, relay.prove(batchRoot));
             case Upstream(String url) ->
                 recordOutcome(current, new Upstream(url), batchRoot, requestProof(url, batchRoot));
         };
+    }
+
+    /** Returns whether batches go to a signer, and not through an upstream. */
+    boolean hasDirectRoute() {
+        return route.get() instanceof Direct;
     }
 
     /** Looks for a better route, if there can be one. Call every few seconds with the ids of the feed's upstreams. */
     public void probeRoutes(List<String> upstreamIds) {
         upstreamUrls = relay.findMirrorUrls(upstreamIds);
         Route current = requireNonNull(route.get());
-        if (current instanceof Origin) {
-            if (!relay.hasResponsiveOrigin()) {
+        if (current instanceof Direct) {
+            if (!relay.hasResponsiveSigner()) {
                 var _ = prove(TimeRelay.createNonce());
             }
             return;
         }
-        var _ = relay.prove(TimeRelay.createNonce()).thenRun(() -> route.set(new Origin()));
+        var _ = relay.prove(TimeRelay.createNonce()).thenRun(() -> route.set(new Direct()));
         var _ = current instanceof NoSigner
                 ? searchUpstreams(current, TimeRelay.createNonce())
                 : prove(TimeRelay.createNonce());
@@ -110,7 +115,8 @@ public final class TimeRouter implements TimeSource {
     /** Only a forgery enters the peer's health record: a mirror without a signer is still a good source of data. */
     private CompletableFuture<TimeProof> requestProof(String url, Hash batchRoot) {
         return transport
-                .send(TimeRelay.createRequest(url, batchRoot).withTimeout(UPSTREAM_TIMEOUT))
+                .send(relay.createRequest(url, batchRoot, /* isRelayed= */ false)
+                        .withTimeout(UPSTREAM_TIMEOUT))
                 .thenCompose(response -> verifyResponse(url, response, batchRoot));
     }
 
@@ -129,6 +135,6 @@ public final class TimeRouter implements TimeSource {
     }
 
     private static HttpException createNoSignerException() {
-        return new HttpException(503, "no signer: this mirror reaches no origin node that can sign the time");
+        return new HttpException(503, "no signer: this mirror reaches no shield or origin node that can sign the time");
     }
 }

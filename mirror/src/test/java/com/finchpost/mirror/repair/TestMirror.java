@@ -7,10 +7,10 @@ import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Scheduler;
 import com.finchpost.mirror.storage.MirrorStore;
-import com.finchpost.mirror.time.TimeRelay;
-import com.finchpost.mirror.time.TimeRouter;
+import com.finchpost.mirror.time.TimeService;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.replica.NodeCache;
 import com.finchpost.replica.Replica;
@@ -38,11 +38,14 @@ public record TestMirror(
         PeerTable peers,
         HolderTable holders,
         MirrorStore store,
-        TimeRouter timeRouter,
+        TimeService time,
         Refresher refresher,
         NodeCache cache)
         implements AutoCloseable {
     public static final int SHARD_COUNT = 2;
+
+    /** A mirror whose id starts with this is listed as a shield. */
+    public static final String SHIELD_ID_PREFIX = "shield";
 
     static TestMirror start(
             String id, String region, List<Integer> shards, Path directory, NodeRuntime runtime, Duration scrubPeriod)
@@ -70,25 +73,28 @@ public record TestMirror(
                 transport,
                 metrics,
                 scrubPeriod);
-        var timeRouter = new TimeRouter(new TimeRelay(peers, holders, replica, transport, metrics), transport);
+        var time = new TimeService(
+                TestNetwork.deriveKey(id), runtime.getClock(), peers, holders, replica, transport, metrics);
         NodeCache cache = NodeCache.start(directory, NodeCache.Limits.ofFile(8 << 20), replica, runtime.getClock());
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server.getHttpServer(),
                 runtime,
                 replica,
                 cache.getEntries(),
-                timeRouter,
+                time,
                 new Forwarder(holders, transport, metrics),
                 store::getReadyShards);
         TestMirror mirror = new TestMirror(
-                createEntry(id, region, server, shards),
+                id.startsWith(SHIELD_ID_PREFIX)
+                        ? createEntry(id, region, server, shards).toShield()
+                        : createEntry(id, region, server, shards),
                 directory.resolve("store"),
                 server,
                 replica,
                 peers,
                 holders,
                 store,
-                timeRouter,
+                time,
                 ReplicaEndpoints.registerRefresh(
                         server.getHttpServer(),
                         runtime,

@@ -3,6 +3,7 @@ package com.finchpost.mirror.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.finchpost.mirror.sync.SyncStatus;
+import com.finchpost.mirror.time.ShieldStatus;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.DirectoryEntry.Status;
 import com.finchpost.protocol.note.SigningKey;
@@ -43,6 +44,15 @@ class DiagnosticsTest {
     void mirrorThatReceivesVersionsIsStartingUntilItHasADirectory() {
         assertThat(formatPage(false, null, 2_000)).contains("is downloading");
         assertThat(formatPage(false, null, 20_000)).as("with a saved root").doesNotContain("is downloading");
+    }
+
+    @Test
+    void shieldThatCannotSignSaysSo() {
+        DirectoryEntry entry = createEntry(Status.ONLINE, List.of(0));
+
+        assertThat(formatPage(true, entry.toShield(), 2_000))
+                .contains("Shield mirror is serving", "no current delegation");
+        assertThat(formatPage(true, entry, 2_000)).doesNotContain("delegation");
     }
 
     @Test
@@ -102,6 +112,7 @@ class DiagnosticsTest {
                 true,
                 true,
                 entry,
+                entry != null && entry.isShield() ? new ShieldStatus(false, 0, null) : null,
                 new MirrorStatus.Storage(hasDirectory, shards, shards, 0, 0, 0, 100_000_000L),
                 new MirrorStatus.Traffic(0, 0, 0, 0, 0, null, capped),
                 new SyncStatus(7L, signedAtMillis, overdue, List.of(), List.of(), 0, null, null),

@@ -8,6 +8,7 @@ import com.finchpost.mirror.repair.FleetTestBase;
 import com.finchpost.mirror.repair.TestMirror;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.replica.BinaryParameters;
@@ -60,8 +61,8 @@ class TimeRelayTest extends FleetTestBase {
         Hash nonce = new Hash(1, 0, 0, 0);
 
         await().atMost(TIMEOUT).until(() -> {
-            first.timeRouter().probeRoutes(List.of("connected", "second"));
-            second.timeRouter().probeRoutes(List.of("first"));
+            first.time().probeRoutes(List.of("connected", "second"));
+            second.time().probeRoutes(List.of("first"));
             return requestTime(second, nonce).status() == 200;
         });
         TimeProof proof = TimeProof.decode(requestTime(second, nonce).body());
@@ -87,7 +88,7 @@ class TimeRelayTest extends FleetTestBase {
         assertThat(origin.getServer().countRequests("/v1/time")).isEqualTo(requestCount);
 
         origin.getServer().setFault(TestServer.Fault.NONE);
-        mirror.timeRouter().probeRoutes(List.of());
+        mirror.time().probeRoutes(List.of());
         await().atMost(TIMEOUT).until(() -> requestTime(mirror, nonce).status() == 200);
     }
 
@@ -103,7 +104,7 @@ class TimeRelayTest extends FleetTestBase {
                         _ -> TestOrigin.signTime(new Hash(0, 0, 0, 0)).join().encode());
 
         await().atMost(TIMEOUT).until(() -> {
-            isolated.timeRouter().probeRoutes(List.of("forger"));
+            isolated.time().probeRoutes(List.of("forger"));
             return isolated.peers().getPeer(forger.entry()).isBanned();
         });
     }
@@ -113,6 +114,7 @@ class TimeRelayTest extends FleetTestBase {
         sealVersion(List.of(), true);
         TestMirror mirror = startMirror("mirror", "europe", List.of());
         var relay = new TimeRelay(
+                AcceptedProofs.ORIGIN,
                 mirror.peers(),
                 mirror.holders(),
                 mirror.replica(),

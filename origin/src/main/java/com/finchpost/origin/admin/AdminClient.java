@@ -93,9 +93,14 @@ public final class AdminClient implements AutoCloseable {
 
     public Invitation createInvitation(String operator, int mirrorCount, Instant expiry)
             throws IOException, InterruptedException {
+        return createInvitation(operator, mirrorCount, expiry, /* admitsShields= */ false);
+    }
+
+    public Invitation createInvitation(String operator, int mirrorCount, Instant expiry, boolean admitsShields)
+            throws IOException, InterruptedException {
         String secret = Tokens.generateToken();
-        executeCommand(new OperatorCommand.AddInvitation(
-                new InvitationRecord(operator, Tokens.hashToken(secret), mirrorCount, expiry.toEpochMilli())));
+        executeCommand(new OperatorCommand.AddInvitation(new InvitationRecord(
+                operator, Tokens.hashToken(secret), mirrorCount, expiry.toEpochMilli(), admitsShields)));
         return fetchOverview().toInvitation(secret);
     }
 

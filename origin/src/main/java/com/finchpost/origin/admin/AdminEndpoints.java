@@ -10,6 +10,7 @@ import com.finchpost.origin.control.ClusterSecret;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Credential;
+import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.JsonBodies;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.OperatorCommand;
@@ -87,6 +88,10 @@ public final class AdminEndpoints {
                         case VIEWER -> LogFormat.MODERATION;
                         case MODERATOR, OPERATOR -> LogFormat.INITIAL;
                     });
+        }
+        if (command instanceof OperatorCommand.AddInvitation(InvitationRecord invitation)
+                && invitation.admitsShields()) {
+            state.requireLogFormat(LogFormat.SHIELDS);
         }
         state.commitCommand(command, operator, CommandIds.deriveId(request, command));
         return Response.ofNoContent();

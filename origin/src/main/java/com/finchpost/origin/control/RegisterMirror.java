@@ -32,7 +32,7 @@ public record RegisterMirror(
                 .orElseThrow(() -> new IllegalArgumentException("the invitation is exhausted, expired or revoked"));
         checkUnique(state);
         MirrorRecord mirror = new MirrorRecord(
-                createEntry(DirectoryEntry.Status.OFFLINE, invitation.operator()),
+                createEntry(DirectoryEntry.Status.OFFLINE, invitation.operator(), invitation.admitsShields()),
                 createEnrolment(invitation.getId()),
                 nowMillis,
                 "not audited yet");
@@ -57,7 +57,7 @@ public record RegisterMirror(
                 enrolment.sequence());
         checkUnique(state);
         MirrorRecord updated = new MirrorRecord(
-                createEntry(entry.status(), entry.operator()),
+                createEntry(entry.status(), entry.operator(), entry.isShield()),
                 createEnrolment(enrolment.invitationId()),
                 existing.statusSinceMillis(),
                 existing.statusReason());
@@ -84,8 +84,9 @@ public record RegisterMirror(
         }
     }
 
-    private DirectoryEntry createEntry(DirectoryEntry.Status status, String operator) {
-        return new DirectoryEntry(
+    /** The role comes from the operator's invitation, never from the statement. */
+    private DirectoryEntry createEntry(DirectoryEntry.Status status, String operator, boolean isShield) {
+        var entry = new DirectoryEntry(
                 statement.id(),
                 statement.region(),
                 statement.url(),
@@ -95,6 +96,7 @@ public record RegisterMirror(
                 operator,
                 shardCount,
                 shards);
+        return isShield ? entry.toShield() : entry;
     }
 
     private MirrorRecord.Enrolment createEnrolment(@Nullable String invitationId) {

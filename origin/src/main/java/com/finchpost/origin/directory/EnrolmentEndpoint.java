@@ -81,6 +81,14 @@ public final class EnrolmentEndpoint {
 
         // A dry run keeps refused and replayed statements away from the resolver, the planner and the log.
         MirrorRecord existing = control.mirrors().get(statement.id());
+        if (existing != null
+                && !existing.entry().isShield()
+                && control.findInvitation(invitationHash, nowMillis)
+                        .filter(InvitationRecord::admitsShields)
+                        .isPresent()) {
+            throw new HttpException(
+                    409, "'" + statement.id() + "' is enrolled as a mirror; revoke it before it joins as a shield");
+        }
         int shardCount = state.requireLayout(control).shardCount();
         MirrorRecord unplanned = simulateCommand(
                 control, new RegisterMirror(statement, invitationHash, shardCount, List.of(), nowMillis));
@@ -119,6 +127,12 @@ public final class EnrolmentEndpoint {
         }
         RegisterMirror command = new RegisterMirror(statement, invitationHash, budget.shardCount(), shards, nowMillis);
         MirrorRecord result = simulateCommand(control, command);
+        if (result.entry().isShield() && existing == null && shards.size() < budget.shardCount()) {
+            throw new HttpException(
+                    409,
+                    "a shield needs all %d shards, but a disk quota of %d bytes holds %d; raise --disk-quota"
+                            .formatted(budget.shardCount(), statement.diskQuotaBytes(), shards.size()));
+        }
         state.commitCommand(command);
         return result;
     }

@@ -34,6 +34,9 @@ public final class LogFormat {
     /** From this format, each deletion's version is recorded, and a transaction can ignore those up to a version. */
     public static final int DELETION_VERSIONS = ARCHIVE;
 
+    /** From this format, an invitation can admit shields. */
+    public static final int SHIELDS = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

@@ -162,13 +162,14 @@ public final class NetworkCreator {
         JsonFiles.writeFile(
                 files.getClientConfigFile(),
                 ClientConfig.of(
-                        trustRoots.getLast(),
-                        spec.listOriginAddresses(),
-                        initialState.listMirrorEntries().stream()
-                                .map(DirectoryEntry::toAddress)
-                                .toList(),
-                        spec.caCertificate(),
-                        spec.allowPrivateAddresses()));
+                                trustRoots.getLast(),
+                                spec.listOriginAddresses(),
+                                initialState.listMirrorEntries().stream()
+                                        .map(DirectoryEntry::toAddress)
+                                        .toList(),
+                                spec.caCertificate(),
+                                spec.allowPrivateAddresses())
+                        .withShieldsOf(initialState.listMirrorEntries()));
         JsonFiles.writePrivateFile(
                 files.getAdminConfigFile(),
                 new AdminConfig(

@@ -1,6 +1,9 @@
 package com.finchpost.origin.time;
 
-import com.google.common.primitives.Longs;
+import static com.finchpost.replica.time.Holdover.ELAPSED_MILLIS_PER_SLEW_MILLI;
+import static com.finchpost.replica.time.Holdover.TOLERANCE_MILLIS;
+
+import com.finchpost.replica.time.Holdover;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -22,20 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClock {
     private static final long MAX_SAMPLE_AGE_MILLIS = 3_000;
 
-    /** Two clocks that differ by more than this disagree. */
-    private static final long TOLERANCE_MILLIS = 2_000;
-
     /** When the median steps back, time slows to this rate until they meet. If it stopped, no root would expire. */
     private static final double MIN_RATE = 0.99;
-
-    /** Twice the lifetime of a root, so that clients also learn reliably that the last one has expired. */
-    private static final long MAX_HOLDOVER_MILLIS = 600_000;
-
-    /** 500 ppm, the largest frequency error that NTP corrects. */
-    private static final long ELAPSED_MILLIS_PER_DRIFT_MILLI = 2_000;
-
-    /** To correct an offset, the kernel changes the rate of the wall and the monotonic clock by up to 10%. */
-    private static final long ELAPSED_MILLIS_PER_SLEW_MILLI = 9;
 
     private final InstantSource wallClock;
     private final LongSupplier monotonicMillis;
@@ -65,13 +56,13 @@ public final class ClusterClock {
 
     /** The last cluster time, while this node may hold over from it. */
     @GuardedBy("this")
-    private @Nullable LastTime lastTime;
+    private @Nullable Holdover lastTime;
 
     /** Written under the lock. */
     private volatile Reading lowerBound;
 
     /** Like {@link #lastTime}, but never cleared. Written under the lock. */
-    private volatile @Nullable LastTime lastKnownTime;
+    private volatile @Nullable Holdover lastKnownTime;
 
     /** A member's wall clock and, if it has a recent one, its extrapolated median. */
     public record Report(long wallMillis, @Nullable Long holdoverMillis) {}
@@ -81,8 +72,6 @@ public final class ClusterClock {
             return report.wallMillis() + nowMonotonicMillis - monotonicMillis;
         }
     }
-
-    private record LastTime(long timeMillis, long monotonicMillis, long wallMillis, long rawMillis) {}
 
     private record Reading(long timeMillis, long monotonicMillis) {
         long extrapolateTo(long nowMonotonicMillis, double rate) {
@@ -133,7 +122,7 @@ public final class ClusterClock {
 
     /** Returns the wall clock without its last known error, and without any set-back since. Lock-free, and not fit for signing. */
     public Instant readCorrectedWallClock() {
-        LastTime known = lastKnownTime;
+        Holdover known = lastKnownTime;
         Instant wall = wallClock.instant();
         if (known == null) {
             return wall;
@@ -177,7 +166,7 @@ public final class ClusterClock {
         }
         advanceFloor(holdover);
         lowerBound = new Reading(floorMillis, now);
-        lastTime = new LastTime(floorMillis, now, wallClock.millis(), rawMillis.getAsLong());
+        lastTime = new Holdover(floorMillis, now, wallClock.millis(), rawMillis.getAsLong());
         lastKnownTime = lastTime;
         return OptionalLong.of(floorMillis);
     }
@@ -226,21 +215,12 @@ public final class ClusterClock {
         if (clusterMillis.isPresent() || lastTime == null) {
             return clusterMillis;
         }
-        long monotonicElapsedMillis = monotonicMillis.getAsLong() - lastTime.monotonicMillis();
-        long wallElapsedMillis = wallClock.millis() - lastTime.wallMillis();
-        long rawElapsedMillis = rawMillis.getAsLong() - lastTime.rawMillis();
-        long elapsedMillis = Longs.max(monotonicElapsedMillis, wallElapsedMillis, rawElapsedMillis);
-        if (elapsedMillis > MAX_HOLDOVER_MILLIS
-                || Math.abs(wallElapsedMillis - monotonicElapsedMillis) > TOLERANCE_MILLIS) {
+        OptionalLong upperBound =
+                lastTime.computeUpperBound(monotonicMillis.getAsLong(), wallClock.millis(), rawMillis.getAsLong());
+        if (upperBound.isEmpty()) {
             lastTime = null;
-            return OptionalLong.empty();
         }
-        // A clock that was ahead may be running slow until it is correct. A slew by a virtual machine's host can reach
-        // the raw clock.
-        long slewMillis = Math.clamp(
-                lastTime.wallMillis() - lastTime.timeMillis(), 0, elapsedMillis / ELAPSED_MILLIS_PER_SLEW_MILLI);
-        return OptionalLong.of(
-                lastTime.timeMillis() + elapsedMillis + elapsedMillis / ELAPSED_MILLIS_PER_DRIFT_MILLI + slewMillis);
+        return upperBound;
     }
 
     /** The monotonic clock stops while a machine is suspended, so the wall clock must confirm a sample's age. */

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
 import com.google.common.collect.ImmutableSortedMap;
@@ -124,6 +125,16 @@ public record ClientConfig(
         List<NodeAddress> volunteers =
                 mirrors.stream().filter(mirror -> !urls.contains(mirror.url())).toList();
         return copyWith(FORMAT, origins, volunteers, newShields, regions, region);
+    }
+
+    /** Moves the mirrors that {@code entries} lists as shields to {@link #shields}. Without any, the format stays. */
+    public ClientConfig withShieldsOf(List<DirectoryEntry> entries) {
+        List<NodeAddress> listed = entries.stream()
+                .filter(DirectoryEntry::isShield)
+                .map(DirectoryEntry::toAddress)
+                .filter(mirrors::contains)
+                .toList();
+        return listed.isEmpty() ? this : withShields(listed);
     }
 
     /** Returns a configuration of format 2 with these located regions. */

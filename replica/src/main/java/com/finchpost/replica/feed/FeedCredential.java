@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 
 /**
  * A bearer credential with which a mirror identifies itself to one audience. It grants only a share of that node's feed
- * bandwidth. It has no expiry, so it works with a wrong clock; it ends when the directory no longer lists the key.
+ * bandwidth and, for a shield, delegations that are useless without its key. It has no expiry, so it works with a wrong clock; it ends when the directory no longer lists the key.
  */
 public record FeedCredential(String mirrorId, String signature) {
     public static final String HEADER = "finchpost-mirror";
@@ -29,7 +29,7 @@ public record FeedCredential(String mirrorId, String signature) {
         return new FeedCredential(mirrorId, BinaryParameters.encode(signature));
     }
 
-    static FeedCredential parseRequest(Request request) {
+    public static FeedCredential parseRequest(Request request) {
         Matcher matcher = SYNTAX.matcher(String.valueOf(request.getHeader(HEADER)));
         if (!matcher.matches()) {
             throw new HttpException(400, "header " + HEADER + " must hold a mirror id and a base64url signature");
@@ -41,7 +41,7 @@ public record FeedCredential(String mirrorId, String signature) {
         return mirrorId + " " + signature;
     }
 
-    boolean isSignedBy(String verifierKey, String networkId, String audience) {
+    public boolean isSignedBy(String verifierKey, String networkId, String audience) {
         try {
             return VerifierKey.parse(verifierKey)
                     .verifySignature(

@@ -28,13 +28,11 @@ class TimeHandlerTest {
 
     private final CompletableFuture<Void> relayRelease = new CompletableFuture<>();
     private final List<Hash> batchRoots = new ArrayList<>();
-    private final TimeHandler time = new TimeHandler(new NonceBatcher(
-            batchRoot -> {
-                batchRoots.add(batchRoot);
-                return relayRelease.thenCompose(_ -> TestOrigin.signTime(batchRoot));
-            },
-            scheduler,
-            new Metrics()));
+    private final TimeSource source = batchRoot -> {
+        batchRoots.add(batchRoot);
+        return relayRelease.thenCompose(_ -> TestOrigin.signTime(batchRoot));
+    };
+    private final TimeHandler time = new TimeHandler((_, _) -> source, scheduler, new Metrics());
     private final Handler lookup = time.addPrefetching(Handler.ofImmediate(_ -> Response.ofBinary(new byte[1])));
 
     @Test

@@ -30,7 +30,7 @@ public enum Condition {
         }
     },
 
-    /** The mirrors of half of the regions lose all packets. Their clients and the origin nodes remain. */
+    /** The mirrors and shields of half of the regions lose all packets. Their clients and the origin nodes remain. */
     HALF_FLEET {
         @Override
         void applyTo(Fleet fleet) throws IOException {
@@ -76,7 +76,7 @@ public enum Condition {
                 0,
                 fleet.regions.stream()
                         .limit(regionCount)
-                        .flatMap(region -> fleet.listMirrorsIn(region).stream())
+                        .flatMap(region -> fleet.listMirrorsAndShieldsIn(region).stream())
                         .toList());
     }
 }

@@ -97,6 +97,13 @@ final class Fleet implements Closeable {
                 .collect(Collectors.toSet())));
     }
 
+    /** Returns the nodes that the loss of {@code region} includes: its mirrors and its shields. */
+    List<ClusterNode> listMirrorsAndShieldsIn(String region) {
+        return cluster.getNodes().stream()
+                .filter(node -> node.runsMirrorProgram() && node.region().equals(region))
+                .toList();
+    }
+
     List<ClusterNode> listMirrorsIn(String region) {
         return cluster.getMirrors().stream()
                 .filter(mirror -> mirror.region().equals(region))

@@ -16,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param mirrorCoverage the fraction of the shards that each mirror holds
  * @param regionIsKnown whether new clients are configured with their region
- * @param originUplinkMbps the {@code uplink_mbps} of each origin node, or null for no limit; likewise {@code mirrorUplinkMbps}
+ * @param originUplinkMbps the {@code uplink_mbps} of each origin node, or null for no limit; likewise for mirrors and shields
  */
 public record FleetSettings(
         int originCount,
         int mirrorCount,
+        int shieldCount,
         int regionCount,
         double mirrorCoverage,
         Dataset dataset,
@@ -31,7 +32,8 @@ public record FleetSettings(
         boolean regionIsKnown,
         ClientProfile profile,
         @Nullable Double originUplinkMbps,
-        @Nullable Double mirrorUplinkMbps) {
+        @Nullable Double mirrorUplinkMbps,
+        @Nullable Double shieldUplinkMbps) {
     private static final int PROCESSOR_COUNT = Runtime.getRuntime().availableProcessors();
 
     /** A process uses at most four processors, and each further one repeats the JIT compiler's work. */
@@ -53,6 +55,8 @@ public record FleetSettings(
                 .origins(originCount)
                 .mirrorCoverage(mirrorCoverage)
                 .mirrors(mirrorCount)
+                .shields(shieldCount)
+                .shieldUplinkMbps(shieldUplinkMbps)
                 .regions(regionCount)
                 .mirrorsPerProcess(Math.clamp(Math.ceilDiv(mirrorCount, MIN_PROCESS_COUNT), 1, MAX_MIRRORS_PER_PROCESS))
                 .emulatedNetwork()
@@ -74,6 +78,7 @@ public record FleetSettings(
                 .putCount("regions", regionCount)
                 .putCount("origins", originCount)
                 .putCount("mirrors", mirrorCount)
+                .putCount("shields", shieldCount)
                 .putExact("mirror_coverage", mirrorCoverage)
                 .putCount("records", dataset.recordCount())
                 .putCount("page_file_bytes", ReferenceScale.computePageFileBytes(dataset.recordCount()))

@@ -79,6 +79,7 @@ public final class HonestMirrorBenchmark {
         var settings = new FleetSettings(
                 ORIGIN_COUNT,
                 mirrorCount,
+                0,
                 REGION_COUNT,
                 LIAR_COVERAGE,
                 DATASET,
@@ -88,6 +89,7 @@ public final class HonestMirrorBenchmark {
                 durationSeconds,
                 false,
                 ClientProfile.JAVA,
+                null,
                 null,
                 null);
         Map<Behavior, Integer> counts = new EnumMap<>(Behavior.class);

@@ -134,6 +134,7 @@ public final class NetworkBenchmark {
                 .putRounded(prefix + "new_p99_ms", total.computeWaitMillis(99, ClientClass.NEW))
                 .putRounded(prefix + "worst_10s_p99_ms", report.findWorstWindow(10, NetworkBenchmark::computeP99))
                 .putCount(prefix + "failed_lookups", total.getCount(LoadCounter.FAILED_LOOKUPS))
+                .putRounded(prefix + "shield_share", total.computePerLookup(LoadCounter.SHIELD_ANSWERS))
                 .putRounded(
                         prefix + "worst_10s_origin_share",
                         report.findWorstWindow(10, window -> window.computePerLookup(LoadCounter.ORIGIN_ANSWERS)))

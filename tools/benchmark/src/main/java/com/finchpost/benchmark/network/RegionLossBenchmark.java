@@ -74,7 +74,7 @@ public final class RegionLossBenchmark {
         fleet.setLinks(
                 0,
                 regions.stream()
-                        .flatMap(region -> fleet.listMirrorsIn(region).stream())
+                        .flatMap(region -> fleet.listMirrorsAndShieldsIn(region).stream())
                         .toList());
         lostRegions.addAll(regions);
     }

@@ -79,7 +79,12 @@ class HttpApiContractTest {
     static void startNodes() throws IOException {
         cluster = LocalCluster.create(
                 directory.resolve("cluster"),
-                new ClusterSpec().mirrors(2).mirrorCoverage(0.5).tls(true).dataset(DATASET));
+                new ClusterSpec()
+                        .mirrors(2)
+                        .shields(1)
+                        .mirrorCoverage(0.5)
+                        .tls(true)
+                        .dataset(DATASET));
         Path cappedFile = cluster.getNodeDirectory("mirror-0").getMirrorConfigFile();
         MirrorConfig capped = MirrorConfig.readFile(cappedFile);
         JsonFiles.writeFile(
@@ -101,15 +106,14 @@ class HttpApiContractTest {
     @Test
     void eachNodeRegistersExactlyTheDescribedRoutes() {
         assertThat(cluster.getNodes())
-                .allSatisfy(node -> assertThat(routesByNode.get(node))
-                        .containsExactlyInAnyOrderElementsOf(
-                                DOCUMENT.listEndpoints(node.role().name())));
+                .allSatisfy(node ->
+                        assertThat(routesByNode.get(node)).containsExactlyInAnyOrderElementsOf(listEndpoints(node)));
     }
 
     @Test
     void requestsWithoutInputGetDescribedResponses() {
         for (ClusterNode node : cluster.getNodes()) {
-            for (Endpoint endpoint : DOCUMENT.listEndpoints(node.role().name())) {
+            for (Endpoint endpoint : listEndpoints(node)) {
                 String url = node.url() + endpoint.path().replaceAll("[{}]", "");
                 HttpResponse response = sendRequest(
                         endpoint.method().equals("GET") ? HttpRequest.get(url) : HttpRequest.post(url, new byte[0]));
@@ -167,6 +171,10 @@ class HttpApiContractTest {
                     .allMatch(selector ->
                             metrics.contains("\n" + selector + " ") || metrics.contains("\n" + selector + "{"));
         });
+    }
+
+    private static List<Endpoint> listEndpoints(ClusterNode node) {
+        return DOCUMENT.listEndpoints(node.runsMirrorProgram() ? "MIRROR" : "ORIGIN");
     }
 
     private static void sendClientRequests() {

@@ -57,7 +57,10 @@ public final class ClusterCreator {
     private final TopologyPlanner planner;
     private final ClusterTopology topology;
     private final List<ClusterNode> origins;
+
+    /** The shields too. */
     private final List<ClusterNode> mirrors;
+
     private final List<SigningKey> mirrorKeys;
     private final @Nullable CertificateAuthority authority;
 
@@ -151,6 +154,7 @@ public final class ClusterCreator {
         Map<String, List<Integer>> shardsById = ShardPlanner.planShards(
                 spec.shardCount,
                 mirrors.stream()
+                        .filter(mirror -> mirror.role() == ClusterNode.Role.MIRROR)
                         .map(mirror -> new ShardPlanner.Holder(
                                 mirror.id(),
                                 mirror.region(),
@@ -163,16 +167,20 @@ public final class ClusterCreator {
         List<DirectoryEntry> entries = new ArrayList<>();
         for (ClusterNode mirror : mirrors) {
             String key = mirrorKeys.get(entries.size()).getVerifierKey().toString();
-            entries.add(new DirectoryEntry(
+            boolean isShield = mirror.role() == ClusterNode.Role.SHIELD;
+            var entry = new DirectoryEntry(
                     mirror.id(),
                     mirror.region(),
                     mirror.url(),
                     weight,
                     DirectoryEntry.Status.ONLINE,
                     key,
-                    mirror.id(),
+                    isShield ? "operator" : mirror.id(),
                     spec.shardCount,
-                    requireNonNull(shardsById.get(mirror.id()))));
+                    isShield
+                            ? IntStream.range(0, spec.shardCount).boxed().toList()
+                            : requireNonNull(shardsById.get(mirror.id())));
+            entries.add(isShield ? entry.toShield() : entry);
         }
         return entries;
     }
@@ -184,10 +192,11 @@ public final class ClusterCreator {
     }
 
     private void writeMirrorFiles(ClusterNode mirror, SigningKey key, ClientConfig client, TrustRoot trustRoot) {
-        List<NodeAddress> seedPeers = new ArrayList<>(client.mirrors());
+        List<NodeAddress> seedPeers = new ArrayList<>(client.listMirrorsAndShields());
 
         Collections.shuffle(seedPeers, new Random(mirror.id().hashCode()));
         NodeDirectory files = new NodeDirectory(directory, mirror.id());
+        boolean isShield = mirror.role() == ClusterNode.Role.SHIELD;
         MirrorConfig.Builder config = MirrorConfig.builder(
                         mirror.id(), mirror.region(), files.getPath().relativize(files.getDataDirectory()), trustRoot)
                 .origins(client.origins())
@@ -196,12 +205,12 @@ public final class ClusterCreator {
                         .limit(SEED_PEER_COUNT)
                         .toList())
                 .server(createServerConfig(mirror)
-                        .withUplinkMbps(spec.uplinkMbps)
+                        .withUplinkMbps(isShield ? spec.shieldUplinkMbps : spec.uplinkMbps)
                         .withHttp3(spec.http3 ? true : null))
                 .caCertificate(client.caCertificate())
                 .diskCacheBytes(spec.pageFileBytes)
                 .allowPrivateAddresses(true);
-        if (spec.mirrorsPerProcess > 1) {
+        if (spec.mirrorsPerProcess > 1 && !isShield) {
             config.cacheBytes(SHARED_PROCESS_CACHE_BYTES).diskCacheBytes(SHARED_PROCESS_PAGE_FILE_BYTES);
         }
         spec.mirrorCustomizer.accept(config);
@@ -231,7 +240,7 @@ public final class ClusterCreator {
 
     /** Paths are relative, so that the cluster's directory can be copied to other hosts. */
     private ServerConfig createServerConfig(ClusterNode node) {
-        String prefix = node.role() == ClusterNode.Role.MIRROR ? "../" : "";
+        String prefix = node.runsMirrorProgram() ? "../" : "";
         return ServerConfig.of(node.getHost() + ":" + node.getPort())
                 .withTls(spec.tls ? new ServerConfig.Tls(prefix + "server.pem", prefix + "server.key") : null);
     }

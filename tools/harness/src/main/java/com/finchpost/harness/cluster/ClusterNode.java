@@ -16,12 +16,18 @@ public record ClusterNode(String id, Role role, String region, String url, Behav
     public enum Role {
         ORIGIN,
         MIRROR,
+        SHIELD,
         /** Serves nothing, so it is not among {@link ClusterTopology#nodes}. Its URL is that of its directory. */
         ARCHIVER
     }
 
     public static List<String> listIds(Collection<ClusterNode> nodes) {
         return nodes.stream().map(ClusterNode::id).toList();
+    }
+
+    /** Whether the node runs the mirror program, as a shield does too. */
+    public boolean runsMirrorProgram() {
+        return role == Role.MIRROR || role == Role.SHIELD;
     }
 
     public String getHost() {

@@ -47,12 +47,10 @@ final class ClusterProcesses {
         List<String> options = new ArrayList<>(List.of("-Djava.io.tmpdir=" + recreateTemporaryDirectory(node)));
         ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
                 .filter(INHERITED_OPTION.asMatchPredicate())
-                .map(option ->
-                        node.role() == ClusterNode.Role.MIRROR ? option.replace("/node.aot", "/mirror.aot") : option)
+                .map(option -> node.runsMirrorProgram() ? option.replace("/node.aot", "/mirror.aot") : option)
                 .forEach(options::add);
         options.addAll(listSizeOptions(node));
-        options.addAll(
-                node.role() == ClusterNode.Role.MIRROR ? topology.mirrorJvmOptions() : topology.originJvmOptions());
+        options.addAll(node.runsMirrorProgram() ? topology.mirrorJvmOptions() : topology.originJvmOptions());
         ProcessBuilder builder = new ProcessBuilder(JvmCommand.buildCommand(options, listMainArguments(node)));
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
         Process process = builder.redirectErrorStream(true)
@@ -109,7 +107,7 @@ final class ClusterProcesses {
 
     private List<String> listSizeOptions(ClusterNode node) {
         int availableProcessors = Runtime.getRuntime().availableProcessors();
-        if (node.role() != ClusterNode.Role.MIRROR) {
+        if (!node.runsMirrorProgram()) {
             return List.of("-Xms128m", "-Xmx4g", "-XX:ActiveProcessorCount=" + Math.min(8, availableProcessors));
         }
         long mirrorCount = topology.nodes().stream()

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterSpec {
     int originCount = 3;
     int mirrorCount = 12;
+    int shieldCount;
     int regionCount = 1;
     int mirrorsPerProcess = 1;
     double mirrorCoverage = 1;
@@ -56,6 +57,9 @@ public final class ClusterSpec {
     Double originUplinkMbps;
 
     @Nullable
+    Double shieldUplinkMbps;
+
+    @Nullable
     Long pageFileBytes;
 
     @Nullable
@@ -78,7 +82,14 @@ public final class ClusterSpec {
         return this;
     }
 
-    /** Spreads origin nodes and mirrors over {@code region-0}, {@code region-1} and so on. */
+    /** Adds full, honest shields besides the mirrors, each in a process of its own. */
+    public ClusterSpec shields(int count) {
+        checkArgument(count >= 0, "shields is %s; expected at least 0", count);
+        shieldCount = count;
+        return this;
+    }
+
+    /** Spreads origin nodes, mirrors and shields over {@code region-0}, {@code region-1} and so on. */
     public ClusterSpec regions(int count) {
         checkArgument(count >= 1, "regions is %s; expected at least 1", count);
         regionCount = count;
@@ -158,6 +169,11 @@ public final class ClusterSpec {
 
     public ClusterSpec originUplinkMbps(@Nullable Double originUplink) {
         originUplinkMbps = originUplink;
+        return this;
+    }
+
+    public ClusterSpec shieldUplinkMbps(@Nullable Double shieldUplink) {
+        shieldUplinkMbps = shieldUplink;
         return this;
     }
 

@@ -29,7 +29,7 @@ final class HostedNode {
         this.files = files;
         InstantSource offsetClock = () -> Instant.now().plusMillis(clockOffsetMillis);
         runtime = sharedRuntime.withClock(offsetClock.withZone(ZoneOffset.UTC)).withClientCustomizer(clientCustomizer);
-        mirror = role == ClusterNode.Role.MIRROR
+        mirror = role != ClusterNode.Role.ORIGIN
                 ? new FaultyMirror(MirrorConfig.readFile(files.getMirrorConfigFile()), runtime, clientCustomizer)
                 : null;
     }

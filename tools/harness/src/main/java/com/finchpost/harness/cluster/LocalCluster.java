@@ -6,6 +6,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.finchpost.client.write.WriteClient;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.mirror.time.TimeService;
 import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.protocol.config.AdminConfig;
 import com.finchpost.protocol.config.ClientConfig;
@@ -95,6 +96,13 @@ public final class LocalCluster implements Closeable {
                 .toList();
     }
 
+    /** Returns the shields, which {@link #getMirrors} omits. */
+    public List<ClusterNode> getShields() {
+        return getNodes().stream()
+                .filter(node -> node.role() == ClusterNode.Role.SHIELD)
+                .toList();
+    }
+
     /** Returns the archiver, or nothing. It is controlled like a node, but {@link #getNodes} omits it. */
     public List<ClusterNode> getArchivers() {
         return Stream.ofNullable(nodesById.get(ClusterTopology.ARCHIVER_ID)).toList();
@@ -142,9 +150,20 @@ public final class LocalCluster implements Closeable {
     /** Starts every node and waits until all are ready. On failure, stops them again. */
     public void startAll() throws IOException {
         try {
-            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), getMirrors())) {
+            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), getShields(), getMirrors())) {
                 startNodes(ClusterNode.listIds(nodes));
                 awaitReady(ClusterNode.listIds(nodes));
+            }
+            for (ClusterNode shield : getShields()) {
+                Polling.waitUntil(
+                        shield.id() + " to sign time proofs",
+                        CONTROL_TIMEOUT,
+                        () -> getNodeDirectory(shield.id()).readControl().behavior() != Behavior.HONEST
+                                || !getProbe()
+                                        .fetchMetrics(shield)
+                                        .join()
+                                        .getOrDefault(TimeService.SIGNING_METRIC, 1.0)
+                                        .equals(0.0));
             }
         } catch (IOException | RuntimeException e) {
             close();
@@ -202,7 +221,7 @@ public final class LocalCluster implements Closeable {
     }
 
     public void setBehavior(Collection<String> ids, Behavior behavior) throws IOException {
-        ids.forEach(id -> checkArgument(getNode(id).role() == ClusterNode.Role.MIRROR, "'%s' is not a mirror", id));
+        ids.forEach(id -> checkArgument(getNode(id).runsMirrorProgram(), "'%s' is not a mirror or shield", id));
         updateControls(ids, control -> control.withBehavior(behavior));
         awaitAcknowledgements(ids);
     }

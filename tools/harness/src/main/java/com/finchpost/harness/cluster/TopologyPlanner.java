@@ -57,6 +57,16 @@ final class TopologyPlanner {
             nodes.add(new ClusterNode(
                     id, ClusterNode.Role.MIRROR, getRegion(index), allocateUrl(host), behaviors.get(index), process));
         }
+        for (int index = 0; index < spec.shieldCount; index++) {
+            String id = "shield-" + index;
+            nodes.add(new ClusterNode(
+                    id,
+                    ClusterNode.Role.SHIELD,
+                    getRegion(index),
+                    allocateUrl(getMirrorHost(index)),
+                    Behavior.HONEST,
+                    id));
+        }
         return new ClusterTopology(
                 ClusterTopology.FORMAT,
                 spec.roundTrips,

@@ -7,6 +7,7 @@ public enum LoadCounter {
     /** Answers that were stale, below the client's previous version, or had records for an absent company. */
     WRONG_ANSWERS,
     ORIGIN_ANSWERS,
+    SHIELD_ANSWERS,
     LOOKUP_ATTEMPTS,
     TIME_ATTEMPTS,
     ORIGIN_ATTEMPTS,

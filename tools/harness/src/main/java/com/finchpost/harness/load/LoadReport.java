@@ -128,6 +128,7 @@ public final class LoadReport {
                         "worst_10s_p99_ms",
                         findWorstWindow(10, window -> window.computeWaitMillis(99, ClientClass.values())))
                 .putRounded("origin_share", total.computePerLookup(LoadCounter.ORIGIN_ANSWERS))
+                .putRounded("shield_share", total.computePerLookup(LoadCounter.SHIELD_ANSWERS))
                 .putRounded(
                         "worst_10s_origin_share",
                         findWorstWindow(10, window -> window.computePerLookup(LoadCounter.ORIGIN_ANSWERS)))

@@ -62,7 +62,11 @@ public record VerifyingClientFactory(
         ClientBuilder builder = FinchpostClient.builder(network)
                 .inMemoryState()
                 .parameters(profile.getParameters())
-                .listener(new AttemptCounter(recorder, network.directory().getOrigins(), listener));
+                .listener(new AttemptCounter(
+                        recorder,
+                        network.directory().getOrigins(),
+                        network.config().shields(),
+                        listener));
         if (profile == ClientProfile.JAVA) {
             HttpTransport transport = network.createTransport(eventLoops, customizer);
             FinchpostClient client = buildClient(builder.transport(transport), clientIndex);
@@ -88,7 +92,8 @@ public record VerifyingClientFactory(
         return client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE);
     }
 
-    private record AttemptCounter(LoadRecorder recorder, List<NodeAddress> origins, AttemptListener delegate)
+    private record AttemptCounter(
+            LoadRecorder recorder, List<NodeAddress> origins, List<NodeAddress> shields, AttemptListener delegate)
             implements AttemptListener {
         @Override
         public void onAttemptStarted(Purpose purpose, NodeAddress node) {
@@ -110,6 +115,9 @@ public record VerifyingClientFactory(
             delegate.onAttemptAccepted(purpose, node, responseTime);
             if (purpose == Purpose.LOOKUP && origins.contains(node)) {
                 recorder.addCount(LoadCounter.ORIGIN_ANSWERS, 1);
+            }
+            if (purpose == Purpose.LOOKUP && shields.contains(node)) {
+                recorder.addCount(LoadCounter.SHIELD_ANSWERS, 1);
             }
         }
     }

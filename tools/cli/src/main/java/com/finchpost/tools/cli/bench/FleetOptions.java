@@ -25,6 +25,9 @@ final class FleetOptions {
     private static final double ORIGIN_UPLINK_MBPS = 100;
     private static final double MIRROR_UPLINK_MBPS = 40;
 
+    /** A small mirror's uplink carries 2.3 times its share of 134 lookups/s. */
+    private static final double UPLINK_MBIT_PER_LOOKUP = MIRROR_UPLINK_MBPS / (2.3 * 134);
+
     /** A browser keeps every socket, so more clients could need over 20,000 descriptors. */
     private static final int MAX_DEFAULT_CLIENT_COUNT = 2_000;
 
@@ -60,6 +63,17 @@ final class FleetOptions {
 
     @Option(names = "--mirrors", description = "Mirrors, offline ones included." + SCALED_DEFAULT)
     private @Nullable Integer mirrorCount;
+
+    @Option(
+            names = "--shields",
+            description = "Shields. Default: one per region in bench network and bench browser, and otherwise none.")
+    private @Nullable Integer shieldCount;
+
+    @Option(
+            names = "--shield-uplink-mbps",
+            description =
+                    "Uplink of each shield. Default: enough for half of a region's lookups, and at least a mirror's.")
+    private @Nullable Double shieldUplinkMbps;
 
     @Option(
             names = "--regions",
@@ -123,6 +137,7 @@ final class FleetOptions {
         FleetSettings defaults = createSettings();
         return createSettings(
                 pattern,
+                requireNonNullElse(shieldCount, defaults.regionCount()),
                 requireNonNullElse(
                         editRate,
                         ReferenceScale.computeEditsPerSecond(
@@ -132,11 +147,17 @@ final class FleetOptions {
     }
 
     FleetSettings createSettings() {
-        return createSettings(ReadTraffic.Pattern.REFERENCE, editRate, originUplinkMbps, mirrorUplinkMbps);
+        return createSettings(
+                ReadTraffic.Pattern.REFERENCE,
+                requireNonNullElse(shieldCount, 0),
+                editRate,
+                originUplinkMbps,
+                mirrorUplinkMbps);
     }
 
     private FleetSettings createSettings(
             ReadTraffic.Pattern pattern,
+            int shields,
             @Nullable Integer editsPerSecond,
             @Nullable Double originMbps,
             @Nullable Double mirrorMbps) {
@@ -145,10 +166,12 @@ final class FleetOptions {
                 : FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
         double lookupsPerSecond = requireNonNullElse(rate, defaultRateFactor * scale.lookupsPerSecond());
         int defaultClientCount = (int) Math.min(Math.ceil(2 * lookupsPerSecond), MAX_DEFAULT_CLIENT_COUNT);
+        int regions = requireNonNullElse(regionCount, scale.regionCount());
         return new FleetSettings(
                 requireNonNullElse(originCount, scale.originCount()),
                 requireNonNullElse(mirrorCount, scale.mirrorCount()),
-                requireNonNullElse(regionCount, scale.regionCount()),
+                shields,
+                regions,
                 requireNonNullElse(mirrorCoverage, scale.mirrorCoverage()),
                 new Dataset(
                         seed == null ? ThreadLocalRandom.current().nextLong(1_000_000) : seed,
@@ -161,7 +184,11 @@ final class FleetOptions {
                 regionIsKnown,
                 profile,
                 originMbps,
-                mirrorMbps);
+                mirrorMbps,
+                shieldUplinkMbps != null || mirrorMbps == null
+                        ? shieldUplinkMbps
+                        : Double.valueOf(
+                                Math.max(mirrorMbps, lookupsPerSecond / regions / 2 * UPLINK_MBIT_PER_LOOKUP)));
     }
 
     void printProgress(String message) {

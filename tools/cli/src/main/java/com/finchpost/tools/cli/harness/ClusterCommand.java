@@ -59,8 +59,11 @@ public final class ClusterCommand extends PrintingCommand {
         cluster.startAll();
         getOutput()
                 .printf(
-                        "%d origin nodes and %d mirrors are ready. Client configuration: %s%n",
+                        "%d origin nodes%s and %d mirrors are ready. Client configuration: %s%n",
                         cluster.getOrigins().size(),
+                        cluster.getShields().isEmpty()
+                                ? ""
+                                : ", " + cluster.getShields().size() + " shields",
                         cluster.getMirrors().size(),
                         cluster.getNetworkFiles().getClientConfigFile());
         if (!detach) {

@@ -32,6 +32,9 @@ final class ClusterOptions {
     @Option(names = "--mirrors", description = "Mirrors, the faulty ones included.")
     private int mirrorCount = 12;
 
+    @Option(names = "--shields", description = "Shields, besides the mirrors. They are spread over the regions.")
+    private int shieldCount;
+
     @Option(names = "--import", paramLabel = "FILE", description = "Records to import, as JSON Lines.")
     private @Nullable Path recordsFile;
 
@@ -118,6 +121,7 @@ final class ClusterOptions {
         ClusterSpec spec = new ClusterSpec()
                 .origins(originCount)
                 .mirrors(mirrorCount)
+                .shields(shieldCount)
                 .faulty(faultyCounts)
                 .mirrorCoverage(mirrorCoverage)
                 .mirrorsPerProcess(mirrorsPerProcess)
