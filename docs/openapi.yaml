@@ -149,6 +149,7 @@ paths:
       security: [token: [viewer]]
       parameters:
         - {name: version, in: query, description: Status 410 if a restore has lost this version, schema: {$ref: '#/components/schemas/Count'}}
+        - {name: regions, in: query, description: Adds the member regions, schema: {const: true}}
       responses:
         '200':
           description: Except for an operator, credentials and invitations are empty
@@ -919,6 +920,13 @@ components:
         mirrors: {type: array, items: {$ref: '#/components/schemas/MirrorRecord'}}
         credentials: {type: array, items: {$ref: '#/components/schemas/Credential'}}
         invitations: {type: array, items: {$ref: '#/components/schemas/Invitation'}}
+        regions: {type: object, additionalProperties: {$ref: '#/components/schemas/Coordinates'}}
+    Coordinates:
+      type: object
+      required: [latitude, longitude]
+      properties:
+        latitude: {type: number, minimum: -90, maximum: 90}
+        longitude: {type: number, minimum: -180, maximum: 180}
     ShardStatus:
       type: object
       required: [shard_count, max_shard_count, largest_shard_bytes, max_shard_bytes]
@@ -974,6 +982,7 @@ components:
         - {$ref: '#/components/schemas/AddInvitation'}
         - {$ref: '#/components/schemas/RevokeById'}
         - {$ref: '#/components/schemas/SetDelisted'}
+        - {$ref: '#/components/schemas/LocateRegion'}
     AddCredential:
       type: object
       required: [type, credential]
@@ -1006,6 +1015,13 @@ components:
         id: {type: string}
         delisted: {type: boolean}
         now_millis: {$ref: '#/components/schemas/Timestamp'}
+    LocateRegion:
+      type: object
+      required: [type, region]
+      properties:
+        type: {const: locate_region}
+        region: {type: string}
+        coordinates: {$ref: '#/components/schemas/Coordinates', description: Omitted to remove the location}
     KeyChange:
       type: object
       required: [trust_root, online_key]

@@ -21,13 +21,14 @@ import {
   DEFAULT_PARAMETERS,
   type PolicyParameters,
 } from './policy/policy-parameters.js';
-import type { PolicyState } from './policy/policy-state.js';
+import { createPriorState, type PolicyState } from './policy/policy-state.js';
 import { utf8ToBytes } from './protocol/bytes.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import { Query, type TreeName } from './protocol/query.js';
 import { parseTrustRoot } from './protocol/trust-root.js';
 import { MAX_ROOT_AGE_MS } from './protocol/verifier.js';
 import { warmUpVerifier } from './protocol/warm-up.js';
+import { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
 import { DirectoryCache } from './selection/directory-cache.js';
 import { type Attempt, Searcher } from './selection/searcher.js';
@@ -70,6 +71,11 @@ export interface ClientOptions {
    * `signal` to end it.
    */
   readonly retryDurationMs?: number;
+  /**
+   * Returns the IANA time zone from which a client without stored state guesses its region: by
+   * default the system's. UTC means no guess.
+   */
+  readonly readTimeZone?: () => string | Promise<string>;
   /** Replaces parameters of the selection policy (docs/client.md). */
   readonly parameters?: Partial<PolicyParameters>;
   readonly fetch?: FetchFunction;
@@ -221,10 +227,12 @@ export class FinchpostClient {
     const trustRoot = parseTrustRoot(utf8ToBytes(config.trust_root));
     const hints = new HintStore(options.store);
     const policyStore = new PolicyStore(hints, IS_BROWSER || !!options.sessionStore);
-    const [trustStore, state] = await Promise.all([
+    const [trustStore, storedState] = await Promise.all([
       TrustStore.open(options.store, trustRoot),
       policyStore.loadState(),
     ]);
+    const regionPrior = storedState ? undefined : await readRegionPrior(config, options);
+    const state = regionPrior ? createPriorState(regionPrior) : storedState;
     const client = new FinchpostClient(config, options, trustStore, hints, policyStore, state);
     await Promise.all([
       client.#directory.loadState(trustStore.verifier.recoveryEpoch),
@@ -383,6 +391,14 @@ export class FinchpostClient {
   #updateDirectory(): void {
     this.#searcher.setDirectory(this.#directory.getDirectory());
   }
+}
+
+async function readRegionPrior(
+  config: ClientConfig,
+  { readTimeZone = readSystemTimeZone }: ClientOptions,
+): Promise<string | undefined> {
+  if (config.region || !config.regions) return undefined;
+  return findRegionPrior(config, await readTimeZone());
 }
 
 function resolveParameters({ retryDurationMs, parameters }: ClientOptions): PolicyParameters {

@@ -1,5 +1,10 @@
 export { type CompanyRecords, createCompanyRanges, DEFAULT_REVIEW_LIMIT } from './company.js';
-export { type ClientConfig, type NodeAddress, parseClientConfig } from './config.js';
+export {
+  type ClientConfig,
+  type Coordinates,
+  type NodeAddress,
+  parseClientConfig,
+} from './config.js';
 export { type AttemptFailure, getErrorMessage, LookupError, StorageError } from './errors.js';
 export {
   type ClientOptions,
@@ -23,6 +28,7 @@ export {
 } from './protocol/query.js';
 export { type RejectionReason, VerificationError } from './protocol/verification-error.js';
 export { MAX_ROOT_AGE_MS, Verifier } from './protocol/verifier.js';
+export { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
 export { IndexedDbStateStore } from './state/indexed-db-state-store.js';
 export {
   MemoryStateStore,

@@ -47,7 +47,7 @@ const chromiumArguments = [
 const dnsServers = await Promise.all(setup.resolver_hosts.map(startDnsServer));
 const launchPermits = new Semaphore(Math.ceil(availableParallelism() / 2));
 const browsers = setup.devices.map((device) =>
-  launchPermits.runTask(() => PooledBrowser.launch(device, chromiumArguments)),
+  launchPermits.runTask(() => PooledBrowser.launch(device, config, chromiumArguments)),
 );
 
 async function handleRequest(request: Request): Promise<object | undefined> {

@@ -1,3 +1,4 @@
+import { type ClientConfig, findRegionPrior } from '@finchpost/client';
 import { createTemporaryDirectory } from '../../client/test/support/fixtures.js';
 import { waitUntil } from '../../client/test/support/wait.js';
 import type { SiteAnswer, SiteFailure } from '../src/messages.js';
@@ -23,11 +24,13 @@ export class PooledBrowser {
   private constructor(
     private readonly browser: DevToolsBrowser,
     private readonly tab: Tab,
+    private readonly regionPrior: string | undefined,
   ) {}
 
   /** The browser has state until the first call of `resetState`. */
   static async launch(
     device: Device,
+    config: ClientConfig,
     chromiumArguments: readonly string[],
   ): Promise<PooledBrowser> {
     const browser = new DevToolsBrowser(
@@ -48,7 +51,7 @@ export class PooledBrowser {
     for (const { targetId } of initialTabs) await browser.send('Target.closeTarget', { targetId });
     await tab.evaluate(`chrome.storage.local.set({ 'lookup-mode': 'automatic' })`);
     await waitUntil(() => tab.evaluate('chrome.offscreen.hasDocument()'));
-    return new PooledBrowser(browser, tab);
+    return new PooledBrowser(browser, tab, findRegionPrior(config, device.time_zone));
   }
 
   /** Returns the answer, and the time that the page waited for it. */
@@ -63,7 +66,7 @@ export class PooledBrowser {
   }
 
   /**
-   * Leaves a running worker that has only its configuration. The new offscreen document has another
+   * Leaves a running worker that has only its configuration and time zone. The new offscreen document has another
    * network partition, and so no TLS session, cached preflight or alternative service.
    */
   async resetState(): Promise<void> {
@@ -77,7 +80,7 @@ export class PooledBrowser {
       ${DISCONNECT_SCRIPT}
       await chrome.offscreen.createDocument({ url: 'clock.html', reasons: ['WORKERS'], justification: 'As at consent' });
       const { status, lastError } = await ${START_WORKER_SCRIPT};
-      if (!status || status.floorVersion || status.region)
+      if (!status || status.floorVersion || status.region !== ${JSON.stringify(this.regionPrior)})
         throw new Error('the worker has kept state: ' + JSON.stringify(status ?? lastError));
     })()`);
     this.#keepAliveTimer = setInterval(

@@ -27,7 +27,10 @@ async function fetchDirectory(config: ClientConfig): Promise<ClientConfig> {
     fetch: createNodeFetch(config),
   });
   await client.refreshDirectory().finally(() => client.close());
-  const listed = client.getStatus().mirrors.filter(({ status }) => status !== 'delisted');
+  const shieldUrls = new Set(config.shields?.map(({ url }) => url));
+  const listed = client
+    .getStatus()
+    .mirrors.filter(({ status, url }) => status !== 'delisted' && !shieldUrls.has(url));
   return {
     ...config,
     mirrors: listed.map(({ id, url, region, weight }) => ({ id, url, region, weight })),

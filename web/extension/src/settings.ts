@@ -40,6 +40,8 @@ export class Setting<Value> {
 
 export const lookupMode = new Setting<LookupMode>('lookup-mode', 'off');
 export const badgeCorner = new Setting<BadgeCorner>('badge-corner', 'bottom right');
+/** The device's time zone at installation, because reading it delays a worker by over 20 ms. */
+export const installedTimeZone = new Setting<string>('time-zone', 'UTC');
 
 /** Whether the user dismissed the badge on `host`. Its pages then cause no lookup. */
 export function getSiteHiddenSetting(host: string): Setting<boolean> {

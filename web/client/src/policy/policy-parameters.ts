@@ -64,6 +64,7 @@ export const BROWSER_PARAMETERS: PolicyParameters = {
   raceHedgeMillis: 1000,
   raceWidth: 1,
   raceRegionCount: 4,
+  coldWidth: 3,
   failoverWidth: 2,
   laterWidth: 2,
   overloadWidth: 1,
@@ -74,6 +75,5 @@ export const BROWSER_PARAMETERS: PolicyParameters = {
   silentConnectionMillis: 135_000,
   preflightThreshold: 2,
   overloadOriginMillis: 8000,
-  probeWidth: 1,
   overloadProbeMillis: 30_000,
 };

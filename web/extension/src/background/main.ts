@@ -6,6 +6,7 @@ import {
   getErrorMessage,
   IndexedDbStateStore,
   LookupError,
+  readSystemTimeZone,
   StorageError,
 } from '@finchpost/client';
 import { createFrameFetch } from '../frame-fetch.js';
@@ -19,7 +20,7 @@ import {
   type SiteFailure,
   type WorkerRequest,
 } from '../messages.js';
-import { getSiteHiddenSetting, lookupMode } from '../settings.js';
+import { getSiteHiddenSetting, installedTimeZone, lookupMode } from '../settings.js';
 import { AnswerCache } from './answer-cache.js';
 import { DiagnosticsLog } from './diagnostics-log.js';
 import { DomainVersions } from './domain-versions.js';
@@ -83,6 +84,7 @@ async function openClient(): Promise<FinchpostClient> {
     store,
     sessionStore,
     readExternalClocks,
+    readTimeZone: () => installedTimeZone.readValue(),
     minTimeSource: 'stored_proof',
     fetch: createPrivateFetch({
       fetch: browserFetch,
@@ -225,6 +227,7 @@ chrome.storage.local.onChanged.addListener(() => lookups.cancelForbiddenLookups(
 
 // Also after an update from a release that did not ask.
 chrome.runtime.onInstalled.addListener(() => {
+  void installedTimeZone.writeValue(readSystemTimeZone());
   void lookupMode.isStored().then(async (hasChosen) => {
     if (!hasChosen) await chrome.runtime.openOptionsPage();
   });

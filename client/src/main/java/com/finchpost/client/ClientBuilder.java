@@ -7,13 +7,17 @@ import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.client.state.StateFile;
 import com.finchpost.client.time.TimeSource;
+import com.finchpost.protocol.config.RegionPrior;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The options of a {@link FinchpostClient}. None is required. */
@@ -33,6 +37,7 @@ public final class ClientBuilder {
     TimeSource minTimeSource = TimeSource.DEVICE_CLOCK;
     DeviceClock clock = DeviceClock.SYSTEM;
     PolicyParameters parameters = PolicyParameters.DEFAULT;
+    Supplier<ZoneId> timeZone = ZoneId::systemDefault;
     LongSupplier skippedMillis = () -> 0;
 
     ClientBuilder(NetworkProfile network) {
@@ -56,6 +61,12 @@ public final class ClientBuilder {
     /** Overrides the configuration's region. With null, the client finds the nearest one. */
     public ClientBuilder region(@Nullable String newRegion) {
         region = newRegion;
+        return this;
+    }
+
+    /** Replaces the system's time zone, from which a client without stored state guesses its region. UTC means no guess. */
+    public ClientBuilder timeZone(ZoneId newTimeZone) {
+        timeZone = () -> newTimeZone;
         return this;
     }
 
@@ -110,5 +121,11 @@ public final class ClientBuilder {
     /** Creates the client without any network request, or throws if the state file is not usable. */
     public FinchpostClient build() throws IOException {
         return new FinchpostClient(this);
+    }
+
+    Optional<String> findRegionPrior() {
+        return region != null || network.config().regions().isEmpty()
+                ? Optional.empty()
+                : RegionPrior.findRegion(network.config(), timeZone.get().getId());
     }
 }

@@ -1,6 +1,7 @@
 package com.finchpost.client;
 
 import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.policy.PolicyState;
 import com.finchpost.client.selection.SearchFailedException;
 import com.finchpost.client.selection.Searcher;
 import com.finchpost.client.state.AcceptanceLock;
@@ -22,6 +23,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -83,11 +85,13 @@ public final class FinchpostClient implements Closeable {
         hints = new HintStore(stateFile);
         fetcher = new NodeFetcher(transport, trust);
         var policyStore = new PolicyStore(hints);
+        PolicyState storedState = policyStore.loadState(trust.getLegacySelection());
+        Optional<String> regionPrior = storedState == null ? options.findRegionPrior() : Optional.empty();
         searcher = new Searcher(
                 options.parameters,
                 directoryCache.getDirectory(),
                 options.region,
-                policyStore.loadState(trust.getLegacySelection()),
+                regionPrior.map(PolicyState::ofRegionPrior).orElse(storedState),
                 policyStore::saveState,
                 timerClock,
                 options.listener);

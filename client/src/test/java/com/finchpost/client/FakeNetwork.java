@@ -7,6 +7,7 @@ import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Query;
@@ -99,6 +100,7 @@ final class FakeNetwork {
     volatile long timeOffsetMillis;
 
     volatile boolean attachesProofs;
+    Map<String, Coordinates> regions = Map.of();
 
     private final DeviceClock clock;
 
@@ -175,7 +177,8 @@ final class FakeNetwork {
     }
 
     ClientConfig createConfig(List<Node> origins) {
-        return ClientConfig.of(keys.trustRoot(), listAddresses(origins), listAddresses(mirrors), null, false);
+        return ClientConfig.of(keys.trustRoot(), listAddresses(origins), listAddresses(mirrors), null, false)
+                .withRegions(regions);
     }
 
     static List<NodeAddress> listAddresses(List<Node> nodes) {

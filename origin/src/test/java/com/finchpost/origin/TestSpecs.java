@@ -42,6 +42,7 @@ public final class TestSpecs {
                 NETWORK_ID,
                 origins,
                 mirrors,
+                null,
                 0L,
                 null,
                 shardCount,

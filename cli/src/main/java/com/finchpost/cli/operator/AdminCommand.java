@@ -1,6 +1,7 @@
 package com.finchpost.cli.operator;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toCollection;
 
 import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TextTable;
@@ -12,15 +13,19 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.OperatorCommand;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,8 +33,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "admin",
-        subcommands = ShardsCommand.class,
-        description = "Manage mirrors, shards, invitations and credentials, and force erasure.")
+        subcommands = {ShardsCommand.class, LocateRegionCommand.class},
+        description = "Manage mirrors, regions, shards, invitations and credentials, and force erasure.")
 public final class AdminCommand extends PrintingCommand {
     @Command(name = "invite", description = "Print a token with which a volunteer enrols a mirror.")
     void createInvitation(
@@ -188,7 +193,20 @@ public final class AdminCommand extends PrintingCommand {
             name = "client-config",
             description =
                     "Print a client.json with the current trust root and the mirrors that are not delisted, for a release.")
-    void printClientConfig(@Mixin AdminOptions options) throws IOException, InterruptedException {
+    void printClientConfig(
+            @Mixin AdminOptions options,
+            @Option(
+                            names = "--format",
+                            defaultValue = "2",
+                            paramLabel = "NUMBER",
+                            description =
+                                    "2, or 1 for clients of release 0.6.0, which get no shields and no region locations.")
+                    int format)
+            throws IOException, InterruptedException {
+        checkArgument(
+                format == ClientConfig.FORMAT_1 || format == ClientConfig.FORMAT,
+                "--format is %s; expected 1 or 2",
+                format);
         AdminApi.Overview overview = options.fetchOverview();
         List<NodeAddress> mirrors = overview.mirrors().stream()
                 .filter(mirror -> !mirror.hasAliasUrl())
@@ -196,10 +214,17 @@ public final class AdminCommand extends PrintingCommand {
                 .filter(entry -> entry.status() != DirectoryEntry.Status.DELISTED)
                 .map(DirectoryEntry::toAddress)
                 .toList();
-        getOutput()
-                .println(Json.encodeIndented(overview.toClientConfig()
-                        .withNodes(overview.origins(), mirrors)
-                        .withShieldsOf(Lists.transform(overview.mirrors(), MirrorRecord::entry))));
+        ClientConfig config = overview.toClientConfig()
+                .withNodes(overview.origins(), mirrors)
+                .withShieldsOf(Lists.transform(overview.mirrors(), MirrorRecord::entry));
+        getOutput().println(Json.encodeIndented(format == ClientConfig.FORMAT_1 ? config.toFormat1() : config));
+        Set<String> regions =
+                config.listMirrorsAndShields().stream().map(NodeAddress::region).collect(toCollection(TreeSet::new));
+        Set<String> unlocatedRegions = Sets.difference(regions, config.regions().keySet());
+        if (format == ClientConfig.FORMAT && regions.size() > 1 && !unlocatedRegions.isEmpty()) {
+            printNotice("new clients do not start in the regions " + unlocatedRegions
+                    + " until 'finchpost admin locate-region' has located them");
+        }
     }
 
     @Command(name = "purge", description = "Make every node erase removed records from its disk now.")

@@ -115,6 +115,7 @@ public record PolicyParameters(
             Map.entry("race_hedge_millis", 1000),
             Map.entry("race_width", 1),
             Map.entry("race_region_count", 4),
+            Map.entry("cold_width", 3),
             Map.entry("failover_width", 2),
             Map.entry("later_width", 2),
             Map.entry("overload_width", 1),
@@ -125,7 +126,6 @@ public record PolicyParameters(
             Map.entry("silent_connection_millis", 135_000),
             Map.entry("preflight_threshold", 2),
             Map.entry("overload_origin_millis", 8000),
-            Map.entry("probe_width", 1),
             Map.entry("overload_probe_millis", 30_000));
 
     public static final PolicyParameters BROWSER = DEFAULT.withValues(BROWSER_VALUES);

@@ -1,6 +1,7 @@
 package com.finchpost.origin.admin;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.consensus.Member;
 import com.finchpost.origin.control.Credential;
@@ -8,6 +9,7 @@ import com.finchpost.origin.control.InvitationRecord;
 import com.finchpost.origin.control.KeyEpoch;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -28,6 +30,10 @@ public final class AdminApi {
     static final String GATE_OVERRIDE_PATH = "/v1/admin/gate-override";
     static final String BACKUPS_PATH = "/v1/admin/backups";
     static final String VERSION_PARAMETER = "version";
+
+    /** Asks for {@link Overview#regions}. The commands of release 0.6.0 reject an overview with that member. */
+    static final String REGIONS_PARAMETER = "regions";
+
     static final String EXPECTED_IDS_PARAMETER = "expected_ids";
     static final String SECRET_PROOF_HEADER = "finchpost-secret-proof";
     static final int BACKUP_CHUNK_BYTES = 4 << 20;
@@ -48,7 +54,8 @@ public final class AdminApi {
             List<NodeAddress> origins,
             List<MirrorRecord> mirrors,
             List<Credential> credentials,
-            List<InvitationRecord> invitations) {
+            List<InvitationRecord> invitations,
+            @Nullable Map<String, Coordinates> regions) {
         public List<TrustRoot> decodeTrustRoots() {
             return trustRoots.stream().map(KeyEpoch::parseTrustRoot).toList();
         }
@@ -56,11 +63,14 @@ public final class AdminApi {
         /** Returns a current {@code client.json}. */
         public ClientConfig toClientConfig() {
             return ClientConfig.of(
-                    decodeTrustRoots().getLast(),
-                    origins,
-                    mirrors.stream().map(mirror -> mirror.entry().toAddress()).toList(),
-                    caCertificate,
-                    allowPrivateAddresses);
+                            decodeTrustRoots().getLast(),
+                            origins,
+                            mirrors.stream()
+                                    .map(mirror -> mirror.entry().toAddress())
+                                    .toList(),
+                            caCertificate,
+                            allowPrivateAddresses)
+                    .withRegions(requireNonNullElse(regions, Map.of()));
         }
 
         /**

@@ -75,7 +75,8 @@ public final class AdminEndpoints {
                         .toList(),
                 List.copyOf(control.mirrors().values()),
                 isOperator ? List.copyOf(control.credentials().values()) : List.of(),
-                isOperator ? List.copyOf(control.invitations().values()) : List.of()));
+                isOperator ? List.copyOf(control.invitations().values()) : List.of(),
+                request.getParameter(AdminApi.REGIONS_PARAMETER) == null ? null : control.regions()));
     }
 
     private Response executeCommand(Request request) throws InterruptedException {
@@ -92,6 +93,9 @@ public final class AdminEndpoints {
         if (command instanceof OperatorCommand.AddInvitation(InvitationRecord invitation)
                 && invitation.admitsShields()) {
             state.requireLogFormat(LogFormat.SHIELDS);
+        }
+        if (command instanceof OperatorCommand.LocateRegion) {
+            state.requireLogFormat(LogFormat.REGIONS);
         }
         state.commitCommand(command, operator, CommandIds.deriveId(request, command));
         return Response.ofNoContent();

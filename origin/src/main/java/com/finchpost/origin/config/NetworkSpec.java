@@ -1,16 +1,21 @@
 package com.finchpost.origin.config;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.config.ConfigFormat;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.NoteFields;
 import com.finchpost.protocol.tree.TreeLayout;
+import com.google.common.collect.ImmutableSortedMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origins the first one imports the records
  * @param mirrors initial directory entries, whose shards stay fixed until the mirror itself sends an update
+ * @param regions the coordinates of regions, as {@code admin locate-region} sets them
  * @param expectedRecordCount the size to which the data will grow
  * @param bucketBits by default chosen from the larger of the expected and the imported number of records
  * @param peerTls whether Raft traffic uses mutual TLS; false is accepted only on loopback
@@ -29,6 +35,7 @@ public record NetworkSpec(
         String networkId,
         List<NodeSpec> origins,
         List<DirectoryEntry> mirrors,
+        @JsonInclude(NON_EMPTY) Map<String, Coordinates> regions,
         Long expectedRecordCount,
         @Nullable Integer bucketBits,
         Integer shardCount,
@@ -46,6 +53,7 @@ public record NetworkSpec(
             String networkId,
             List<NodeSpec> origins,
             @Nullable List<DirectoryEntry> mirrors,
+            @Nullable Map<String, Coordinates> regions,
             @Nullable Long expectedRecordCount,
             @Nullable Integer bucketBits,
             @Nullable Integer shardCount,
@@ -60,6 +68,7 @@ public record NetworkSpec(
         this.networkId = networkId;
         this.origins = List.copyOf(origins);
         this.mirrors = List.copyOf(requireNonNullElse(mirrors, List.of()));
+        this.regions = ImmutableSortedMap.copyOf(requireNonNullElse(regions, Map.of()));
         this.expectedRecordCount = requireNonNullElse(expectedRecordCount, DEFAULT_EXPECTED_RECORD_COUNT);
         this.bucketBits = bucketBits;
         this.shardCount = requireNonNullElse(shardCount, TreeLayout.DEFAULT_SHARD_COUNT);
@@ -76,6 +85,7 @@ public record NetworkSpec(
                 networkId);
         checkArgument(
                 this.expectedRecordCount >= 0, "expected_record_count is %s; expected at least 0", expectedRecordCount);
+        this.regions.keySet().forEach(name -> NodeAddress.checkLabel("region", name));
         checkArgument(!origins.isEmpty(), "origins is empty");
         checkArgument(
                 caCertificate == null || caCertificate.contains("-----BEGIN CERTIFICATE-----"),

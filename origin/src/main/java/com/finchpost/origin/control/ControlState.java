@@ -1,6 +1,12 @@
 package com.finchpost.origin.control;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_EMPTY;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.tree.Mutation;
@@ -22,7 +28,8 @@ public record ControlState(
         Map<String, InvitationRecord> invitations,
         Map<String, MirrorRecord> mirrors,
         Map<String, DirectoryEntry> origins,
-        Sharding sharding) {
+        Sharding sharding,
+        @JsonInclude(NON_EMPTY) @Nullable Map<String, Coordinates> regions) {
     public static final ControlState EMPTY = new ControlState(List.of(), Map.of(), Map.of(), Map.of(), Map.of());
 
     public ControlState {
@@ -37,16 +44,23 @@ public record ControlState(
                         ? mirrors
                         : Maps.transformValues(mirrors, mirror -> mirror.withShardCount(shardCount)));
         origins = ImmutableSortedMap.copyOf(origins);
+        regions = ImmutableSortedMap.copyOf(requireNonNullElse(regions, Map.of()));
     }
 
-    /** Creates the state of a network that has not split. */
+    /** Creates the state of a network that has not split, and has located no region. */
     public ControlState(
             List<KeyEpoch> keyEpochs,
             Map<String, Credential> credentials,
             Map<String, InvitationRecord> invitations,
             Map<String, MirrorRecord> mirrors,
             Map<String, DirectoryEntry> origins) {
-        this(keyEpochs, credentials, invitations, mirrors, origins, Sharding.INITIAL);
+        this(keyEpochs, credentials, invitations, mirrors, origins, Sharding.INITIAL, Map.of());
+    }
+
+    /** Returns the located regions. The {@code genesis.json} of release 0.6.0 lacks this member. */
+    @Override
+    public Map<String, Coordinates> regions() {
+        return requireNonNull(regions);
     }
 
     public List<TrustRoot> listTrustRoots() {
@@ -93,22 +107,28 @@ public record ControlState(
         List<KeyEpoch> extended = Stream.concat(
                         keyEpochs.stream().map(epoch -> new KeyEpoch(epoch.trustRoot(), null)), Stream.of(next))
                 .toList();
-        return new ControlState(extended, credentials, invitations, mirrors, origins, sharding);
+        return new ControlState(extended, credentials, invitations, mirrors, origins, sharding, regions);
     }
 
     ControlState withCredential(String name, @Nullable Credential credential) {
         return new ControlState(
-                keyEpochs, putOrRemove(credentials, name, credential), invitations, mirrors, origins, sharding);
+                keyEpochs,
+                putOrRemove(credentials, name, credential),
+                invitations,
+                mirrors,
+                origins,
+                sharding,
+                regions);
     }
 
     ControlState withInvitation(String id, @Nullable InvitationRecord invitation) {
         return new ControlState(
-                keyEpochs, credentials, putOrRemove(invitations, id, invitation), mirrors, origins, sharding);
+                keyEpochs, credentials, putOrRemove(invitations, id, invitation), mirrors, origins, sharding, regions);
     }
 
     public ControlState withAccess(
             Map<String, Credential> newCredentials, Map<String, InvitationRecord> newInvitations) {
-        return new ControlState(keyEpochs, newCredentials, newInvitations, mirrors, origins, sharding);
+        return new ControlState(keyEpochs, newCredentials, newInvitations, mirrors, origins, sharding, regions);
     }
 
     ControlState withMirror(String id, @Nullable MirrorRecord mirror) {
@@ -116,11 +136,19 @@ public record ControlState(
     }
 
     public ControlState withMirrors(Map<String, MirrorRecord> newMirrors) {
-        return new ControlState(keyEpochs, credentials, invitations, newMirrors, origins, sharding);
+        return new ControlState(keyEpochs, credentials, invitations, newMirrors, origins, sharding, regions);
     }
 
     public ControlState withSharding(Sharding newSharding) {
-        return new ControlState(keyEpochs, credentials, invitations, mirrors, origins, newSharding);
+        return new ControlState(keyEpochs, credentials, invitations, mirrors, origins, newSharding, regions);
+    }
+
+    public ControlState withRegions(Map<String, Coordinates> newRegions) {
+        return new ControlState(keyEpochs, credentials, invitations, mirrors, origins, sharding, newRegions);
+    }
+
+    ControlState withRegion(String name, @Nullable Coordinates coordinates) {
+        return withRegions(putOrRemove(regions(), name, coordinates));
     }
 
     ControlState withPendingSplit(Sharding.@Nullable PendingSplit pendingSplit) {
@@ -140,7 +168,7 @@ public record ControlState(
                         "origin",
                         1,
                         List.of(0)));
-        return new ControlState(keyEpochs, credentials, invitations, mirrors, entries, sharding);
+        return new ControlState(keyEpochs, credentials, invitations, mirrors, entries, sharding, regions);
     }
 
     private static <V> Map<String, V> putOrRemove(Map<String, V> table, String key, @Nullable V value) {

@@ -3,7 +3,11 @@ package com.finchpost.origin.control;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The commands that an operator sends verbatim, as the body of {@code POST /v1/admin/commands}. */
 public sealed interface OperatorCommand extends ControlCommand {
@@ -87,6 +91,23 @@ public sealed interface OperatorCommand extends ControlCommand {
                     delisted
                             ? mirror.withStatus(DirectoryEntry.Status.DELISTED, nowMillis, "delisted by an operator")
                             : mirror.withStatus(DirectoryEntry.Status.OFFLINE, nowMillis, "reinstated by an operator"));
+        }
+    }
+
+    /** Sets a region's coordinates, or removes them if they are null. It needs log format 5. */
+    @JsonTypeName("locate_region")
+    record LocateRegion(String region, @Nullable Coordinates coordinates) implements OperatorCommand {
+        @Override
+        public ControlState applyTo(ControlState state) {
+            SortedSet<String> knownRegions = new TreeSet<>(state.regions().keySet());
+            state.listMirrorEntries().forEach(mirror -> knownRegions.add(mirror.region()));
+            state.origins().values().forEach(origin -> knownRegions.add(origin.region()));
+            checkArgument(
+                    knownRegions.contains(region),
+                    "no node is in region '%s'; the regions are %s",
+                    region,
+                    knownRegions);
+            return state.withRegion(region, coordinates);
         }
     }
 

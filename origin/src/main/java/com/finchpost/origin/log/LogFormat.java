@@ -37,6 +37,9 @@ public final class LogFormat {
     /** From this format, an invitation can admit shields. */
     public static final int SHIELDS = ARCHIVE;
 
+    /** The same format adds the command that locates a region. */
+    public static final int REGIONS = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

@@ -74,7 +74,8 @@ public final class NetworkCreator {
                 .collect(Collectors.toMap(
                         DirectoryEntry::id, entry -> MirrorRecord.ofListed(entry, System.currentTimeMillis())));
         control = new ControlState(keyEpochs, Map.of(operator.name(), operator), Map.of(), mirrors, Map.of())
-                .withOrigins(spec.listOriginAddresses());
+                .withOrigins(spec.listOriginAddresses())
+                .withRegions(spec.regions());
     }
 
     /** Creates a network from {@code records} that follow the default rules. */
@@ -169,7 +170,8 @@ public final class NetworkCreator {
                                         .toList(),
                                 spec.caCertificate(),
                                 spec.allowPrivateAddresses())
-                        .withShieldsOf(initialState.listMirrorEntries()));
+                        .withShieldsOf(initialState.listMirrorEntries())
+                        .withRegions(initialState.regions()));
         JsonFiles.writePrivateFile(
                 files.getAdminConfigFile(),
                 new AdminConfig(

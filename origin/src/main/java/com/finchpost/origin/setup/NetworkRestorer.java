@@ -13,6 +13,7 @@ import com.finchpost.origin.journal.OutcomeJournal;
 import com.finchpost.origin.state.LostVersions;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.trust.TrustRoot;
 import java.io.IOException;
@@ -120,10 +121,13 @@ public record NetworkRestorer(RestoreOptions options, Function<TrustRoot, NextEp
                         .toList(),
                 next.onlineKey(),
                 List.of());
+        Map<String, Coordinates> regions = new HashMap<>(options.spec().regions());
+        regions.putAll(store.readControlState().regions());
         ControlState control = creator.getControl()
                 .withAccess(addOperator(plan.credentials(), creator, next), plan.invitations())
                 .withMirrors(readMirrors(store, Math.max(System.currentTimeMillis(), recoveredMillis)))
-                .withSharding(readSharding(store));
+                .withSharding(readSharding(store))
+                .withRegions(regions);
         try {
             OutcomeJournal.importOutcomes(store, recoveredMillis);
         } catch (VerificationException e) {

@@ -8,6 +8,7 @@ import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.Sharding;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Json;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.store.StoreReader;
 import com.finchpost.store.WriteTransaction;
@@ -35,6 +36,7 @@ public final class ControlTables {
             new Table<>("mirror/", MirrorRecord.class, ControlState::mirrors);
     private static final Table<DirectoryEntry> ORIGINS =
             new Table<>("origin/", DirectoryEntry.class, ControlState::origins);
+    private static final Table<Coordinates> REGIONS = new Table<>("region/", Coordinates.class, ControlState::regions);
 
     /** Has no row before the first split is requested. */
     private static final Table<Sharding> SHARDING = new Table<>(
@@ -74,11 +76,12 @@ public final class ControlTables {
                 INVITATIONS.readRows(store),
                 MIRRORS.readRows(store),
                 ORIGINS.readRows(store),
-                SHARDING.readRows(store).getOrDefault("", Sharding.INITIAL));
+                SHARDING.readRows(store).getOrDefault("", Sharding.INITIAL),
+                REGIONS.readRows(store));
     }
 
     public static void writeChanges(WriteTransaction store, ControlState previous, ControlState next) {
-        List.of(KEY_EPOCHS, CREDENTIALS, INVITATIONS, MIRRORS, ORIGINS, SHARDING)
+        List.of(KEY_EPOCHS, CREDENTIALS, INVITATIONS, MIRRORS, ORIGINS, SHARDING, REGIONS)
                 .forEach(table -> table.writeChanges(store, previous, next));
     }
 }

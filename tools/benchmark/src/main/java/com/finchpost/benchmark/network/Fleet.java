@@ -8,6 +8,7 @@ import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.load.ClientAddresses;
+import com.finchpost.harness.load.ClientLocations;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadResult;
 import com.finchpost.harness.load.LoadSchedule;
@@ -115,8 +116,8 @@ final class Fleet implements Closeable {
                 network,
                 eventLoops,
                 this::bindClientAddress,
-                (builder, clientIndex) ->
-                        builder.region(settings.regionIsKnown() ? getClientRegion(clientIndex) : null),
+                (builder, clientIndex) -> builder.region(settings.regionIsKnown() ? getClientRegion(clientIndex) : null)
+                        .timeZone(ClientLocations.getTimeZone(clientIndex, regions.size())),
                 settings.profile());
     }
 

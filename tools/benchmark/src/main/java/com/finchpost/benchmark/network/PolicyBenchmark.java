@@ -2,7 +2,6 @@ package com.finchpost.benchmark.network;
 
 import com.finchpost.client.policy.PolicyParameters;
 import com.finchpost.harness.load.ClientClass;
-import com.finchpost.harness.load.ClientLocations;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.IntervalStatistics;
 import com.finchpost.harness.load.LoadCounter;
@@ -10,6 +9,7 @@ import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import java.io.IOException;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -22,7 +22,7 @@ public final class PolicyBenchmark {
     public enum Variant {
         DEFAULT,
         KNOWN_REGION,
-        TIME_ZONE_REGION,
+        NO_TIME_ZONE,
         REGION_RACE_1,
         REGION_RACE_3,
         LATE_HEDGES,
@@ -56,9 +56,7 @@ public final class PolicyBenchmark {
         SimulatedClient.Factory variantClients = switch (variant) {
             case DEFAULT -> clients;
             case KNOWN_REGION -> clients.withOptions((builder, index) -> builder.region(fleet.getClientRegion(index)));
-            case TIME_ZONE_REGION ->
-                clients.withOptions((builder, index) -> builder.region(fleet.regions.get(
-                        ClientLocations.getRegionIndex(ClientLocations.getTimeZone(index, fleet.regions.size())))));
+            case NO_TIME_ZONE -> clients.withOptions((builder, _) -> builder.timeZone(ZoneOffset.UTC));
             case REGION_RACE_1 -> applyParameter(clients, "race_width", 1);
             case REGION_RACE_3 -> applyParameter(clients, "race_width", 3);
             case LATE_HEDGES -> applyParameter(clients, "hedge_percentile", 95);

@@ -182,6 +182,7 @@ public record RestoreBenchmark(Dataset dataset, int versionCount, Path directory
                 List.of(node),
                 null,
                 null,
+                null,
                 ImportBenchmark.selectBucketBits(dataset.recordCount()),
                 null,
                 null,

@@ -182,7 +182,8 @@ final class KeyScenarios {
                             Map.of(),
                             control.mirrors(),
                             control.origins(),
-                            control.sharding()),
+                            control.sharding(),
+                            Map.of()),
                     StolenKey.FIRST_FORGED_VERSION,
                     store.readHead().timestampMillis());
             run.history.appendEvent(new Event.StolenKey(

@@ -310,6 +310,7 @@ record RestoreFault(
                 null,
                 null,
                 null,
+                null,
                 true,
                 false,
                 settings);

@@ -1,6 +1,7 @@
 package com.finchpost.cli.operator;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -19,7 +20,9 @@ import com.finchpost.origin.config.NodeSpec;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.origin.setup.KeyFiles;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.server.NodeRuntime;
@@ -37,6 +40,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Future;
@@ -153,6 +157,32 @@ class OperatorCommandsTest {
                 .untilAsserted(
                         () -> assertThat(runCommand("admin mirrors" + ADMIN)).contains("served by node"));
         assertThrows(AssertionError.class, () -> assertThat(clientConfig).doesNotContain(alias));
+    }
+
+    @Test
+    void locatedRegionIsReplicatedAndExportedOnlyInFormat2() throws Exception {
+        String region = spec.mirrors().getFirst().region();
+        String locate = "admin locate-region " + region + ADMIN;
+        assertThat(runCommand(locate + " --time-zone asia/calcutta")).contains("22.5,88.4");
+        runCommand(locate + " --coordinates -33.9,151.2");
+        Map.of(
+                        locate + " --time-zone UTC", "--time-zone is 'UTC'",
+                        locate + " --coordinates 1", "--coordinates is '1'",
+                        locate + " --coordinates 151.2,-33.9", "latitude is 151.2",
+                        "admin locate-region mistyped --coordinates 0,0" + ADMIN, "no node is in region 'mistyped'")
+                .forEach((command, message) ->
+                        assertThat(executeCommand(command).errors()).contains(message));
+        origins.stopNodes();
+        origins.startNodes(spec);
+
+        assertThat(exportClientConfig(ADMIN).regions()).isEqualTo(Map.of(region, new Coordinates(-33.9, 151.2)));
+        assertThat(exportClientConfig(ADMIN + " --format 1").format()).isOne();
+        runCommand(locate + " --remove");
+        assertThat(exportClientConfig(ADMIN).regions()).isEmpty();
+    }
+
+    private ClientConfig exportClientConfig(String options) {
+        return Json.decode(runCommand("admin client-config" + options).getBytes(UTF_8), ClientConfig.class);
     }
 
     @Test
@@ -281,6 +311,8 @@ class OperatorCommandsTest {
 
     @Test
     void restoreRollsForwardSoThatARemovedReviewStaysRemoved() throws Exception {
+        runCommand("admin locate-region --coordinates 1,2 "
+                + spec.mirrors().getFirst().region() + ADMIN);
         runCommand("backup --output @backup" + ADMIN);
         runCommand("keys rotate" + ADMIN + OFFLINE_KEYS);
         awaitSpread(runCommand("review add shop.example --id 01 --value after-backup" + ADMIN));
@@ -311,6 +343,8 @@ class OperatorCommandsTest {
         long version = parseVersion(
                 runCommand("review add shop.example --id 02 --value after-restore --config @restored/admin.json"));
         assertThat(version).isGreaterThan(lastOldVersion);
+        assertThat(exportClientConfig(" --config @restored/admin.json").regions())
+                .containsValue(new Coordinates(1, 2));
         await().atMost(TIMEOUT).until(() -> mirror.getServedVersion() >= version);
         assertThat(lookupOnMirror()).contains("after-backup", "after-restore").doesNotContain("defamatory");
         assertThat(executeCommand("admin mirrors" + ADMIN).errors()).contains("unknown or revoked");

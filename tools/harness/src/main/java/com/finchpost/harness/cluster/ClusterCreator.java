@@ -139,6 +139,7 @@ public final class ClusterCreator {
                 networkId,
                 nodeSpecs,
                 listDirectoryEntries(),
+                planner.locateRegions(),
                 spec.expectedRecordCount,
                 spec.bucketBits,
                 spec.shardCount,

@@ -3,7 +3,10 @@ package com.finchpost.harness.cluster;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.harness.fault.Behavior;
+import com.finchpost.harness.load.ClientLocations;
 import com.finchpost.harness.network.EmulatedAddresses;
+import com.finchpost.protocol.config.Coordinates;
+import com.finchpost.protocol.config.TimeZones;
 import com.finchpost.transport.LoopbackPorts;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Gives each node of a {@link ClusterSpec} its region, address, behaviour and process. */
 final class TopologyPlanner {
@@ -93,6 +98,17 @@ final class TopologyPlanner {
         return spec.emulatedNetwork
                 ? EmulatedAddresses.getNodeHost(regionIndex, hostCountByRegion.merge(regionIndex, 1, Integer::sum) - 1)
                 : LOOPBACK_HOST;
+    }
+
+    /** Locates the regions for which {@link ClientLocations} has a time zone. */
+    Map<String, Coordinates> locateRegions() {
+        return IntStream.range(0, Math.min(spec.regionCount, ClientLocations.MAX_REGION_COUNT))
+                .boxed()
+                .collect(Collectors.toMap(
+                        this::getRegion,
+                        index -> TimeZones.findCoordinates(
+                                        ClientLocations.getRegionTimeZone(index).getId())
+                                .orElseThrow()));
     }
 
     private String getRegion(int nodeIndex) {

@@ -22,24 +22,21 @@ public final class ClientLocations {
             .map(ZoneId::of)
             .toList();
 
+    public static final int MAX_REGION_COUNT = REGION_ZONES.size();
+
     private ClientLocations() {}
 
     public static ZoneId getRegionTimeZone(int regionIndex) {
         return REGION_ZONES.get(regionIndex);
     }
 
-    /** Returns the index of the region that {@code timeZone} names, or -1. */
-    public static int getRegionIndex(ZoneId timeZone) {
-        return REGION_ZONES.indexOf(timeZone);
-    }
-
     /** Returns the time zone of a client's device. Every tenth client of a region has that of another region. */
     public static ZoneId getTimeZone(int clientIndex, int regionCount) {
         checkArgument(
-                regionCount <= REGION_ZONES.size(),
+                regionCount <= MAX_REGION_COUNT,
                 "region count is %s; only %s regions have time zones",
                 regionCount,
-                REGION_ZONES.size());
+                MAX_REGION_COUNT);
         int indexInRegion = clientIndex / regionCount;
         boolean isWrong = regionCount > 1 && indexInRegion % CLIENTS_PER_WRONG_ZONE == CLIENTS_PER_WRONG_ZONE - 1;
         int regionOffset = isWrong ? 1 + indexInRegion / CLIENTS_PER_WRONG_ZONE % (regionCount - 1) : 0;
