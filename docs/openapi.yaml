@@ -98,6 +98,15 @@ paths:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
         5XX: {$ref: '#/components/responses/Unavailable'}
+  /v1/confirmed-root:
+    get:
+      operationId: getConfirmedRoot
+      tags: [mirror]
+      summary: The signed root of a shield whose key epoch the origin has confirmed; other mirrors refuse (shields.md)
+      responses:
+        '200': {$ref: '#/components/responses/Text'}
+        4XX: {$ref: '#/components/responses/Refused'}
+        5XX: {$ref: '#/components/responses/Unavailable'}
   /v1/delegation:
     get:
       operationId: getDelegation

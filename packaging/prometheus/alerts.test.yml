@@ -330,3 +330,20 @@ tests:
       - expr: count(ALERTS{alertstate="firing", alertname="FinchpostArchiveMissing"})
         eval_time: 72m
         exp_samples: []
+
+  - name: a shield that loses the origin fires before and after it stops signing, and a volunteer's mirror never
+    interval: 1m
+    input_series:
+      - {series: 'finchpost_shield_holdover_remaining_seconds{instance="shield"}', values: 600-60x10 0x5}
+      - {series: 'finchpost_shield_signing{instance="shield"}', values: 1x9 0x6}
+      - {series: 'finchpost_shield_signing{instance="mirror"}', values: NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN NaN}
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing", alertname=~"FinchpostShield.*"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostShieldNotRenewing"})
+        eval_time: 4m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertstate="firing", alertname="FinchpostShieldNotSigning"})
+        eval_time: 12m
+        exp_samples: [{value: 1}]

@@ -100,6 +100,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The mirror is down or lacks assigned data.
+      - alert: FinchpostShieldNotSigning
+        expr: up{job="finchpost-shield"} == 0 or finchpost_shield_signing == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The shield is down or signs no time proofs, so new clients of its region wait for a distant signer.
+      - alert: FinchpostShieldNotRenewing
+        expr: finchpost_shield_holdover_remaining_seconds > 0 < 480
+        labels: {severity: warning}
+        annotations:
+          summary: The shield has had no delegation from the origin for 2 minutes, and stops signing after 10.
       # A node past its cap refuses scrapes, so the ratio keeps its last value while the target is down.
       - record: finchpost:monthly_traffic:ratio
         expr: >-

@@ -45,6 +45,7 @@ export interface Mirror {
     readonly status: 'online' | 'offline' | 'delisted';
     readonly shard_count: number;
     readonly shards: readonly number[];
+    readonly shield?: true;
   };
   readonly status_reason: string;
   readonly status_since_millis: number;
@@ -53,4 +54,5 @@ export interface Mirror {
   readonly root_expired: boolean;
   readonly software_version?: string;
   readonly lookups_per_second?: number;
+  readonly signing_seconds?: number;
 }

@@ -6,6 +6,8 @@ const REFRESH_INTERVAL_MS = 2000;
 const PAGE_SIZE = 25;
 const MAX_SIGNING_AGE_MS = 30_000;
 const MAX_HEALTHY_LAG = 10;
+/** A shield renews its 10 minutes of signing every 2 s. */
+const MIN_RENEWED_SIGNING_SECONDS = 570;
 const TARGET_COPY_COUNT = 3;
 /** In the order of the mirror table. */
 const SEVERITY_BY_HEALTH = /** @type {const} */ ({
@@ -165,6 +167,9 @@ function renderAlerts({ newest_root: root, origins, directory_error }, coverage)
     if (status?.fork) alerts.push(['critical', `${id}: the history has forked: ${status.fork}`]);
   }
   if (directory_error) alerts.push(['warning', `Cannot refresh the directory: ${directory_error}`]);
+  for (const { entry, signing_seconds } of listShields()) {
+    if (!signing_seconds) alerts.push(['warning', `Shield ${entry.id} signs no time proofs.`]);
+  }
   for (const [region, copyCounts] of coverage) {
     const missingCount = copyCounts.filter((count) => count === 0).length;
     if (missingCount > 0) {
@@ -211,6 +216,37 @@ function renderOrigins({ origins }) {
         createNumberCell(status?.version),
         createNumberCell(status?.clock_offset_millis, ' ms'),
         createNumberCell(egress_mbps, ' Mbit/s'),
+      );
+    }),
+  );
+}
+
+function listShields() {
+  return mirrors.filter(({ entry }) => entry.shield);
+}
+
+/** @param {number | undefined} signingSeconds */
+function createSigningBadge(signingSeconds) {
+  if (!signingSeconds) return createElement('span', 'badge critical', 'not signing');
+  return signingSeconds < MIN_RENEWED_SIGNING_SECONDS
+    ? createElement('span', 'badge warning', 'holding over')
+    : createElement('span', 'badge ok', 'signing');
+}
+
+function renderShields() {
+  const shields = listShields();
+  getElement('#shields', HTMLElement).hidden = shields.length === 0;
+  updateChildren(
+    '#shields tbody',
+    shields.map((shield) => {
+      const health = getHealth(shield);
+      return createRow(
+        shield.entry.id,
+        shield.entry.region,
+        createElement('span', `badge ${SEVERITY_BY_HEALTH[health]}`, health),
+        createSigningBadge(shield.signing_seconds),
+        createNumberCell(shield.signing_seconds, ' s'),
+        createNumberCell(shield.lookups_per_second),
       );
     }),
   );
@@ -373,6 +409,7 @@ function renderSnapshot(snapshot) {
   if (!snapshot.mirrors) return;
   renderLookups(snapshot);
   renderHealth();
+  renderShields();
   renderSpread();
   renderCoverage(coverage);
   renderMirrors();

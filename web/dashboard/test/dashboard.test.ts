@@ -182,6 +182,25 @@ describe('monitoring pages in Chromium', () => {
     assert.match((await readTexts(page, '#mirrors td')).join(), /online since .*2020.*: audited/);
   });
 
+  it('shows whether each shield signs, and warns of one that does not', async () => {
+    const shields = [599, 300, 0].map((signing_seconds, index): Mirror => {
+      const mirror = createMirror(index);
+      return { ...mirror, entry: { ...mirror.entry, shield: true }, signing_seconds };
+    });
+    const page = await openPage(dashboardUrl, createSnapshot([...shields, createMirror(3)]));
+    await waitForText(
+      page,
+      '#shields:not([hidden]) td:nth-child(4)',
+      /^signing holding over not signing$/,
+    );
+    await waitForText(page, '#shields td:nth-child(5)', /^599 s 300 s 0 s$/);
+    const alerts = await readTexts(page, '#alerts li');
+    assert.deepEqual(
+      alerts.filter((text) => text.startsWith('Shield')),
+      ['Shield mirror-2 signs no time proofs.'],
+    );
+  });
+
   it('keeps every mirror reachable across a key rotation', async () => {
     await runCommand(
       ...['keys', 'rotate', '--config=admin.json'],

@@ -8,6 +8,7 @@ import com.finchpost.cli.client.LookupCommand;
 import com.finchpost.cli.client.WriteCommand;
 import com.finchpost.cli.dashboard.DashboardCommand;
 import com.finchpost.cli.mirror.MirrorCommand;
+import com.finchpost.cli.mirror.ShieldCommand;
 import com.finchpost.cli.operator.AdminCommand;
 import com.finchpost.cli.operator.ArchiveCommand;
 import com.finchpost.cli.operator.AuditCommand;
@@ -52,6 +53,7 @@ public final class FinchpostCommand {
             LookupCommand.class,
             WriteCommand.class,
             MirrorCommand.class,
+            ShieldCommand.class,
             OriginCommand.class,
             NetworkCommand.class,
             AdminCommand.class,

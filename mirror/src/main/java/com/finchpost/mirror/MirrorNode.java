@@ -111,7 +111,8 @@ public final class MirrorNode implements AutoCloseable {
         EntryCache cache =
                 resources.register(startCache(config, replica, store, runtime)).getEntries();
         PurgeStatus.register(server, () -> Math.min(store.getPurgedVersion(), cache.getPurgedVersion()));
-        var time = new TimeService(key, runtime.getClock(), peers, holders, replica, transport, server.getMetrics());
+        var time = new TimeService(
+                key, config.origins(), runtime.getClock(), peers, holders, replica, transport, server.getMetrics());
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server,
                 runtime,
@@ -130,6 +131,11 @@ public final class MirrorNode implements AutoCloseable {
 
         var ownership = new ShardOwnership(Path.of(config.dataDirectory()), config.diskQuotaBytes(), store);
         var sink = new StoreSink(replica, store, directory, ownership);
+        server.getRouter()
+                .get(
+                        ReadPaths.CONFIRMED_ROOT,
+                        TrafficClass.CLIENT,
+                        Handler.ofImmediate(_ -> time.serveConfirmedRoot()));
         server.getRouter().get(ReadPaths.MANIFEST, TrafficClass.CLIENT, Handler.ofImmediate(sink::serveManifest));
         server.getRouter()
                 .get(

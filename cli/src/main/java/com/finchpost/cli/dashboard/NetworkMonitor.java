@@ -3,6 +3,7 @@ package com.finchpost.cli.dashboard;
 import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.cli.dashboard.TrafficSampler.Traffic;
+import com.finchpost.mirror.time.TimeService;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.admin.AdminClient;
 import com.finchpost.origin.admin.FanOutClient;
@@ -214,7 +215,8 @@ final class NetworkMonitor implements AutoCloseable {
                             header == null ? null : Math.max(0, referenceVersion - header.version()),
                             header != null && computeAgeMillis(header) > Limits.MAX_ROOT_AGE_MILLIS,
                             mirrorSampler.findSoftwareVersion(mirror.entry().url()),
-                            traffic == null || traffic.softwareVersion() == null ? null : traffic.lookupRate());
+                            traffic == null || traffic.softwareVersion() == null ? null : traffic.lookupRate(),
+                            mirrorSampler.findGauge(mirror.entry().url(), TimeService.REMAINING_METRIC));
                 })
                 .toList();
     }

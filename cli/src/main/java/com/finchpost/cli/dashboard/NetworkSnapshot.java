@@ -44,7 +44,10 @@ record NetworkSnapshot(
             @Nullable Double localShare,
             @Nullable Double originShare) {}
 
-    /** {@code versionLag} is null for a mirror that sent no valid root. */
+    /**
+     * @param versionLag null for a mirror that sent no valid root
+     * @param signingSeconds for how long a shield reports that it signs without a renewal
+     */
     record Mirror(
             DirectoryEntry entry,
             String statusReason,
@@ -53,5 +56,6 @@ record NetworkSnapshot(
             @Nullable Long versionLag,
             boolean rootExpired,
             @Nullable String softwareVersion,
-            @Nullable Double lookupsPerSecond) {}
+            @Nullable Double lookupsPerSecond,
+            @Nullable Double signingSeconds) {}
 }

@@ -70,6 +70,13 @@ final class TrafficSampler {
                 : requireNonNullElse(describeTraffic(reading).softwareVersion(), "before 0.5.0");
     }
 
+    /** Returns the latest call's value of the gauge {@code name}, or null if the node reported none. */
+    @Nullable
+    Double findGauge(String url, String name) {
+        MetricSamples reading = previousReadings.get(url);
+        return reading == null ? null : reading.values().get(name);
+    }
+
     /** Returns null while no node reports a lookup. */
     static NetworkSnapshot.@Nullable Lookups summarizeLookups(
             Collection<Traffic> origins, Collection<Traffic> mirrors) {

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
         name = "mirror",
         description = "Run a volunteer mirror.",
         subcommands = {MirrorJoinCommand.class, MirrorStatusCommand.class})
-public final class MirrorCommand extends PrintingCommand {
+public class MirrorCommand extends PrintingCommand {
     static final String DEFAULT_DIRECTORY = "finchpost-mirror";
     static final String CONFIG_FILE_NAME = "mirror.json";
     static final String DEFAULT_CONFIG_FILE = DEFAULT_DIRECTORY + "/" + CONFIG_FILE_NAME;

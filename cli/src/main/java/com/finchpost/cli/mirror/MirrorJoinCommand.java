@@ -115,7 +115,8 @@ public final class MirrorJoinCommand extends PrintingCommand implements Callable
                 entry.shards().size(),
                 entry.shardCount());
         warnOfNewRegion(invitation.network(), output);
-        output.println("To start it later: finchpost mirror run --config " + configFile);
+        output.println("To start it later: finchpost " + (entry.isShield() ? "shield" : "mirror") + " run --config "
+                + configFile);
         if (!enrolOnly) {
             MirrorRunner.runUntilTerminated(config);
         }

@@ -29,7 +29,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Requests sections by bucket hash: from nearby ready holders, then distant ones, then the origin. Thread-safe. */
+/** Requests sections by bucket hash: from nearby ready holders, then distant ones, then a shield, then the origin. Thread-safe. */
 public final class Forwarder implements SectionSource {
     private static final String BYTES_METRIC = "finchpost_forwarded_bytes_total";
     private static final int MAX_MIRROR_REQUESTS = 6;
@@ -83,6 +83,7 @@ public final class Forwarder implements SectionSource {
         private final int shard;
         private final List<Peer> requested = new ArrayList<>();
         private int originRequestCount;
+        private boolean hasAskedShield;
 
         /** Whether every candidate was asked while no origin node was ready. */
         private volatile boolean searchExhausted;
@@ -103,6 +104,13 @@ public final class Forwarder implements SectionSource {
             Peer next = !originIsDue && requested.size() - originRequestCount < MAX_MIRROR_REQUESTS
                     ? selectMirror(holder -> holder.acceptsRequests(Service.LOOKUP))
                     : null;
+            if (next == null && allowsCostlyNode && !hasAskedShield) {
+                hasAskedShield = true;
+                next = holders.listReadyShields(Service.LOOKUP).stream()
+                        .filter(shield -> !requested.contains(shield))
+                        .findFirst()
+                        .orElse(null);
+            }
             if (next == null && allowsCostlyNode && originRequestCount < MAX_ORIGIN_REQUESTS) {
                 next = holders.listOrigins().stream()
                         .filter(origin -> !requested.contains(origin))

@@ -85,14 +85,21 @@ public final class HolderTable implements AutoCloseable {
         return (int) ((long) index * ranking.getShardCount() / partCount);
     }
 
-    /** Returns up to {@code count} ready holders that pass {@code filter}, from other regions only if necessary. */
+    /** Returns up to {@code count} ready holders that pass {@code filter}, from shields and other regions only if necessary. */
     public Selection selectHolders(int shard, int count, Predicate<Peer> filter) {
         Selection selection = new Selection(new ArrayList<>(count), new ArrayList<>());
         HolderRanking.Candidates candidates = ranking.getCandidates(shard);
         searchCandidates(candidates.regional(), shard, count, filter, selection);
         if (selection.usable().size() < Math.min(count, MIN_REGIONAL_HOLDERS)
                 && selection.unprobed().isEmpty()) {
+            addReadyShield(shard, entry -> entry.region().equals(peers.getOwnRegion()), filter, selection);
+        }
+        if (selection.usable().size() < Math.min(count, MIN_REGIONAL_HOLDERS)
+                && selection.unprobed().isEmpty()) {
             searchCandidates(candidates.remote(), shard, count, filter, selection);
+        }
+        if (selection.usable().isEmpty() && selection.unprobed().isEmpty()) {
+            addReadyShield(shard, _ -> true, filter, selection);
         }
 
         return selection;
@@ -121,6 +128,14 @@ public final class HolderTable implements AutoCloseable {
                         .toList(),
                 peers::getPeer,
                 _ -> true);
+    }
+
+    /** Returns the shields that have a recent version and all their shards, and accept {@code service}, by ascending latency. */
+    public List<Peer> listReadyShields(Service service) {
+        return listShields().stream()
+                .map(peers::getPeer)
+                .filter(shield -> shield.isReady() && shield.acceptsRequests(service))
+                .toList();
     }
 
     /** Returns whether {@code holder} has a warm connection and no overdue request. */
@@ -253,6 +268,19 @@ public final class HolderTable implements AutoCloseable {
                     .filter(Objects::nonNull)
                     .forEach(Peer::limitUnreachableProbeDelay);
         }
+    }
+
+    /** A shield's weight ranks it after all volunteers, where a search of a large region would not reach it. */
+    private void addReadyShield(
+            int shard, Predicate<DirectoryEntry> entryFilter, Predicate<Peer> filter, Selection selection) {
+        listShields().stream()
+                .filter(entryFilter)
+                .map(peers::getPeer)
+                .filter(shield -> isReady(shield, shard)
+                        && filter.test(shield)
+                        && !selection.usable().contains(shield))
+                .findFirst()
+                .ifPresent(selection.usable()::add);
     }
 
     private void searchCandidates(

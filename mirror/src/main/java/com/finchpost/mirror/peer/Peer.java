@@ -184,6 +184,11 @@ public final class Peer {
         return readyShards != null;
     }
 
+    /** Returns whether the node had a recent version and all its shards when it was last probed. */
+    public synchronized boolean isReady() {
+        return probeResult == ProbeResult.READY;
+    }
+
     /** Reserves this node for a repair step if it runs fewer than {@code maxStepCount}. */
     public synchronized @Nullable RepairSource tryAcquireForRepair(int maxStepCount) {
         if (repairStepCount >= Math.min(maxStepCount, repairStepLimit) || !acceptsRequests(Service.REPAIR)) {

@@ -1,6 +1,7 @@
 package com.finchpost.mirror.peer;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -72,10 +73,17 @@ public final class PeerTable {
 
     /** Creates a health record that this table does not share, for requests with another latency or other causes of failure. */
     public Peer createPeer(DirectoryEntry entry) {
+        return createPeer(
+                entry.toAddress(),
+                getOrigins().stream().anyMatch(origin -> origin.url().equals(entry.url())));
+    }
+
+    /** Like {@link #createPeer(DirectoryEntry)}, for a node that the directory need not list. */
+    public Peer createPeer(NodeAddress node, boolean isOrigin) {
         return new Peer(
-                entry.url(),
-                getOrigins().stream().anyMatch(origin -> origin.url().equals(entry.url())),
-                entry.region().equals(ownRegion) ? ASSUMED_REGIONAL_LATENCY : ASSUMED_REMOTE_LATENCY,
+                node.url(),
+                isOrigin,
+                node.region().equals(ownRegion) ? ASSUMED_REGIONAL_LATENCY : ASSUMED_REMOTE_LATENCY,
                 scheduler,
                 successCount);
     }

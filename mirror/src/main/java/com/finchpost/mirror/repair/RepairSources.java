@@ -78,9 +78,13 @@ final class RepairSources {
                         });
     }
 
-    /** Reserves the nearest origin node, unless origin nodes run {@code maxStepCount} steps. One thread calls it. */
+    /** Reserves a shield or else the nearest origin node, unless origin nodes run {@code maxStepCount} steps. One thread calls it. */
     @Nullable
     RepairSource acquireOrigin(int maxStepCount) {
+        RepairSource shield = acquireLeastLoaded(holders.listReadyShields(Service.REPAIR));
+        if (shield != null) {
+            return addListener(shield, this::recordProgress);
+        }
         RepairSource source =
                 originStepCount.get() < maxStepCount ? acquireLeastLoaded(holders.listReadyOrigins()) : null;
         originStepCount.addAndGet(source == null ? 0 : 1);

@@ -166,7 +166,7 @@ final class Diagnostics {
             addProblem(
                     "shield_not_signing",
                     "This shield has no current delegation, so other signers get its region's time requests.",
-                    "Check that it reaches an origin node that has a majority, and is not delisted. It retries by itself.");
+                    "Check that it reaches one of the origins in mirror.json, that the origin has a majority, and that the shield is not delisted. It retries by itself.");
         }
     }
 

@@ -97,6 +97,10 @@ final class Mesh {
         return roles.keySet();
     }
 
+    boolean isUpstream(DirectoryEntry entry) {
+        return upstreamIds.contains(entry.id());
+    }
+
     /** Replaces closed upstreams, widens the search for overdue topics, and drops links that no topic needs. */
     void updateUpstreams(ShardSet shards, Set<Integer> overdueTopics, long now) {
         shardCount = shards.shardCount();
@@ -219,11 +223,12 @@ final class Mesh {
         return Math.min(REMOTE_DEGREE, (degree + 1) / 3);
     }
 
-    /** Prefers untried peers to silent ones, whose retries would otherwise use the whole subscription budget. */
+    /** Prefers untried peers to silent ones, whose retries would otherwise use the whole subscription budget. Shields prefer each other. */
     private @Nullable DirectoryEntry selectCandidate(int topic, boolean remote) {
         return streamCandidates(topic)
                 .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE && isRemote(entry) == remote)
                 .min(Comparator.<DirectoryEntry>comparingInt(this::countFailures)
+                        .thenComparing(entry -> peers.hasShieldRole() && !entry.isShield())
                         .thenComparingDouble(entry -> SubscriberTable.computeLinkRank(peers.getOwnId(), entry.id())))
                 .orElse(null);
     }

@@ -11,6 +11,7 @@ import com.finchpost.replica.feed.Topics;
 import com.finchpost.replica.feed.VersionRange;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -18,11 +19,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Subscribes to origin nodes: for the topics of this mirror's slots during their terms and, while a topic is
- * overdue, for all topics until it has caught up.
+ * overdue, for all topics until it has caught up. A volunteer tries a shield for that first.
  */
 final class OriginLinks {
 
@@ -30,6 +32,7 @@ final class OriginLinks {
     private static final int MAX_RANK = 400;
 
     private static final long MAX_FALLBACK_MILLIS = 10_000;
+    private static final long MAX_SHIELD_FALLBACK_MILLIS = 2_000;
     private static final long RECONNECT_DELAY_MILLIS = 1_000;
 
     private record Fallback(Upstream upstream, long deadlineMillis, long initialReceivedBytes) {}
@@ -38,6 +41,7 @@ final class OriginLinks {
     private final VersionChain chain;
     private final OverdueDetector overdueDetector;
     private final Function<DirectoryEntry, Upstream> subscriber;
+    private final Predicate<DirectoryEntry> isMeshUpstream;
     private final Map<DirectoryEntry, Upstream> links = new HashMap<>();
     private SlotSchedule schedule = new SlotSchedule(List.of(), List.of());
     private long peersRevision;
@@ -54,13 +58,18 @@ final class OriginLinks {
     /** A mirror whose last fallback delivered payloads has no working mesh, so it has rank 0. */
     private boolean dependsOnFallback;
 
+    /** Whether the last fallback went to a shield, and a topic has been overdue ever since. */
+    private boolean hasAskedShield;
+
     private @Nullable String lastFailure;
 
     OriginLinks(
             PeerTable peers,
             VersionChain chain,
             OverdueDetector overdueDetector,
-            Function<DirectoryEntry, Upstream> subscriber) {
+            Function<DirectoryEntry, Upstream> subscriber,
+            Predicate<DirectoryEntry> isMeshUpstream) {
+        this.isMeshUpstream = isMeshUpstream;
         this.peers = peers;
         this.chain = chain;
         this.overdueDetector = overdueDetector;
@@ -137,17 +146,37 @@ final class OriginLinks {
         List<DirectoryEntry> origins = peers.getOrigins();
         if (overdueTopics.isEmpty() || origins.isEmpty()) {
             fallbackRule.resetWait();
+            hasAskedShield = false;
             return;
         }
         int topic = overdueTopics.iterator().next();
         int followerCount = topic == Topics.GLOBAL ? peers.getMirrors().size() : schedule.getHolderCount(topic);
-        if (fallbackRule.checkDue(dependsOnFallback ? 0 : rankFraction * Math.min(followerCount, MAX_RANK))) {
+        if (hasAskedShield
+                || fallbackRule.checkDue(
+                        dependsOnFallback || peers.hasShieldRole()
+                                ? 0
+                                : rankFraction * Math.min(followerCount, MAX_RANK))) {
             fallbackRule.resetWait();
             rankFraction = ThreadLocalRandom.current().nextDouble();
-            Upstream upstream =
-                    links.computeIfAbsent(origins.get(Math.floorMod(fallbackIndex++, origins.size())), subscriber);
-            fallback = new Fallback(upstream, now + MAX_FALLBACK_MILLIS, upstream.getReceivedBytes());
+            DirectoryEntry shield = hasAskedShield || peers.hasShieldRole() ? null : selectShield();
+            hasAskedShield = shield != null;
+            Upstream upstream = links.computeIfAbsent(
+                    shield != null ? shield : origins.get(Math.floorMod(fallbackIndex++, origins.size())), subscriber);
+            fallback = new Fallback(
+                    upstream,
+                    now + (hasAskedShield ? MAX_SHIELD_FALLBACK_MILLIS : MAX_FALLBACK_MILLIS),
+                    upstream.getReceivedBytes());
         }
+    }
+
+    /** Returns the nearest ready shield that has not already failed to deliver the topic as an upstream. */
+    private @Nullable DirectoryEntry selectShield() {
+        return peers.getShields().stream()
+                .filter(entry -> peers.getPeer(entry).isReady()
+                        && peers.getPeer(entry).isHealthy()
+                        && !isMeshUpstream.test(entry))
+                .min(Comparator.comparingLong(entry -> peers.getPeer(entry).getLatencyNanos()))
+                .orElse(null);
     }
 
     private void finishFallback(Fallback current, long now) {
@@ -158,7 +187,7 @@ final class OriginLinks {
             return;
         }
         boolean caughtUp = isCaughtUp(upstream);
-        if (caughtUp) {
+        if (caughtUp && upstream.isOrigin()) {
             overdueDetector.confirmHead();
         }
         if (caughtUp || now >= current.deadlineMillis()) {

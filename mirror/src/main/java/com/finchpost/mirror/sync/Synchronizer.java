@@ -93,7 +93,7 @@ public final class Synchronizer implements AutoCloseable {
         chain = new VersionChain(log, trustStore, sink::checkForFork);
         overdueDetector = new OverdueDetector(chain, runtime.getClock());
         mesh = new Mesh(peers, this::subscribe, server.getMetrics());
-        originLinks = new OriginLinks(peers, chain, overdueDetector, this::subscribe);
+        originLinks = new OriginLinks(peers, chain, overdueDetector, this::subscribe, mesh::isUpstream);
         gapResolver = new GapResolver(chain, sink.getSavedVersions(), runtime.getClock());
         savedRootDetector = new SavedRootDetector(sink, trustStore);
         downloader = new PayloadDownloader(chain, executor, config.pushUpstreams(), server.getMetrics());

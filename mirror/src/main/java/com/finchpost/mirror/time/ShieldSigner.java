@@ -63,6 +63,10 @@ final class ShieldSigner implements TimeSource {
                         requestedAt.rawMillis()));
     }
 
+    synchronized void discardGrant() {
+        grant = null;
+    }
+
     /** Returns null if the shield must not sign. That lasts until the next grant, even if its clocks agree again. */
     synchronized @Nullable SignableTime readTime() {
         if (grant == null) {

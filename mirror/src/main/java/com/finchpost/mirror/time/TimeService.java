@@ -4,6 +4,7 @@ import com.finchpost.mirror.peer.Hedger;
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.version.SignedRoot;
@@ -13,6 +14,7 @@ import com.finchpost.replica.time.TimeSource;
 import com.finchpost.replica.time.TimeSourceSelector;
 import com.finchpost.server.HttpException;
 import com.finchpost.server.Metrics;
+import com.finchpost.server.Response;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.RawClock;
 import java.time.Duration;
@@ -30,8 +32,10 @@ import org.jspecify.annotations.Nullable;
 public final class TimeService implements TimeSourceSelector {
     public static final Duration RENEWAL_CHECK_INTERVAL = Duration.ofMillis(500);
     public static final String SIGNING_METRIC = "finchpost_shield_signing";
+    public static final String REMAINING_METRIC = "finchpost_shield_holdover_remaining_seconds";
 
     private final PeerTable peers;
+    private final Replica replica;
     private final TimeRouter originRouter;
     private final TimeRouter delegatedRouter;
     private final ShieldSigner signer;
@@ -39,6 +43,7 @@ public final class TimeService implements TimeSourceSelector {
 
     public TimeService(
             SigningKey key,
+            List<NodeAddress> configuredOrigins,
             InstantSource wallClock,
             PeerTable peers,
             HolderTable holders,
@@ -46,6 +51,7 @@ public final class TimeService implements TimeSourceSelector {
             HttpTransport transport,
             Metrics metrics) {
         this.peers = peers;
+        this.replica = replica;
         originRouter = new TimeRouter(
                 new TimeRelay(AcceptedProofs.ORIGIN, peers, holders, replica, transport, metrics), transport);
         delegatedRouter = new TimeRouter(
@@ -63,7 +69,9 @@ public final class TimeService implements TimeSourceSelector {
                         peers.getOwnId(),
                         FeedCredential.ORIGIN_AUDIENCE,
                         key),
-                holders,
+                configuredOrigins.stream()
+                        .map(origin -> peers.createPeer(origin, /* isOrigin= */ true))
+                        .toList(),
                 replica,
                 new Hedger("delegation", transport, peers.getScheduler(), metrics));
         metrics.registerGauge(
@@ -73,7 +81,7 @@ public final class TimeService implements TimeSourceSelector {
                         .map(status -> status.signing() ? 1.0 : 0.0)
                         .orElse(Double.NaN));
         metrics.registerGauge(
-                "finchpost_shield_holdover_remaining_seconds",
+                REMAINING_METRIC,
                 "For how long this shield signs without a renewal; NaN on other mirrors.",
                 () -> findShieldStatus()
                         .map(status -> (double) status.remainingSeconds())
@@ -90,6 +98,18 @@ public final class TimeService implements TimeSourceSelector {
             throw new HttpException(503, "no signer: this node can neither sign the time nor relay it to the origin");
         }
         return acceptsDelegated && !peers.getShields().isEmpty() ? delegatedRouter : originRouter;
+    }
+
+    /** Answers the key-epoch check, if the origin has lately confirmed the epoch of the served root by a delegation. */
+    public Response serveConfirmedRoot() {
+        ShieldSigner.SignableTime time = readSignableTime();
+        SignedRoot root = replica.getServedRoot();
+        if (time == null
+                || root == null
+                || root.header().keyEpoch() != time.delegation().keyEpoch()) {
+            throw new HttpException(503, "this node is no shield whose key epoch the origin has confirmed");
+        }
+        return Response.ofText(200, root.getEncoded().toUtf8());
     }
 
     /** Call every few seconds with the ids of the feed's upstreams. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.proof.BucketSection;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.ProofNode;
@@ -86,6 +87,38 @@ class ForwarderSimulationTest {
             assertThat(tryForwardSection()).as(url).isTrue();
             fleet.replaceNode(url, withholding);
         }
+    }
+
+    @Test
+    void shieldReplacesTheOriginBehindStalledHolders() {
+        for (int index = 0; index < 20; index++) {
+            fleet.addMirror(0, SimulatedFleet.withProbes(true, _ -> null));
+        }
+        fleet.addShield(HONEST);
+
+        assertThat(forwardSections(3_000)).hasSize(3_000);
+        assertThat(fleet.countDataRequests(SimulatedFleet.ORIGIN_URL)).isZero();
+    }
+
+    @Test
+    void stalledShieldDoesNotHideTheOrigin() {
+        fleet.addShield(_ -> null);
+
+        assertThat(tryForwardSection()).isTrue();
+    }
+
+    @Test
+    void mirrorWithAShieldAndWorkingHoldersSendsNeitherItNorTheOriginAnyLoad() {
+        for (int index = 0; index < 4; index++) {
+            fleet.addMirror(0, SimulatedFleet.withProbes(true, HONEST));
+        }
+        DirectoryEntry shield = fleet.addShield(HONEST);
+        fleet.requests.clear();
+
+        assertThat(forwardSections(3_000)).hasSize(3_000);
+        fleet.scheduler.advanceTime(Duration.ofMinutes(2));
+        assertThat(fleet.countDataRequests(shield.url())).isZero();
+        assertThat(fleet.requests).noneMatch(request -> request.url().startsWith(SimulatedFleet.ORIGIN_URL));
     }
 
     @Test

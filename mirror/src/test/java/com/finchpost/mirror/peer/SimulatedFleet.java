@@ -61,7 +61,18 @@ public final class SimulatedFleet implements HttpTransport {
 
     @CanIgnoreReturnValue
     public DirectoryEntry addMirror(int shard, Node node) {
-        DirectoryEntry entry = createEntry("mirror-" + mirrors.size(), List.of(shard));
+        return addEntry(createEntry("mirror-" + mirrors.size(), List.of(shard)), node);
+    }
+
+    /** Adds a ready shield, and waits until it has been probed. */
+    @CanIgnoreReturnValue
+    public DirectoryEntry addShield(Node node) {
+        DirectoryEntry entry = addEntry(createEntry("shield", List.of(0)).toShield(), withProbes(true, node));
+        scheduler.advanceTime(Duration.ofSeconds(2));
+        return entry;
+    }
+
+    private DirectoryEntry addEntry(DirectoryEntry entry, Node node) {
         mirrors.add(entry);
         nodesByUrl.put(entry.url(), node);
         publishDirectory();

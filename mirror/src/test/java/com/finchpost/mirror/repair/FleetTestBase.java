@@ -47,8 +47,8 @@ public abstract class FleetTestBase extends OriginTestBase {
 
     /** Starts a mirror without a version, and lists it in every peer table. */
     protected TestMirror addMirror(String id, String region, List<Integer> shards) throws IOException {
-        TestMirror mirror =
-                closeAfterTest(TestMirror.start(id, region, shards, directory.resolve(id), runtime, scrubPeriod));
+        TestMirror mirror = closeAfterTest(
+                TestMirror.start(id, region, shards, origins, directory.resolve(id), runtime, scrubPeriod));
         mirrors.add(mirror);
         for (TestMirror other : mirrors) {
             other.peers().setDirectory(Lists.transform(mirrors, TestMirror::entry), origins);

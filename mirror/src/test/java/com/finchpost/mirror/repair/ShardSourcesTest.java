@@ -90,6 +90,31 @@ class ShardSourcesTest {
     }
 
     @Test
+    void shieldSeedsAMirrorBeforeTheOriginDoes() {
+        addUnreadyHolders(20);
+        String shieldUrl = fleet.addShield(_ -> null).url();
+        for (int round = 0; round < 4; round++) {
+            var _ = shared.selectReadyHolders(SHARD);
+            fleet.scheduler.advanceTime(Duration.ofSeconds(1));
+        }
+
+        assertThat(createSources(false)
+                        .acquireSource(SHARD, /* nearlyComplete= */ true)
+                        .url())
+                .isEqualTo(shieldUrl);
+        assertThat(shared.acquireFallbackOrigin().url()).isEqualTo(shieldUrl);
+    }
+
+    @Test
+    void originIsUsedWhenTheShieldSuppliesNothing() {
+        String shieldUrl = fleet.addShield(_ -> null).url();
+
+        assertThat(runStepsUntilSelected(
+                        createSources(false), ORIGIN_URL, Duration.ofMillis(100), _ -> PeerOutcome.UNAVAILABLE))
+                .contains(shieldUrl);
+    }
+
+    @Test
     void originTimeoutsOfShardsDoNotAddUp() {
         var _ = runStepsUntilSelected(createSources(true), ORIGIN_URL, Duration.ZERO, _ -> PeerOutcome.VERIFIED);
 

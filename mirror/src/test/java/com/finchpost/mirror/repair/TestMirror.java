@@ -23,6 +23,7 @@ import com.finchpost.server.Metrics;
 import com.finchpost.server.NodeRuntime;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.collect.Lists;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -48,7 +49,13 @@ public record TestMirror(
     public static final String SHIELD_ID_PREFIX = "shield";
 
     static TestMirror start(
-            String id, String region, List<Integer> shards, Path directory, NodeRuntime runtime, Duration scrubPeriod)
+            String id,
+            String region,
+            List<Integer> shards,
+            List<DirectoryEntry> origins,
+            Path directory,
+            NodeRuntime runtime,
+            Duration scrubPeriod)
             throws IOException {
         TestServer server = new TestServer(directory, runtime);
         HttpTransport transport = server.getTransport();
@@ -74,7 +81,14 @@ public record TestMirror(
                 metrics,
                 scrubPeriod);
         var time = new TimeService(
-                TestNetwork.deriveKey(id), runtime.getClock(), peers, holders, replica, transport, metrics);
+                TestNetwork.deriveKey(id),
+                Lists.transform(origins, DirectoryEntry::toAddress),
+                runtime.getClock(),
+                peers,
+                holders,
+                replica,
+                transport,
+                metrics);
         NodeCache cache = NodeCache.start(directory, NodeCache.Limits.ofFile(8 << 20), replica, runtime.getClock());
         SectionLoader sections = ReplicaEndpoints.registerMirror(
                 server.getHttpServer(),

@@ -1,6 +1,7 @@
 package com.finchpost.mirror.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.finchpost.mirror.repair.FleetTestBase;
@@ -38,6 +39,7 @@ class ShieldRelayTest extends FleetTestBase {
 
     private TestMirror shield;
     private TestMirror mirror;
+    private volatile boolean originHasRecovered;
 
     @BeforeEach
     void startFleet() throws Exception {
@@ -45,6 +47,13 @@ class ShieldRelayTest extends FleetTestBase {
                 .getHttpServer()
                 .getRouter()
                 .get(DelegationGrant.PATH, TrafficClass.SYNC, Handler.ofImmediate(request -> {
+                    if (originHasRecovered) {
+                        SigningKey key = TestNetwork.deriveKey("recovered");
+                        return Response.ofBinary(new DelegationGrant(
+                                        Delegation.sign(TestNetwork.NETWORK_ID, 2, 0, 1, key.getVerifierKey(), key),
+                                        TestOrigin.signTime(NONCE).join())
+                                .encode());
+                    }
                     TimeProof proof = TestOrigin.signTime(BinaryParameters.requireHash(request, "nonce"))
                             .join();
                     return Response.ofBinary(new DelegationGrant(
@@ -140,6 +149,21 @@ class ShieldRelayTest extends FleetTestBase {
         });
         assertThat(shield.server().sendGet(TIME_TARGET + "&relayed=1").join().status())
                 .isEqualTo(429);
+    }
+
+    @Test
+    void shieldWhoseDirectoryHidesARecoveryStopsConfirmingItsRoot() {
+        assertThat(shield.time().serveConfirmedRoot().getBody())
+                .isEqualTo(origin.getReplica().getActiveRoot().getEncoded().array());
+        assertThatThrownBy(mirror.time()::serveConfirmedRoot).hasMessageContaining("no shield");
+
+        shield.peers().setDirectory(List.of(shield.entry()), List.of());
+        originHasRecovered = true;
+
+        await().atMost(TIMEOUT).untilAsserted(() -> {
+            shield.time().renewDelegation();
+            assertThatThrownBy(shield.time()::serveConfirmedRoot).hasMessageContaining("no shield");
+        });
     }
 
     private TestMirror startShield(String id, String region) throws Exception {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares an origin node's spare feed budget among mirrors that hold no slot. The mirror that has recently received the
- * fewest bytes per topic goes first, so one that asks constantly yields to one that asks rarely. Delisted mirrors go
- * last.
+ * fewest bytes per topic goes first, so one that asks constantly yields to one that asks rarely. Shields go before
+ * volunteers, whom they supply, and delisted mirrors go last.
  *
  * <p>A batch may exceed the budget, so that a payload of any size leaves the origin. The debt takes only half of the
  * later budget, and blocks only other such batches. Manifests go first where not everything fits, because a mirror that has
@@ -62,6 +62,7 @@ final class FallbackQueue {
     }
 
     private static final Comparator<Waiter> SERVICE_ORDER = Comparator.comparing(Waiter::isDelisted)
+            .thenComparing(waiter -> !waiter.mirror().isShield())
             .thenComparing(waiter -> !waiter.prioritized())
             .thenComparingDouble(Waiter::usage)
             .thenComparingInt(Waiter::tieBreaker);

@@ -19,6 +19,7 @@ import com.finchpost.replica.feed.SlotSchedule;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.HttpException;
 import com.google.common.base.Ticker;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -143,6 +144,21 @@ class OriginPolicyTest {
                 FeedFixtures.setStatus(
                         offline, DirectoryEntry.Status.DELISTED, mirror -> !mirror.equals(offline.getLast())),
                 ORIGINS);
+        for (int index = 0; index < 30; index++) {
+            requestFromAll(CREDENTIALS, sealVersion());
+            sealVersion();
+
+            assertThat(requests.get(CREDENTIALS.getLast())).isCompleted();
+        }
+    }
+
+    @Test
+    void volunteersDoNotDelayAShield() {
+        // An offline mirror has no slot.
+        List<DirectoryEntry> entries =
+                new ArrayList<>(FeedFixtures.setStatus(MIRRORS, DirectoryEntry.Status.OFFLINE, _ -> true));
+        entries.add(entries.removeLast().toShield());
+        policy.setDirectory(entries, ORIGINS);
         for (int index = 0; index < 30; index++) {
             requestFromAll(CREDENTIALS, sealVersion());
             sealVersion();

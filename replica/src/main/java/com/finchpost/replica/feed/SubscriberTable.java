@@ -138,11 +138,14 @@ public final class SubscriberTable implements FeedPolicy {
         return signer == null ? credential.formatHeaderValue() : signer.id();
     }
 
-    /** Unlisted and delisted mirrors rank after all others. */
+    /** Shields rank before all others, and unlisted and delisted mirrors after them. */
     private double computeRank(FeedCredential credential, @Nullable DirectoryEntry signer) {
         double rank = computeLinkRank(credential.mirrorId(), self.id());
         if (signer == null || signer.status() == DirectoryEntry.Status.DELISTED) {
             return 1 + rank;
+        }
+        if (signer.isShield()) {
+            return rank - 1;
         }
         return signer.region().equals(self.region()) ? rank * SAME_REGION_RANK_FACTOR : rank;
     }

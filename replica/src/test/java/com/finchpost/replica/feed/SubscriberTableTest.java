@@ -8,6 +8,7 @@ import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.server.HttpException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,6 +37,16 @@ class SubscriberTableTest {
         assertThat(subscribeAll(MIRRORS.reversed()))
                 .hasSize(SubscriberTable.MAX_CAPACITY)
                 .containsExactlyInAnyOrderElementsOf(subscribers);
+    }
+
+    @Test
+    void shieldsDisplaceVolunteers() {
+        List<DirectoryEntry> entries = new ArrayList<>(MIRRORS);
+        List<DirectoryEntry> shields = entries.subList(0, 20);
+        shields.replaceAll(DirectoryEntry::toShield);
+        table.setMirrors(entries);
+
+        assertThat(subscribeAll(entries)).containsAll(shields);
     }
 
     @Test

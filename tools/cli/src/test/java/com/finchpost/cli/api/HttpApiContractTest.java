@@ -189,6 +189,7 @@ class HttpApiContractTest {
         fetchText("mirror-1", "/v1/lookup?" + query);
         fetchText("mirror-0", "/v1/directory?" + query);
         fetchText("mirror-0", "/v1/time?nonce=" + "A".repeat(43));
+        fetchText("shield-0", "/v1/confirmed-root");
         for (String target : Set.of(
                 "/",
                 "/healthz",

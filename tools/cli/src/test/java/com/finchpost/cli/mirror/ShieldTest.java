@@ -130,7 +130,7 @@ class ShieldTest {
     private Object[] listJoinArguments(String id, String token) {
         int port = LoopbackPorts.findFreePort();
         return new Object[] {
-            "mirror",
+            id.equals("shield") ? "shield" : "mirror",
             "join",
             token,
             "--id=" + id,

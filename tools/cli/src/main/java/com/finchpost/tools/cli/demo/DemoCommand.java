@@ -46,13 +46,14 @@ public final class DemoCommand extends PrintingCommand implements Callable<Integ
                 new ClusterSpec()
                         .records(() -> new SequenceInputStream(DatasetWriter.openStream(dataset), shops.openRecords()))
                         .archive(directory.resolve("archive"))
+                        .shields(1)
                         .faulty(DemoScenario.FAULTY_MIRROR_COUNTS));
         ShutdownHooks.closeOnExit(() -> {
             cluster.close();
             DurableFiles.deleteRecursively(directory);
         });
         output.printf(
-                "Starting %d origin nodes, an archiver and %d mirrors, of which %d are dishonest%n",
+                "Starting %d origin nodes, an archiver, a shield and %d mirrors, of which %d are dishonest%n",
                 cluster.getOrigins().size(), cluster.getMirrors().size(), DemoScenario.FAULTY_MIRROR_COUNTS.size());
         cluster.startAll();
 
