@@ -6,10 +6,10 @@ import {
   requireCompanyHost,
   toCompanyRecords,
 } from './company.js';
-import { type ClientConfig, type NodeAddress, parseClientConfig } from './config.js';
+import { type ClientConfig, parseClientConfig } from './config.js';
 import type { AttemptFailure } from './errors.js';
 import { addJsonConversion } from './json.js';
-import { type FetchFunction, fetchSignedRoot } from './network/node-connection.js';
+import type { FetchFunction } from './network/node-connection.js';
 import {
   type AcceptedAnswer,
   type AnswerMetadata,
@@ -42,7 +42,7 @@ import { type DeviceClock, readSystemClock } from './time/clock.js';
 import { KeyEpochMonitor } from './time/key-epoch-monitor.js';
 import { type ExternalClockReader, ProofStore } from './time/proof-store.js';
 import { type BootClock, ReadingCodec } from './time/stored-reading.js';
-import { TIME_SOURCES, type TimeSource } from './time/time-bound.js';
+import { TIME_SOURCES, type TimeSource } from './time/time-state.js';
 import { TimeSynchronizer } from './time/time-synchronizer.js';
 import { awaitWithTimeout } from './wait.js';
 
@@ -63,7 +63,10 @@ export interface ClientOptions {
   readonly sessionStore?: StateStore;
   /** With `sessionStore`, lets a restarted worker use its last time proof instead of awaiting one. */
   readonly readExternalClocks?: ExternalClockReader;
-  /** The weakest time source by which an answer is accepted: `device_clock` by default. */
+  /**
+   * The weakest time source by which an answer is accepted: by default `delegated_proof` if the
+   * configuration lists a shield, and otherwise `device_clock`.
+   */
   readonly minTimeSource?: TimeSource;
   /**
    * How long a lookup keeps asking nodes that are unreachable, busy or behind: by default 15 s, or
@@ -126,6 +129,7 @@ export class FinchpostClient {
   readonly #background: BackgroundRequests;
   readonly #directory: DirectoryCache;
   readonly #time: TimeSynchronizer;
+  readonly #hasShields: boolean;
   readonly #minTimeSource: TimeSource;
   readonly #keyEpochMonitor: KeyEpochMonitor;
   #lastSource: NodeEntry | undefined;
@@ -147,7 +151,9 @@ export class FinchpostClient {
     this.#clock = clock;
     this.#store = options.store;
     this.#hints = hints;
-    this.#minTimeSource = options.minTimeSource ?? 'device_clock';
+    this.#hasShields = !!config.shields?.length;
+    this.#minTimeSource =
+      options.minTimeSource ?? (this.#hasShields ? 'delegated_proof' : 'device_clock');
     if (!TIME_SOURCES.includes(this.#minTimeSource)) {
       throw new RangeError(
         `minTimeSource is ${JSON.stringify(this.#minTimeSource)}, expected one of ${TIME_SOURCES.join(', ')}`,
@@ -191,23 +197,12 @@ export class FinchpostClient {
       trustStore,
       new ProofStore(readings, hints, sessionHints, options.readExternalClocks),
       this.#searcher,
+      this.#hasShields && this.#minTimeSource !== 'proof' ? 'origin_or_delegated' : 'origin',
     );
-    const adoptKeyEpoch = async ({ url }: NodeAddress) => {
-      const context = { fetch: fetchNode, closeSignal: this.#closeController.signal };
-      const { signer } = await fetchSignedRoot(context, url, {
-        verifier: trustStore.verifier,
-        chain: [],
-      });
-      await trustStore.adoptChain(signer.chain);
-    };
-    this.#keyEpochMonitor = new KeyEpochMonitor(
-      config,
-      readings,
-      () => this.#time.estimateNow(),
-      this.#hints,
-      adoptKeyEpoch,
-      this.#closeController.signal,
-    );
+    this.#keyEpochMonitor = new KeyEpochMonitor(config, readings, this.#time, hints, trustStore, {
+      fetch: fetchNode,
+      closeSignal: this.#closeController.signal,
+    });
   }
 
   /**
@@ -275,13 +270,18 @@ export class FinchpostClient {
         .then((isRefreshed) => isRefreshed && this.#updateDirectory()),
     );
     void this.#time.linkExternalClocks();
-    this.#keyEpochMonitor.checkIfDue(answer.node);
+    void this.#keyEpochMonitor.checkIfDue(answer.node);
     return addJsonConversion(answer);
   }
 
-  /** Resolves once the client has a time proof and has stored it. Lookups get one by themselves. */
+  /**
+   * Resolves once the client has a time proof and has stored it.
+   * With shields it also tries to get the origin's. Lookups do both by themselves.
+   */
   async synchronizeTime(signal?: AbortSignal): Promise<void> {
-    await this.#searchAnswer(createProbeQuery(), 'directory', signal, 'proof');
+    const minSource = this.#time.accepted === 'origin' ? 'proof' : 'delegated_proof';
+    const { node } = await this.#searchAnswer(createProbeQuery(), 'directory', signal, minSource);
+    if (this.#hasShields) await this.#keyEpochMonitor.checkIfDue(node);
     await Promise.all([this.#time.linkExternalClocks(), this.#hints.waitForWrites()]);
   }
 

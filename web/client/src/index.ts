@@ -45,4 +45,5 @@ export {
 } from './time/clock.js';
 export type { ExternalClockReader, ExternalClockReading } from './time/proof-store.js';
 export type { BootClock, BootTime } from './time/stored-reading.js';
-export { computeSlewedUpperBound, type TimeSource } from './time/time-bound.js';
+export { computeSlewedUpperBound } from './time/time-sample.js';
+export type { TimeSource } from './time/time-state.js';

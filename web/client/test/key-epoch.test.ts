@@ -4,7 +4,7 @@ import { setTimeout as sleep } from 'node:timers/promises';
 import { MemoryStateStore } from '../src/index.js';
 import { HintStore } from '../src/state/hint-store.js';
 import { readSystemClock } from '../src/time/clock.js';
-import { KeyEpochMonitor } from '../src/time/key-epoch-monitor.js';
+import { OriginCheck } from '../src/time/origin-check.js';
 import { ReadingCodec } from '../src/time/stored-reading.js';
 import { AdjustableClock } from './support/adjustable-clock.js';
 import { createAddress, createResponse, FakeFleet } from './support/fake-fleet.js';
@@ -255,7 +255,7 @@ it('a check asks a majority of the origin nodes, also after an answer from one',
     ...[1, 2, 3, 4].map((index) => ({ ...source, url: `https://origin-${index}.test` })),
   ];
   const askedUrls = new Set<string>();
-  const monitor = new KeyEpochMonitor(
+  const monitor = new OriginCheck(
     { ...config, origins },
     new ReadingCodec(readSystemClock, undefined),
     Date.now,
@@ -263,8 +263,7 @@ it('a check asks a majority of the origin nodes, also after an answer from one',
     ({ url }) => Promise.resolve(void askedUrls.add(url)),
     new AbortController().signal,
   );
-  monitor.checkIfDue(source);
-  await monitor.awaitCheck();
+  await monitor.runCheck(source);
   assert.equal(askedUrls.size, 3);
 });
 
@@ -278,7 +277,7 @@ function createOriginChecker(originCount: number): (minutes: number) => Promise<
   return async (minutes) => {
     const nowMs = minutes * 60_000;
     const askedIds: string[] = [];
-    const monitor = new KeyEpochMonitor(
+    const monitor = new OriginCheck(
       { ...config, origins },
       new ReadingCodec(() => ({ wallMs: nowMs, monotonicMs: 0 }), undefined),
       () => nowMs,
@@ -287,8 +286,7 @@ function createOriginChecker(originCount: number): (minutes: number) => Promise<
       new AbortController().signal,
     );
     await monitor.loadState();
-    monitor.checkIfDue(createAddress('mirror-0'));
-    await monitor.awaitCheck();
+    if (monitor.isDue()) await monitor.runCheck(createAddress('mirror-0'));
     await hints.waitForWrites();
     return askedIds.filter((id) => id.startsWith('origin'));
   };

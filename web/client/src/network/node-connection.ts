@@ -11,7 +11,8 @@ import { UnknownEpochError, VerificationError } from '../protocol/verification-e
 import type { Verifier } from '../protocol/verifier.js';
 
 const MAX_GET_PARAMETER_LENGTH = 6000;
-const ROOT_TIMEOUT_MS = 5000;
+/** Asks the node to close the connection after its response, which a browser cannot do itself. */
+export const CLOSE_PARAMETER = { close: '1' };
 
 export interface FetchFunction {
   /** `onConnected` may be called when a new TCP connection for the request is established. */
@@ -151,14 +152,15 @@ export async function requireSignedNote<T>(decode: () => T | Promise<T>): Promis
   }
 }
 
-/** Returns the authentic root that the node at `baseUrl` serves, whatever its age, and its signer. */
+/** Returns the authentic root that the node serves, whatever its age, and its signer. */
 export async function fetchSignedRoot(
-  { fetch, closeSignal }: { fetch: FetchFunction; closeSignal: AbortSignal },
-  baseUrl: string,
+  connection: NodeConnection,
+  path: string,
   trust: CandidateTrust,
+  closesConnection: boolean,
 ): Promise<{ root: SignedRoot; signer: CandidateTrust }> {
-  const connection = new NodeConnection(fetch, baseUrl, ROOT_TIMEOUT_MS, closeSignal);
-  const root = parseSignedRoot(await connection.fetchBody('/v1/root', {}, MAX_NOTE_LENGTH));
+  const parameters = closesConnection ? CLOSE_PARAMETER : {};
+  const root = parseSignedRoot(await connection.fetchBody(path, parameters, MAX_NOTE_LENGTH));
   const [, signer] = await connection.verifyWithTrustChain(trust, (verifier) =>
     verifier.verifySignature(root),
   );

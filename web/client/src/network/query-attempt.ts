@@ -12,8 +12,8 @@ import type { Attempt } from '../selection/searcher.js';
 import type { AcceptanceLock } from '../state/acceptance-lock.js';
 import type { TrustStore } from '../state/trust-store.js';
 import type { DeviceClock } from '../time/clock.js';
-import type { AnswerClock, TimeSource } from '../time/time-bound.js';
-import type { TimeSynchronizer } from '../time/time-synchronizer.js';
+import type { TimeSource } from '../time/time-state.js';
+import type { AnswerClock, TimeSynchronizer } from '../time/time-synchronizer.js';
 import { BehindError, type CandidateTrust, requireSignedNote } from './node-connection.js';
 
 const PATHS = { data: '/v1/lookup', directory: '/v1/directory' } as const;
@@ -83,7 +83,7 @@ export async function runQueryAttempt(
       q: base64urlnopad.encode(query.toBytes()),
       ...(floor && { min_version: String(floor.version) }),
       ...(root && { root: base64urlnopad.encode(utf8ToBytes(root.note.encoded)) }),
-      ...(nonce && { nonce: base64urlnopad.encode(nonce.value) }),
+      ...(nonce && time.formatNonce(nonce)),
     };
     const sent = context.clock();
     let response;

@@ -1,207 +1,183 @@
 import type { ClientConfig, NodeAddress } from '../config.js';
+import { type FetchFunction, fetchSignedRoot, NodeConnection } from '../network/node-connection.js';
 import type { HintStore } from '../state/hint-store.js';
+import type { TrustStore } from '../state/trust-store.js';
 import { awaitWithTimeout } from '../wait.js';
-import { type ClockReading, getElapsedMs, HOUR_MS } from './clock.js';
+import { type CheckTimer, computeOverdueMs } from './check-timer.js';
+import { HOUR_MS } from './clock.js';
+import { awaitSuccess, CHECK_TIMEOUT_MS, MIN_INTERVAL_MS, OriginCheck } from './origin-check.js';
 import type { ReadingCodec, StoredReading } from './stored-reading.js';
+import type { TimeSynchronizer } from './time-synchronizer.js';
 
-/** Not the key of release 0.5.0, whose clients record a mirror's root as a success. */
-const STATE_KEY = 'key-epoch-timer';
-const MIRROR_STATE_KEY = 'key-epoch-mirror-timer';
-const MIN_INTERVAL_MS = 300_000;
-const MAX_INTERVAL_MS = HOUR_MS;
-/** The number of clients grows with the number of mirrors, so this keeps the origin's request rate constant. */
-const ORIGIN_INTERVAL_MS_PER_MIRROR = 3000;
-const HEDGE_DELAY_MS = 1000;
-/** Covers `HEDGE_DELAY_MS`, and 5 s each for the root and the trust chain. */
-const CHECK_TIMEOUT_MS = 11_000;
+const STATE_KEY = 'shield-check';
+const ORIGIN_PROOF_INTERVAL_MS = 24 * HOUR_MS;
+const REQUEST_TIMEOUT_MS = 5000;
+const SHORT_CLOSE_TIMEOUT_MS = 1000;
 
-interface Check<Reading> {
-  readonly checkedAt: Reading;
-  /** The proven time at the check. */
-  readonly timestamp: number;
-  /** The time until the next check. */
-  readonly intervalMs: number;
-  readonly hasSucceeded: boolean;
-  readonly nextOriginIndex?: number;
+interface StoredCheck extends CheckTimer<StoredReading> {
+  /** False from the start of the check until its end, which a closing client may not have awaited. */
+  readonly isComplete: boolean;
+  readonly nextShieldIndex: number;
+  /** The proven time at the last check that got the origin's time proof. */
+  readonly originProofMs: number;
 }
 
 /**
- * Asks origin nodes and a second mirror for their key epoch, each on a stored timer. They come from the
- * configuration, because whoever has stolen the online key also signs the directory and the time.
- * The checks of one period ask a majority of the origin nodes in turn, because the thief can run any
- * number of mirrors, and a minority can have missed the recovery.
+ * Bounds how long a client can miss a key change. Every 5 minutes it asks the next shield of the
+ * configuration directly, because whoever has stolen the online key also signs the directory and the
+ * time. Once a day that connection also carries a request for the origin's time proof. If no shield
+ * answers, or there is none, `OriginCheck` applies.
  */
 export class KeyEpochMonitor {
-  #lastCheck: Check<ClockReading> | undefined;
-  #lastMirrorCheck: Check<ClockReading> | undefined;
+  readonly #shields: readonly NodeAddress[];
+  readonly #originCheck: OriginCheck;
+  #timer: CheckTimer | undefined;
+  #nextShieldIndex = Math.floor(Math.random() * 2 ** 31);
+  #originProofMs = 0;
+  /** Set if a short wait could keep short-lived processes from ever completing a check. */
+  #awaitsWholeCheck: boolean;
   #runningCheck: Promise<void> | undefined;
-  #nextOriginIndex = Math.floor(Math.random() * 2 ** 31);
 
-  /** @param adoptKeyEpoch stores the key epoch of `node`'s root, or throws if that is not authentic */
   constructor(
-    private readonly config: ClientConfig,
+    config: ClientConfig,
     private readonly readings: ReadingCodec,
-    private readonly readProvenTime: () => number,
+    private readonly time: TimeSynchronizer,
     private readonly hints: HintStore,
-    private readonly adoptKeyEpoch: (node: NodeAddress) => Promise<void>,
-    private readonly closeSignal: AbortSignal,
-  ) {}
+    private readonly trustStore: TrustStore,
+    private readonly context: { fetch: FetchFunction; closeSignal: AbortSignal },
+  ) {
+    this.#shields = config.shields ?? [];
+    this.#awaitsWholeCheck = this.#shields.length === 0;
+    this.#originCheck = new OriginCheck(
+      config,
+      readings,
+      () => time.estimateNow(),
+      hints,
+      (node) => this.#adoptKeyEpoch(node, '/v1/root', false),
+      context.closeSignal,
+    );
+  }
 
   async loadState(): Promise<void> {
-    [this.#lastCheck, this.#lastMirrorCheck] = await Promise.all(
-      [STATE_KEY, MIRROR_STATE_KEY].map(async (key) => {
-        const stored = await this.hints.loadHint<Check<StoredReading>>(key);
-        return stored && { ...stored, checkedAt: this.readings.restoreReading(stored.checkedAt) };
-      }),
-    );
-    this.#nextOriginIndex = this.#lastCheck?.nextOriginIndex ?? this.#nextOriginIndex;
+    const [stored] = await Promise.all([
+      this.hints.loadHint<StoredCheck>(STATE_KEY),
+      this.#originCheck.loadState(),
+    ]);
+    if (!stored) return;
+    this.#nextShieldIndex = stored.nextShieldIndex;
+    this.#originProofMs = stored.originProofMs;
+    if (stored.isComplete) {
+      this.#timer = { ...stored, checkedAt: this.readings.restoreReading(stored.checkedAt) };
+    } else {
+      this.#awaitsWholeCheck = true;
+    }
   }
 
-  /** Starts a check if one is due. `source` has just answered a lookup, and is not asked. */
-  checkIfDue(source: NodeAddress): void {
-    const includesOrigin = this.#isDue(this.#lastCheck);
-    if (includesOrigin || this.#isDue(this.#lastMirrorCheck))
-      this.#startCheck(source, includesOrigin);
+  /** Starts a check if one is due, and resolves when none is running. `source` has just answered a lookup. */
+  async checkIfDue(source: NodeAddress): Promise<void> {
+    if (!this.#runningCheck && this.#isDue()) {
+      this.#runningCheck = this.#runCheck(source).finally(() => (this.#runningCheck = undefined));
+    }
+    await this.#runningCheck;
   }
 
-  /** Lets a short-lived process complete its check. Otherwise a slow origin would never reveal a recovery to it. */
+  /** Lets a short-lived process complete its check. */
   async awaitCheck(): Promise<void> {
-    await awaitWithTimeout(this.#runningCheck, CHECK_TIMEOUT_MS);
-  }
-
-  #isDue(last: Check<ClockReading> | undefined): boolean {
-    return !last || computeOverdueMs(last, this.readings.clock(), this.readProvenTime()) >= 0;
-  }
-
-  #startCheck(source: NodeAddress, includesOrigin: boolean): void {
-    this.#runningCheck ??= this.#runCheck(source, includesOrigin).finally(
-      () => (this.#runningCheck = undefined),
+    await awaitWithTimeout(this.#runningCheck, SHORT_CLOSE_TIMEOUT_MS);
+    if (!this.#awaitsWholeCheck) return;
+    // The first shield and then the others can time out before the origin is asked.
+    const shieldTimeoutMs = this.#shields.length === 0 ? 0 : 2 * REQUEST_TIMEOUT_MS;
+    await awaitWithTimeout(
+      this.#runningCheck,
+      shieldTimeoutMs + CHECK_TIMEOUT_MS - SHORT_CLOSE_TIMEOUT_MS,
     );
   }
 
-  async #runCheck(source: NodeAddress, includesOrigin: boolean): Promise<void> {
-    this.#lastMirrorCheck = this.#saveCheck(MIRROR_STATE_KEY, MIN_INTERVAL_MS, true);
-    if (
-      this.config.origins.length === 1 &&
-      this.config.origins.some(({ url }) => url === source.url)
-    ) {
-      this.#recordCheck(true, this.#planCheck().intervalMs);
-      return;
+  #isDue(): boolean {
+    if (this.#shields.length === 0) return this.#originCheck.isDue();
+    const now = this.readings.clock();
+    return (
+      !this.#timer ||
+      computeOverdueMs(this.#timer, MIN_INTERVAL_MS, now, this.time.estimateNow()) >= 0
+    );
+  }
+
+  async #runCheck(source: NodeAddress): Promise<void> {
+    const order = [...this.#shields];
+    order.push(...order.splice(0, this.#nextShieldIndex % order.length));
+    const [first, ...others] = order;
+    if (!first) return this.#originCheck.runCheck(source);
+    this.#nextShieldIndex = (this.#nextShieldIndex + 1) % order.length;
+    const timer = { checkedAt: this.readings.clock(), timestamp: this.time.estimateNow() };
+    this.#timer = timer;
+    this.#saveCheck(timer, false);
+    if (!(await this.#askShields(first, others, timer)) && this.#originCheck.isDue()) {
+      this.#awaitsWholeCheck = true;
+      await this.#originCheck.runCheck(source);
     }
-    // A mirror reveals the recovery between the origin's checks, or if no honest origin node is reachable.
-    const mirrors = shuffleNodes(this.config.mirrors.filter(({ url }) => url !== source.url));
-    const mirrorOutcomes = [this.#askNodes(mirrors.slice(0, 1))];
-    const askSecondMirror = () => mirrorOutcomes.push(this.#askNodes(mirrors.slice(1, 2)));
-    // Every mirror is awaited, because the first to respond may be the thief's.
-    const awaitMirror = (timeoutMs: number) =>
-      awaitWithTimeout(awaitSuccess(mirrorOutcomes, mirrorOutcomes.length), timeoutMs);
-    if (includesOrigin) await this.#askOrigins(askSecondMirror);
-    else if (!(await awaitMirror(HEDGE_DELAY_MS))) askSecondMirror();
-    await awaitMirror(
-      includesOrigin && this.#lastCheck?.hasSucceeded ? HEDGE_DELAY_MS : CHECK_TIMEOUT_MS,
+    this.#saveCheck(timer, true);
+  }
+
+  /** Asks `first`, and all `others` if it fails. Resolves with whether one has answered. */
+  async #askShields(
+    first: NodeAddress,
+    others: readonly NodeAddress[],
+    timer: CheckTimer,
+  ): Promise<boolean> {
+    const hasRecentProof =
+      this.time.hasOriginProof() &&
+      Math.abs(timer.timestamp - this.#originProofMs) < ORIGIN_PROOF_INTERVAL_MS;
+    if (!(await this.#tryShield(first, hasRecentProof))) {
+      return awaitSuccess(others.map((shield) => this.#tryShield(shield, true)));
+    }
+    if (!hasRecentProof) {
+      // The key epoch is known by now, so no later process has to repeat the check for a slow origin.
+      this.#saveCheck(timer, true);
+      if (await this.time.tryRefreshOriginProof(this.#openConnection(first)))
+        this.#originProofMs = timer.timestamp;
+    }
+    return true;
+  }
+
+  /** A thief can feed a shield too, so that path is refused unless the origin has lately confirmed the shield's epoch. */
+  #tryShield(shield: NodeAddress, closesConnection: boolean): Promise<boolean> {
+    return this.#adoptKeyEpoch(shield, '/v1/confirmed-root', closesConnection).then(
+      () => true,
+      () => false,
     );
   }
 
-  async #askOrigins(onHedge: () => void): Promise<void> {
-    const { quorumSize, nodeCount, intervalMs } = this.#planCheck();
-    const origins = [...this.config.origins];
-    origins.push(...origins.splice(0, this.#nextOriginIndex % origins.length));
-    this.#nextOriginIndex += nodeCount;
-    const askOrigin = (node: NodeAddress) => this.#askNodes([node]);
-    const outcomes = origins.slice(0, nodeCount).map(askOrigin);
-    const firstOutcome = awaitSuccess(outcomes, nodeCount);
-    const hasSucceeded = (await awaitWithTimeout(firstOutcome, HEDGE_DELAY_MS)) ?? false;
-    // A failure is recorded now, so that a process that exits before the timeouts also backs off.
-    this.#recordCheck(hasSucceeded, intervalMs);
-    if (hasSucceeded) return;
-    onHedge();
-    outcomes.push(...origins.slice(nodeCount).map(askOrigin));
-    if (await awaitSuccess(outcomes, quorumSize)) this.#recordCheck(true, intervalMs);
+  /** Stores the key epoch of the root that `node` serves at `path`, or throws if it is not authentic. */
+  async #adoptKeyEpoch(node: NodeAddress, path: string, closesConnection: boolean): Promise<void> {
+    const trust = { verifier: this.trustStore.verifier, chain: [] };
+    const { signer } = await fetchSignedRoot(
+      this.#openConnection(node),
+      path,
+      trust,
+      closesConnection,
+    );
+    await this.trustStore.adoptChain(signer.chain);
   }
 
-  /**
-   * Spreads the `quorumSize` requests of a period evenly over it. Returns the `nodeCount` of those that are
-   * due, and the `intervalMs` until the next.
-   */
-  #planCheck(): { quorumSize: number; nodeCount: number; intervalMs: number } {
-    const quorumSize = Math.floor(this.config.origins.length / 2) + 1;
-    const periodMs = clampInterval(ORIGIN_INTERVAL_MS_PER_MIRROR * this.config.mirrors.length);
-    const spacingMs = Math.floor(periodMs / quorumSize);
-    if (spacingMs < MIN_INTERVAL_MS)
-      return { quorumSize, nodeCount: quorumSize, intervalMs: periodMs };
-    const overdueMs = this.#lastCheck?.hasSucceeded
-      ? Math.max(0, computeOverdueMs(this.#lastCheck, this.readings.clock(), this.readProvenTime()))
-      : Infinity;
-    const nodeCount = Math.min(quorumSize, 1 + Math.floor(overdueMs / spacingMs));
-    const intervalMs = nodeCount === quorumSize ? spacingMs : nodeCount * spacingMs - overdueMs;
-    return { quorumSize, nodeCount, intervalMs };
+  #openConnection({ url }: NodeAddress): NodeConnection {
+    return new NodeConnection(
+      this.context.fetch,
+      url,
+      REQUEST_TIMEOUT_MS,
+      this.context.closeSignal,
+    );
   }
 
-  /** Resolves with whether one of `nodes` served an authentic root. */
-  #askNodes(nodes: readonly NodeAddress[]): Promise<boolean> {
-    return awaitSuccess(nodes.map((node) => this.adoptKeyEpoch(node).then(() => true)));
-  }
-
-  /** The interval doubles with each failure, so that an outage does not multiply the origin's load. */
-  #recordCheck(hasSucceeded: boolean, successIntervalMs: number): void {
-    const last = this.#lastCheck;
-    const retryMs = !last || last.hasSucceeded ? 0 : 2 * last.intervalMs;
-    const intervalMs = hasSucceeded ? successIntervalMs : clampInterval(retryMs);
-    this.#lastCheck = this.#saveCheck(STATE_KEY, intervalMs, hasSucceeded);
-  }
-
-  #saveCheck(key: string, intervalMs: number, hasSucceeded: boolean): Check<ClockReading> {
-    const checkedAt = this.readings.clock();
-    const outcome = {
-      timestamp: this.readProvenTime(),
-      intervalMs,
-      hasSucceeded,
-      nextOriginIndex: this.#nextOriginIndex,
-    };
+  #saveCheck({ checkedAt, timestamp }: CheckTimer, isComplete: boolean): void {
     // After `closeSignal`, cancellation causes the outcome.
-    if (!this.closeSignal.aborted) {
-      this.hints.saveHint(key, { ...outcome, checkedAt: this.readings.encodeReading(checkedAt) });
-    }
-    return { ...outcome, checkedAt };
+    if (this.context.closeSignal.aborted) return;
+    if (isComplete) this.#awaitsWholeCheck = false;
+    this.hints.saveHint(STATE_KEY, {
+      checkedAt: this.readings.encodeReading(checkedAt),
+      timestamp,
+      isComplete,
+      nextShieldIndex: this.#nextShieldIndex,
+      originProofMs: this.#originProofMs,
+    } satisfies StoredCheck);
   }
-}
-
-function clampInterval(intervalMs: number): number {
-  return Math.min(Math.max(intervalMs, MIN_INTERVAL_MS), MAX_INTERVAL_MS);
-}
-
-/**
- * A wall clock that was set back to before the check ends the interval. A smaller set-back shows as a
- * difference from the proven time. Either sign counts as elapsed, because a thief can also sign a
- * time that stands still.
- */
-function computeOverdueMs(
-  { checkedAt, timestamp, intervalMs }: Check<ClockReading>,
-  now: ClockReading,
-  nowTimestamp: number,
-): number {
-  if (now.wallMs < checkedAt.wallMs) return Infinity;
-  const elapsedMs = getElapsedMs(checkedAt, now);
-  const differenceMs = Math.abs(nowTimestamp - timestamp - elapsedMs);
-  const overdueMs = elapsedMs + differenceMs - Math.min(intervalMs, MAX_INTERVAL_MS);
-  // A damaged timer must not suppress the checks.
-  return Number.isNaN(overdueMs) ? Infinity : overdueMs;
-}
-
-/** Resolves with true once `requiredCount` of `outcomes` do, or with false when all have ended otherwise. */
-function awaitSuccess(outcomes: readonly Promise<boolean>[], requiredCount = 1): Promise<boolean> {
-  let successCount = 0;
-  return new Promise((resolve) => {
-    const handled = outcomes.map(
-      async (outcome) => (await outcome) && ++successCount === requiredCount && resolve(true),
-    );
-    void Promise.allSettled(handled).then(() => resolve(false));
-  });
-}
-
-function shuffleNodes(nodes: readonly NodeAddress[]): NodeAddress[] {
-  return nodes
-    .map((node) => ({ node, key: Math.random() }))
-    .sort((left, right) => left.key - right.key)
-    .map(({ node }) => node);
 }

@@ -1,12 +1,13 @@
 import type { HintStore } from '../state/hint-store.js';
 import { awaitWithTimeout } from '../wait.js';
 import type { ReadingCodec, StoredReading } from './stored-reading.js';
-import { computeUpperBound, type TimeSample } from './time-bound.js';
+import { computeUpperBound, type TimeSample } from './time-sample.js';
+import { hasCoveredProof, type TimeState } from './time-state.js';
 
 const PROOF_KEY = 'time';
-/** A key of its own, because release 0.5.0 overwrites `PROOF_KEY` without a `bootTime`. */
+/** A key of its own, because a process without a boot clock overwrites `PROOF_KEY`. */
 const BOOT_PROOF_KEY = 'boot-time';
-const CLOCKS_KEY = 'external-clocks';
+const CLOCKS_KEY = 'session-proofs';
 /** A late reading only overstates the elapsed time, whereas a missing one hides a clock step. */
 const EXTERNAL_CLOCK_TIMEOUT_MS = 5000;
 
@@ -30,9 +31,20 @@ interface SessionProof extends StoredProof {
   readonly clocks: readonly ExternalClockReading[];
 }
 
-/** Carries the last time proof across restarts: by an external clock, the boot clock or else the wall clock. */
+const PROOF_NAMES = ['originProof', 'delegatedProof'] as const;
+
+export type Proofs = Pick<TimeState, (typeof PROOF_NAMES)[number] | 'isCovered'>;
+
+interface Session extends Partial<Record<(typeof PROOF_NAMES)[number], SessionProof>> {
+  readonly isCovered?: boolean;
+}
+
+/**
+ * Carries the origin's time proof across restarts: by an external clock, the boot clock or else the
+ * wall clock. A shield's proof is kept only in the session, and carried only by an external clock.
+ */
 export class ProofStore {
-  #session: SessionProof | undefined;
+  #session: Session = {};
 
   constructor(
     private readonly readings: ReadingCodec,
@@ -41,28 +53,68 @@ export class ProofStore {
     private readonly readExternalClocks?: ExternalClockReader,
   ) {}
 
+  async loadProofs(recoveryEpoch: bigint): Promise<Proofs> {
+    const [lastProof, bootProof, session] = await Promise.all([
+      this.hints.loadHint<StoredProof>(PROOF_KEY),
+      this.hints.loadHint<StoredProof>(BOOT_PROOF_KEY),
+      this.sessionHints.loadHint<Session>(CLOCKS_KEY),
+    ]);
+    const now = this.readings.clock();
+    const readings =
+      session?.originProof || session?.delegatedProof ? await this.#readClocks() : [];
+    const [originProof, delegatedProof] = PROOF_NAMES.map((name) => {
+      const stored = session?.[name];
+      const elapsedMs = stored && measureExternalClock(stored, readings);
+      if (!stored || elapsedMs === undefined) return undefined;
+      this.#session = { ...this.#session, isCovered: session.isCovered, [name]: stored };
+      return decodeProof(stored, now.monotonicMs - elapsedMs);
+    });
+    if (originProof) return { originProof, delegatedProof, isCovered: !!session?.isCovered };
+    const stored = this.#selectStoredProof(lastProof, bootProof, recoveryEpoch);
+    return { originProof: stored, delegatedProof, isCovered: false };
+  }
+
+  /** Stores the proofs that differ from `previous`. They are tied to no external clock until the next link. */
+  saveProofs(previous: Proofs, next: Proofs): void {
+    if (next.originProof && next.originProof !== previous.originProof) {
+      this.#saveBootProof(next.originProof);
+      this.hints.saveHint(PROOF_KEY, encodeProof(next.originProof));
+    }
+    for (const name of PROOF_NAMES) {
+      if (next[name] !== previous[name]) this.#saveSession({ ...this.#session, [name]: undefined });
+    }
+  }
+
+  /** Ties the proofs of `readState` to the external clocks that exist now. */
+  async linkExternalClocks(readState: () => TimeState): Promise<void> {
+    const readings = await this.#readClocks();
+    const state = readState();
+    if (!hasCoveredProof(state)) return;
+    // Beside a shield's proof, an uncovered one of the origin is tied too, so that a clock step cannot slow it.
+    for (const name of PROOF_NAMES) {
+      const proof = state[name];
+      const linked = this.#session[name]?.clocks ?? [];
+      const findLinked = (id: string) => linked.find(({ clockId }) => clockId === id);
+      if (!proof || readings.every(({ clockId }) => findLinked(clockId))) continue;
+      const elapsedMs = this.readings.clock().monotonicMs - proof.reading.monotonicMs;
+      const clocks = readings.map(
+        ({ clockId, monotonicMs }) =>
+          findLinked(clockId) ?? { clockId, monotonicMs: monotonicMs - elapsedMs },
+      );
+      const { isCovered } = state;
+      this.#saveSession({ ...this.#session, isCovered, [name]: { ...encodeProof(proof), clocks } });
+    }
+  }
+
   /**
    * Returns the stored proof, and stores it with a reading of the current boot if it has none.
    * A boot proof of a key epoch before `recoveryEpoch` is ignored.
    */
-  async loadProof(
+  #selectStoredProof(
+    lastProof: StoredProof | undefined,
+    bootProof: StoredProof | undefined,
     recoveryEpoch: bigint,
-  ): Promise<{ proof: TimeSample; isCovered: boolean } | undefined> {
-    const [lastProof, bootProof, session] = await Promise.all([
-      this.hints.loadHint<StoredProof>(PROOF_KEY),
-      this.hints.loadHint<StoredProof>(BOOT_PROOF_KEY),
-      this.sessionHints.loadHint<SessionProof>(CLOCKS_KEY),
-    ]);
-    const now = this.readings.clock();
-    if (session) {
-      for (const { clockId, monotonicMs } of await this.#readClocks()) {
-        const start = session.clocks.find((clock) => clock.clockId === clockId);
-        if (!start || monotonicMs < start.monotonicMs) continue;
-        this.#session = session;
-        const startMs = now.monotonicMs - (monotonicMs - start.monotonicMs);
-        return { proof: decodeProof(session, startMs), isCovered: true };
-      }
-    }
+  ): TimeSample | undefined {
     const isBootProofValid =
       bootProof &&
       this.readings.isFromCurrentBoot(bootProof) &&
@@ -76,28 +128,7 @@ export class ProofStore {
     // A bound that is at least that of `lastProof` stays valid until a recovery voids `lastProof` too.
     const lastEpoch = BigInt(lastProof?.keyEpoch ?? 0);
     const keyEpoch = lastEpoch > proof.keyEpoch ? lastEpoch : proof.keyEpoch;
-    return { proof: { ...proof, keyEpoch }, isCovered: false };
-  }
-
-  saveProof(proof: TimeSample): void {
-    this.#saveBootProof(proof);
-    this.hints.saveHint(PROOF_KEY, encodeProof(proof));
-    this.#saveSession(undefined);
-  }
-
-  /** Ties the proof of `getCoveredProof` to the external clocks that exist now. */
-  async linkExternalClocks(getCoveredProof: () => TimeSample | undefined): Promise<void> {
-    const readings = await this.#readClocks();
-    const proof = getCoveredProof();
-    const linked = this.#session?.clocks ?? [];
-    const findLinked = (id: string) => linked.find(({ clockId }) => clockId === id);
-    if (!proof || readings.every(({ clockId }) => findLinked(clockId))) return;
-    const elapsedMs = this.readings.clock().monotonicMs - proof.reading.monotonicMs;
-    const clocks = readings.map(
-      ({ clockId, monotonicMs }) =>
-        findLinked(clockId) ?? { clockId, monotonicMs: monotonicMs - elapsedMs },
-    );
-    this.#saveSession({ ...encodeProof(proof), clocks });
+    return { ...proof, keyEpoch };
   }
 
   #restoreProof(stored: StoredProof): TimeSample {
@@ -120,7 +151,7 @@ export class ProofStore {
     if (stored.bootTime) this.hints.saveHint(BOOT_PROOF_KEY, stored);
   }
 
-  #saveSession(session: SessionProof | undefined): void {
+  #saveSession(session: Session): void {
     this.#session = session;
     this.sessionHints.saveHint(CLOCKS_KEY, session);
   }
@@ -131,6 +162,18 @@ export class ProofStore {
     const readings = (await awaitWithTimeout(pending, EXTERNAL_CLOCK_TIMEOUT_MS)) ?? [];
     return readings.filter(({ monotonicMs }) => Number.isFinite(monotonicMs));
   }
+}
+
+/** Returns the time since `proof` by one of its external clocks, or undefined if none has lasted. */
+function measureExternalClock(
+  { clocks }: SessionProof,
+  readings: readonly ExternalClockReading[],
+): number | undefined {
+  for (const { clockId, monotonicMs } of readings) {
+    const start = clocks.find((clock) => clock.clockId === clockId);
+    if (start && monotonicMs >= start.monotonicMs) return monotonicMs - start.monotonicMs;
+  }
+  return undefined;
 }
 
 function encodeProof({ keyEpoch, timestamp, reading }: TimeSample): StoredProof {

@@ -2,27 +2,44 @@ import { base64urlnopad } from '@scure/base';
 import { ClockError, TransportError } from '../errors.js';
 import {
   type CandidateTrust,
+  CLOSE_PARAMETER,
   type NodeConnection,
   requireSignedNote,
 } from '../network/node-connection.js';
 import type { NodeEntry } from '../policy/node-directory.js';
-import { decodeTimeProof, MAX_TIME_PROOF_LENGTH, NONCE_LENGTH } from '../protocol/time-proof.js';
+import {
+  type AcceptedProofs,
+  decodeTimeProof,
+  MAX_TIME_PROOF_LENGTH,
+  NONCE_LENGTH,
+} from '../protocol/time-proof.js';
+import type { ProvenTime, UpperBoundClock } from '../protocol/verifier.js';
 import type { Searcher, TimeSearch } from '../selection/searcher.js';
 import type { TrustStore } from '../state/trust-store.js';
 import { type ClockReading, type DeviceClock, getElapsedMs, haveClocksDiverged } from './clock.js';
 import type { ProofStore } from './proof-store.js';
-import {
-  type AnswerClock,
-  type RootTime,
-  type ServerDate,
-  TimeBound,
-  type TimeSource,
-} from './time-bound.js';
+import * as rules from './time-state.js';
+import type {
+  Bounded,
+  RootTime,
+  ServerDate,
+  TimeSource,
+  TimeState,
+  Verdict,
+} from './time-state.js';
 
 /** Between background renewals of a proof that is still valid. */
 const RENEWAL_RETRY_MS = 60_000;
 /** Requests share a nonce for this long, which raises the upper bound on the present by at most as much. */
 const MAX_NONCE_AGE_MS = 1000;
+/** The first may have been running since before the answer's key epoch, and a shield's proof may not suffice. */
+const MAX_SEARCHES_PER_ANSWER = 3;
+
+/** The clock by which to judge the freshness of one answer. */
+export interface AnswerClock {
+  readonly source: TimeSource;
+  readonly readUpperBound: UpperBoundClock;
+}
 
 /** `created` precedes every request, so a node that delays the proof can only make answers look older. */
 interface Nonce {
@@ -40,10 +57,10 @@ export interface PendingAnswer {
   readonly connection: NodeConnection;
 }
 
-/** Decides when a client needs a time proof, and obtains it (docs/time.md). */
+/** Decides when a client needs a time proof, and obtains it, with one search at a time for each `AcceptedProofs`. */
 export class TimeSynchronizer {
-  readonly #bound: TimeBound;
-  #search: TimeSearch | undefined;
+  readonly #searches = new Map<AcceptedProofs, TimeSearch>();
+  #state = rules.INITIAL_STATE;
   #sharedNonce: Nonce | undefined;
   #nextRenewalMs = -Infinity;
 
@@ -52,20 +69,22 @@ export class TimeSynchronizer {
     private readonly trustStore: TrustStore,
     private readonly proofStore: ProofStore,
     private readonly searcher: Searcher,
-  ) {
-    this.#bound = new TimeBound(clock, (proof) => proofStore.saveProof(proof));
-  }
+    readonly accepted: AcceptedProofs,
+  ) {}
 
   async loadState(): Promise<void> {
-    const stored = await this.proofStore.loadProof(this.trustStore.verifier.recoveryEpoch);
-    if (stored) this.#bound.restoreProof(stored.proof, stored.isCovered);
-    const { floor } = this.trustStore.verifier;
-    if (floor) this.#bound.observeRoot(floor);
+    const { recoveryEpoch, floor } = this.trustStore.verifier;
+    const { originProof, isCovered, delegatedProof } =
+      await this.proofStore.loadProofs(recoveryEpoch);
+    const now = this.clock();
+    let state: TimeState = { ...rules.INITIAL_STATE, delegatedProof };
+    if (originProof) state = rules.restoreProof(state, originProof, isCovered, now);
+    this.#state = floor ? rules.observeRoot(state, floor, now) : state;
   }
 
   /** The best available guess of the present. Never use it to accept an answer. */
   estimateNow(): number {
-    return this.#bound.estimateNow();
+    return rules.estimateNow(...this.#advanceState());
   }
 
   /** The age by `estimateNow` of a root with the timestamp `signedAt`. */
@@ -74,42 +93,65 @@ export class TimeSynchronizer {
   }
 
   /** Whether the last time search found no signer. `awaitClock` then waits on one node alone. */
-  isSignerMissing(): boolean {
-    return this.#bound.isSignerMissing();
+  isSignerMissing(requested = this.accepted): boolean {
+    return rules.isSignerMissing(this.#readState(), requested);
+  }
+
+  hasOriginProof(): boolean {
+    this.#observeRecovery(this.trustStore.verifier.recoveryEpoch);
+    return this.#readState().originProof !== undefined;
   }
 
   /** Starts a time search beside a lookup that will need one, or if a renewal is due. */
   renewIfDue(): void {
-    const nowMs = this.clock().monotonicMs;
-    if (!this.#bound.isRenewalDue()) return;
-    if (this.#bound.getCoveredProof() && nowMs < this.#nextRenewalMs) return;
-    this.#nextRenewalMs = nowMs + RENEWAL_RETRY_MS;
-    this.#joinSearch({ verifier: this.trustStore.verifier, chain: [] });
+    const [state, now] = this.#advanceState();
+    if (!rules.isRenewalDue(state, this.accepted, now)) return;
+    if (rules.hasCoveredProof(state) && now.monotonicMs < this.#nextRenewalMs) return;
+    this.#nextRenewalMs = now.monotonicMs + RENEWAL_RETRY_MS;
+    this.#joinSearch({ verifier: this.trustStore.verifier, chain: [] }, this.accepted);
+  }
+
+  /** Renews the device's evidence through `connection`, which the node then closes. */
+  tryRefreshOriginProof(connection: NodeConnection): Promise<boolean> {
+    const trust = { verifier: this.trustStore.verifier, chain: [] };
+    return this.#requestProof(connection, trust, 'origin', CLOSE_PARAMETER).then(
+      () => true,
+      () => false,
+    );
   }
 
   /** Returns the nonce for a lookup that will need a proof. The node relays it before the time request arrives. */
   getLookupNonce(): Nonce | undefined {
-    const needsProof = !this.#bound.getCoveredProof() && !this.isSignerMissing();
+    const needsProof = !rules.hasCoveredProof(this.#readState()) && !this.isSignerMissing();
     return needsProof ? this.#getOrCreateNonce() : undefined;
+  }
+
+  /** Returns the query parameters that request a proof of `nonce`. */
+  formatNonce({ value }: Nonce, requested = this.accepted): Record<string, string> {
+    return {
+      nonce: base64urlnopad.encode(value),
+      ...(requested !== 'origin' && { delegated: '1' }),
+    };
   }
 
   /** Ignores an invalid proof, which may be of an adjacent key epoch. The time search then asks the same node. */
   async recordAttachedProof(header: string, nonce: Nonce, signer: CandidateTrust): Promise<void> {
-    let timestamp;
+    let time;
     try {
-      ({ timestamp } = await signer.verifier.verifyTimeProof(
+      time = await signer.verifier.verifyTimeProof(
         base64urlnopad.decode(header),
         nonce.value,
-      ));
+        this.accepted,
+      );
     } catch {
       return;
     }
-    await this.#recordProof(timestamp, nonce, signer);
-    this.#search?.cancelSearch();
+    await this.#recordProof(time, nonce, signer);
+    this.#searches.get(this.accepted)?.cancelSearch();
   }
 
   linkExternalClocks(): Promise<void> {
-    return this.proofStore.linkExternalClocks(() => this.#bound.getCoveredProof());
+    return this.proofStore.linkExternalClocks(() => this.#readState());
   }
 
   /**
@@ -118,64 +160,124 @@ export class TimeSynchronizer {
    * @throws ClockError if there is no proof and no fallback of at least `minSource` applies
    */
   async awaitClock(answer: PendingAnswer, minSource: TimeSource): Promise<AnswerClock> {
-    const { root, date, signer, node, connection } = answer;
-    const bound = this.#bound;
-    bound.observeRecovery(signer.verifier.recoveryEpoch);
-    bound.observeRoot(root);
-    let clock = bound.findProvenClock(root, false);
-    // The first search may have been running since before this root's key epoch.
-    for (let count = 0; !clock && !bound.isSignerMissing() && count < 2; count++) {
-      const search = this.#joinSearch(signer);
-      search.markAwaited(node);
-      const isSignerMissing = await search.ended;
-      clock = bound.findProvenClock(root, true);
-      if (!clock && isSignerMissing) bound.recordOutage(root);
-    }
-    if (clock) return clock;
-    const fallback = bound.isSignerMissing()
-      ? bound.findFallbackClock(root, date, minSource)
-      : new ClockError('the device clock or the newest root changed during each search for one');
-    if (!(fallback instanceof ClockError)) return fallback;
-    await this.#requestProof(connection, signer).catch((error: unknown) => {
+    const { root, signer, node, connection } = answer;
+    this.#observeRecovery(signer.verifier.recoveryEpoch);
+    const [state, now] = this.#advanceState();
+    this.#setState(rules.observeRoot(state, root, now));
+    const verdict = await this.#searchUntilBounded(answer, minSource);
+    if (verdict.kind === 'bounded') return this.#createClock(verdict);
+    // That node may reach a signer that no search has, or another shield than one that is wrong.
+    await this.#requestProof(connection, signer, this.accepted).catch((error: unknown) => {
       if (!(error instanceof TransportError)) throw error;
     });
-    clock = bound.findProvenClock(root, true);
-    if (!clock) throw fallback;
-    return clock;
+    const renewed = this.#judgeRoot(root, node.url, true);
+    if (renewed.kind === 'bounded') return this.#createClock(renewed);
+    throw new ClockError(
+      verdict.kind === 'refused'
+        ? verdict.reason
+        : 'the device clock or the newest root changed during each search for one',
+    );
   }
 
   /** Like `awaitClock`, but returns undefined where that would send a request. */
   findClock(root: RootTime, minSource: TimeSource): AnswerClock | undefined {
-    const bound = this.#bound;
-    bound.observeRecovery(this.trustStore.verifier.recoveryEpoch);
-    const clock = bound.findProvenClock(root, false);
-    if (clock || !bound.isSignerMissing()) return clock;
-    const fallback = bound.findFallbackClock(root, undefined, minSource);
-    return fallback instanceof ClockError ? undefined : fallback;
+    this.#observeRecovery(this.trustStore.verifier.recoveryEpoch);
+    const [state, now] = this.#advanceState();
+    const [next, judged] = rules.judgeRoot(state, root, '', false, now);
+    // An earlier answer that has expired says nothing about its node.
+    this.#setState({ ...next, staleNodeUrl: state.staleNodeUrl });
+    const verdict =
+      judged.kind === 'needs_proof' && this.isSignerMissing(this.#narrowAccepted(judged.accepted))
+        ? rules.findFallback(next, root, undefined, minSource, now)
+        : judged;
+    return verdict.kind === 'bounded' ? this.#createClock(verdict) : undefined;
   }
 
-  #joinSearch(trust: CandidateTrust): TimeSearch {
-    if (!this.#search) {
-      this.#search = this.searcher.startTimeSearch((connection) =>
-        this.#requestProof(connection, trust),
-      );
-      void this.#search.ended.then(() => (this.#search = undefined));
+  /** Awaits the proofs that the answer needs. Returns the fallback's verdict if one of them has no signer. */
+  async #searchUntilBounded(
+    { root, date, signer, node }: PendingAnswer,
+    minSource: TimeSource,
+  ): Promise<Verdict> {
+    for (let count = 0; ; count++) {
+      const verdict = this.#judgeRoot(root, node.url, count > 0);
+      if (verdict.kind !== 'needs_proof') return verdict;
+      const requested = this.#narrowAccepted(verdict.accepted);
+      const [state, now] = this.#advanceState();
+      if (rules.isSignerMissing(state, requested))
+        return rules.findFallback(state, root, date, minSource, now);
+      if (count === MAX_SEARCHES_PER_ANSWER) return verdict;
+      const search = this.#joinSearch(signer, requested);
+      search.markAwaited(node);
+      const foundNoSigner = await search.ended;
+      if (foundNoSigner && this.#judgeRoot(root, node.url, true).kind !== 'bounded') {
+        this.#setState(rules.recordOutage(this.#state, root, requested, this.clock()));
+      }
     }
-    return this.#search;
   }
 
-  async #requestProof(connection: NodeConnection, trust: CandidateTrust): Promise<void> {
+  #narrowAccepted(sufficient: AcceptedProofs): AcceptedProofs {
+    return sufficient === 'origin' ? sufficient : this.accepted;
+  }
+
+  #createClock({ source, upperBound }: Bounded): AnswerClock {
+    return { source, readUpperBound: () => upperBound(this.clock()) };
+  }
+
+  #judgeRoot(root: RootTime, nodeUrl: string, isRenewed: boolean): Verdict {
+    const [state, now] = this.#advanceState();
+    const [next, verdict] = rules.judgeRoot(state, root, nodeUrl, isRenewed, now);
+    this.#setState(next);
+    return verdict;
+  }
+
+  #observeRecovery(recoveryEpoch: bigint): void {
+    this.#setState(rules.observeRecovery(this.#state, recoveryEpoch));
+  }
+
+  #readState(): TimeState {
+    return this.#advanceState()[0];
+  }
+
+  #advanceState(): [TimeState, ClockReading] {
+    const now = this.clock();
+    this.#setState(rules.advanceTo(this.#state, now));
+    return [this.#state, now];
+  }
+
+  #setState(next: TimeState): void {
+    this.proofStore.saveProofs(this.#state, next);
+    this.#state = next;
+  }
+
+  #joinSearch(trust: CandidateTrust, requested: AcceptedProofs): TimeSearch {
+    let search = this.#searches.get(requested);
+    if (!search) {
+      search = this.searcher.startTimeSearch((connection) =>
+        this.#requestProof(connection, trust, requested),
+      );
+      this.#searches.set(requested, search);
+      void search.ended.then(() => this.#searches.delete(requested));
+    }
+    return search;
+  }
+
+  async #requestProof(
+    connection: NodeConnection,
+    trust: CandidateTrust,
+    requested: AcceptedProofs,
+    otherParameters = {},
+  ): Promise<void> {
     const nonce = this.#getOrCreateNonce();
     const body = await requireSignedNote(async () => {
-      const parameters = { nonce: base64urlnopad.encode(nonce.value) };
+      const parameters = { ...this.formatNonce(nonce, requested), ...otherParameters };
       const bytes = await connection.fetchBody('/v1/time', parameters, MAX_TIME_PROOF_LENGTH);
       decodeTimeProof(bytes, nonce.value);
       return bytes;
     });
-    const [{ timestamp }, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
-      candidate.verifyTimeProof(body, nonce.value),
+    const [time, signer] = await connection.verifyWithTrustChain(trust, (candidate) =>
+      candidate.verifyTimeProof(body, nonce.value, requested),
     );
-    await this.#recordProof(timestamp, nonce, signer);
+    await this.#recordProof(time, nonce, signer);
   }
 
   #getOrCreateNonce(): Nonce {
@@ -193,11 +295,21 @@ export class TimeSynchronizer {
   }
 
   /** A proof by a recovery's key retires the stolen key, whose roots it would otherwise show to be fresh. */
-  async #recordProof(timestamp: number, { created }: Nonce, signer: CandidateTrust): Promise<void> {
+  async #recordProof(
+    { timestamp, isDelegated }: ProvenTime,
+    { created }: Nonce,
+    signer: CandidateTrust,
+  ): Promise<void> {
     await this.trustStore.adoptRecovery(signer.chain);
     const { trustRoot } = signer.verifier;
     this.#sharedNonce = undefined;
-    this.#bound.recordProof({ keyEpoch: trustRoot.keyEpoch, timestamp, reading: created });
+    const proof = { keyEpoch: trustRoot.keyEpoch, timestamp, reading: created };
+    const [state, now] = this.#advanceState();
+    this.#setState(
+      isDelegated
+        ? rules.recordDelegatedProof(state, proof)
+        : rules.recordOriginProof(state, proof, now),
+    );
     void this.linkExternalClocks();
   }
 }

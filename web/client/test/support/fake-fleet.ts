@@ -90,7 +90,7 @@ export class FakeFleet {
 
   serveHonestly({ path, parameters }: FakeRequest): Response {
     const { current, trustRoots } = this;
-    if (path === '/v1/root') return createResponse(current.note);
+    if (path.endsWith('root')) return createResponse(current.note);
     if (path === '/v1/trust')
       return createResponse(
         encodeTrustChain(trustRoots.slice(Number(parameters.get('after'))).slice(0, 32)),

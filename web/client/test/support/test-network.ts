@@ -81,6 +81,24 @@ export function createTimeProof(nonce: Uint8Array, timestamp: number, epoch = 1)
   return joinParts(1, prefixLength(note), 2, 0, sibling, 1, sibling);
 }
 
+export function createDelegatedProof(nonce: Uint8Array, timestamp: number, epoch = 1): Buffer {
+  const key = new TestKey('shield');
+  const delegation = signNote(
+    ['finchpost time delegation 1', 'test', `${epoch} ${timestamp} ${timestamp}`, key.verifierKey],
+    [getOnlineKey(epoch)],
+  );
+  const note = signNote(
+    [
+      'finchpost delegated time 1',
+      'test',
+      `${epoch} ${timestamp}`,
+      Buffer.from(nonce).toString('base64'),
+    ],
+    [key],
+  );
+  return joinParts(2, prefixLength(delegation), prefixLength(note), 0);
+}
+
 export function createRecord(partitionKey: string, sortKey: string, value: string): TestRecord {
   return {
     partitionHash: hashPartitionKey(partitionKey),

@@ -85,7 +85,7 @@ async function openClient(): Promise<FinchpostClient> {
     sessionStore,
     readExternalClocks,
     readTimeZone: () => installedTimeZone.readValue(),
-    minTimeSource: 'stored_proof',
+    minTimeSource: config.shields?.length ? 'delegated_proof' : 'stored_proof',
     fetch: createPrivateFetch({
       fetch: browserFetch,
       store,

@@ -22,6 +22,7 @@ const REASON_LABELS: Record<AttemptFailure['reason'], string> = {
 
 const TIME_SOURCE_LABELS: Record<TimeSource, string> = {
   proof: 'Signed time proof',
+  delegated_proof: 'Time proof from a shield',
   stored_proof: 'Stored time proof',
   device_clock: 'Device clock (no time proof available)',
 };

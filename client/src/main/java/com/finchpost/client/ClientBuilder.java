@@ -34,7 +34,10 @@ public final class ClientBuilder {
     HttpTransport transport;
 
     AttemptListener listener = AttemptListener.NONE;
-    TimeSource minTimeSource = TimeSource.DEVICE_CLOCK;
+
+    @Nullable
+    TimeSource minTimeSource;
+
     DeviceClock clock = DeviceClock.SYSTEM;
     PolicyParameters parameters = PolicyParameters.DEFAULT;
     Supplier<ZoneId> timeZone = ZoneId::systemDefault;
@@ -88,14 +91,17 @@ public final class ClientBuilder {
 
     /**
      * For load generators, which skip a client's idle time. {@code millis} advances the timers of selection, the directory
-     * and the key-epoch check. It has no effect on an answer's freshness.
+     * and the key-epoch check, and ages the time proofs. It makes no root older.
      */
     public ClientBuilder skippedTime(LongSupplier millis) {
         skippedMillis = millis;
         return this;
     }
 
-    /** Sets the weakest time source by which an answer is accepted. {@link TimeSource#PROOF} demands a time proof. */
+    /**
+     * Sets the weakest time source by which an answer is accepted. The default is {@link TimeSource#DELEGATED_PROOF} if
+     * the configuration lists a shield, and otherwise any. {@link TimeSource#PROOF} demands the origin's time proof.
+     */
     public ClientBuilder minTimeSource(TimeSource newSource) {
         minTimeSource = newSource;
         return this;

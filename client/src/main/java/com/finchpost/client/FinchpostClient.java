@@ -11,9 +11,11 @@ import com.finchpost.client.state.PolicyStore;
 import com.finchpost.client.state.StateFile;
 import com.finchpost.client.state.TrustStore;
 import com.finchpost.client.time.KeyEpochMonitor;
+import com.finchpost.client.time.OriginCheck;
 import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.transport.ChannelCustomizer;
@@ -95,9 +97,20 @@ public final class FinchpostClient implements Closeable {
                 policyStore::saveState,
                 timerClock,
                 options.listener);
-        time = new TimeSynchronizer(fetcher, trust, hints, options.clock, options.minTimeSource, executor, searcher);
-        keyEpochMonitor = new KeyEpochMonitor(
+        List<NodeAddress> shields = options.network.config().shields();
+        time = new TimeSynchronizer(
+                fetcher,
+                trust,
+                hints,
+                options.clock,
+                options.skippedMillis,
+                !shields.isEmpty(),
+                options.minTimeSource,
+                executor,
+                searcher);
+        var originCheck = new OriginCheck(
                 options.network.config(), fetcher, trust, hints, timerClock, executor, ThreadLocalRandom::current);
+        keyEpochMonitor = new KeyEpochMonitor(shields, originCheck, time, hints, timerClock, executor);
         Duration attemptTimeout = Duration.ofMillis(options.parameters.attemptTimeoutMillis());
         maintenance = new DirectoryMaintenance(directoryCache, searcher, time, executor, attemptTimeout);
         searcher.setProber(maintenance::startProbe);

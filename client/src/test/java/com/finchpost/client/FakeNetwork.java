@@ -10,9 +10,11 @@ import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.config.Coordinates;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.testing.TestNetwork;
+import com.finchpost.protocol.time.Delegation;
 import com.finchpost.protocol.time.SignedTime;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.tree.RecordKey;
@@ -76,6 +78,9 @@ final class FakeNetwork {
         /** If set, the node serves this network's keys, versions and time. */
         volatile FakeNetwork servedNetwork;
 
+        /** Added to the delegated time that the node returns, as by the thief of a shield's key. */
+        volatile long delegatedErrorMillis;
+
         Node(NodeAddress address) {
             this.address = address;
         }
@@ -89,6 +94,7 @@ final class FakeNetwork {
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     volatile Runnable onTransportClose = () -> {};
     final List<Node> mirrors = new ArrayList<>();
+    final List<Node> shields = new ArrayList<>();
     private final Map<String, Node> nodesByHost = new ConcurrentHashMap<>();
     final Node origin = addNode("origin", "near");
     private final Map<RecordKey, Bytes> records = new HashMap<>();
@@ -101,6 +107,9 @@ final class FakeNetwork {
 
     volatile boolean attachesProofs;
     Map<String, Coordinates> regions = Map.of();
+
+    /** If false, nodes refuse the time requests that accept no delegated proof. */
+    volatile boolean relaysOriginProofs = true;
 
     private final DeviceClock clock;
 
@@ -178,7 +187,8 @@ final class FakeNetwork {
 
     ClientConfig createConfig(List<Node> origins) {
         return ClientConfig.of(keys.trustRoot(), listAddresses(origins), listAddresses(mirrors), null, false)
-                .withRegions(regions);
+                .withRegions(regions)
+                .withShields(listAddresses(shields));
     }
 
     static List<NodeAddress> listAddresses(List<Node> nodes) {
@@ -223,22 +233,24 @@ final class FakeNetwork {
         if (minVersion > version.root().getVersion() && !request.node().ignoresMinVersion) {
             return new HttpResponse(409, Map.of(), version.root().getEncoded().array());
         }
+        if (!relaysOriginProofs && request.path().equals("/v1/time") && !parameters.containsKey("delegated")) {
+            return new HttpResponse(429, Map.of(), new byte[0]);
+        }
         byte[] body = switch (request.path()) {
             case "/v1/lookup" -> version.data().encodeAnswer(version.root(), TreeId.DATA, parseQuery(request));
             case "/v1/directory" ->
                 version.directory().encodeAnswer(version.root(), TreeId.DIRECTORY, parseQuery(request));
-            case "/v1/root" -> version.root().getEncoded().array();
+            case "/v1/root", "/v1/confirmed-root" -> version.root().getEncoded().array();
             case "/v1/trust" ->
                 new TrustChain(trustRoots)
                         .skipThrough(Long.parseLong(parameters.get("after")))
                         .encode();
-            case "/v1/time" -> signTime(parameters.get("nonce"));
+            case "/v1/time" -> proveNonce(request);
             default -> throw new AssertionError(request.path());
         };
         Map<String, String> headers = new HashMap<>(Map.of("date", formatDate(readTime())));
         if (attachesProofs && request.path().equals("/v1/lookup") && parameters.containsKey("nonce")) {
-            headers.put(
-                    TimeProof.HEADER_NAME, Base64.getUrlEncoder().encodeToString(signTime(parameters.get("nonce"))));
+            headers.put(TimeProof.HEADER_NAME, Base64.getUrlEncoder().encodeToString(proveNonce(request)));
         }
         return new HttpResponse(200, headers, body);
     }
@@ -246,6 +258,26 @@ final class FakeNetwork {
     static String formatDate(long timeMillis) {
         return DateTimeFormatter.RFC_1123_DATE_TIME.format(
                 Instant.ofEpochMilli(timeMillis).atOffset(ZoneOffset.UTC));
+    }
+
+    private byte[] proveNonce(Request request) {
+        String encodedNonce = request.parameters().get("nonce");
+        if (request.node().equals(origin) || !request.parameters().containsKey("delegated")) {
+            return signTime(encodedNonce);
+        }
+        SigningKey key = TestNetwork.deriveKey("shield");
+        return Delegation.sign(
+                        TestNetwork.NETWORK_ID,
+                        keys.trustRoot().getKeyEpoch(),
+                        0,
+                        Long.MAX_VALUE,
+                        key.getVerifierKey(),
+                        keys.onlineKey())
+                .signTime(
+                        readTime() + request.node().delegatedErrorMillis,
+                        Hash.read(Base64.getUrlDecoder().decode(encodedNonce), 0),
+                        key)
+                .encode();
     }
 
     byte[] signTime(String encodedNonce) {

@@ -7,7 +7,7 @@ import com.finchpost.client.fetch.NodeFetcher;
 import com.finchpost.client.state.HintStore;
 import com.finchpost.client.state.StateFile;
 import com.finchpost.client.state.TrustStore;
-import com.finchpost.client.time.KeyEpochMonitor;
+import com.finchpost.client.time.OriginCheck;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.transport.HttpResponse;
 import java.io.IOException;
@@ -173,7 +173,7 @@ class KeyEpochTest {
     }
 
     @Test
-    void checksAskAMajorityOfTheOriginNodesPerHourInTurn() throws IOException {
+    void checksAskAMajorityOfTheOriginNodesPerHourInTurn() throws IOException, InterruptedException {
         network.addMirrors("near", 1400);
         List<FakeNetwork.Node> origins =
                 List.of(network.origin, network.addNode("origin-1", "near"), network.addNode("origin-2", "near"));
@@ -190,8 +190,11 @@ class KeyEpochTest {
             elapsedMinutes = minutes;
             var hints = new HintStore(stateFile);
             // With a direct executor, a busy machine cannot cause a hedge.
-            new KeyEpochMonitor(builder.network.config(), fetcher, trust, hints, clock, Runnable::run, () -> random)
-                    .checkIfDue(network.mirrors.getFirst().address, clock::readWallMillis);
+            var check = new OriginCheck(
+                    builder.network.config(), fetcher, trust, hints, clock, Runnable::run, () -> random);
+            if (check.isDue(clock::readWallMillis)) {
+                check.runCheck(network.mirrors.getFirst().address, clock::readWallMillis);
+            }
             hints.waitForWrites(Duration.ofSeconds(30));
             askedOrigins = network.listAskedNodes("/v1/root").stream()
                     .filter(origins::contains)

@@ -62,7 +62,7 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
 
     @Option(
             names = "--require-time-proof",
-            description = "Fail instead of using this device's clock while no node can prove the time.")
+            description = "Demand the origin's time proof: fail instead of using a shield's, or this device's clock.")
     private boolean requireTimeProof;
 
     @Option(

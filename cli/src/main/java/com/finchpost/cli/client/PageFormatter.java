@@ -28,7 +28,7 @@ public final class PageFormatter {
                         page.servedBy().id()));
         text.append(
                 switch (page.timeSource()) {
-                    case PROOF -> "";
+                    case PROOF, DELEGATED_PROOF -> "";
                     case STORED_PROOF ->
                         "  no node could prove the time; its age is by an earlier proof and this device's clock\n";
                     case DEVICE_CLOCK -> "  no node could prove the time; its age is by this device's clock\n";

@@ -11,7 +11,7 @@ import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.Query;
-import com.finchpost.protocol.time.SignedTime;
+import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.AcceptanceRules;
@@ -45,11 +45,20 @@ public final class NodeFetcher {
     private static final int STATUS_OK = 200;
     private static final int STATUS_BEHIND = 409;
 
+    /** Asks the node to close the connection after its response, as a browser cannot. */
+    private static final String CLOSE_PARAMETER = "close=1";
+
     /** Nodes of release 0.4.0 send 503. */
     private static final Set<Integer> BUSY_STATUSES = Set.of(429, 503);
 
     /** After this time, every healthy mirror has a root that one mirror has shown. */
     private static final long ROOT_PROPAGATION_NANOS = Duration.ofSeconds(10).toNanos();
+
+    public record TimeRequest(Hash nonce, AcceptedProofs accepted) {
+        String formatParameters() {
+            return "nonce=" + BASE64URL.encodeToString(nonce.toByteArray()) + accepted.formatQuerySuffix();
+        }
+    }
 
     private interface Decoder<T> {
         T decode(byte[] body) throws VerificationException;
@@ -73,7 +82,7 @@ public final class NodeFetcher {
             VerifiedAnswer answer,
             TrustChain chain,
             @Nullable String dateHeader,
-            @Nullable SignedTime provenTime) {}
+            @Nullable TimeProof provenTime) {}
 
     private final HttpTransport transport;
     private final TrustStore trust;
@@ -89,7 +98,7 @@ public final class NodeFetcher {
             NodeAddress node,
             TreeId tree,
             Query query,
-            @Nullable Hash nonce,
+            @Nullable TimeRequest timeRequest,
             Duration timeout,
             ProgressListener progress)
             throws AttemptException, InterruptedException {
@@ -100,9 +109,10 @@ public final class NodeFetcher {
             while (true) {
                 TrustState requested = trust.getSnapshot().followChain(chain).state();
                 SignedRoot floor = requested.floor();
-                HttpResponse response = sendRequest(buildQueryRequest(node, tree, query, requested, sendsRoot, nonce)
-                        .withTimeout(timeout)
-                        .withProgress(progress));
+                HttpResponse response =
+                        sendRequest(buildQueryRequest(node, tree, query, requested, sendsRoot, timeRequest)
+                                .withTimeout(timeout)
+                                .withProgress(progress));
                 if (response.status() != STATUS_BEHIND || floor == null) {
                     Answer answer = decodeRoot(Answer::decode, requireBody(response));
                     CandidateTrust signer =
@@ -114,7 +124,7 @@ public final class NodeFetcher {
                             checkVersion(node, verified, floor, state.getFloorVersion()),
                             signer.chain(),
                             response.getHeader("date"),
-                            verifyAttachedProof(response, nonce, signer));
+                            verifyAttachedProof(response, timeRequest, signer));
                 }
                 SignedRoot served = decodeRoot(SignedRoot::decode, response.body());
                 CandidateTrust candidate =
@@ -132,11 +142,12 @@ public final class NodeFetcher {
         }
     }
 
-    /** Returns a time that the origin signed after it received {@code nonce}. */
-    public SignedTime fetchTime(NodeAddress node, Hash nonce, Duration timeout)
+    /** Returns a verified proof of the nonce of {@code timeRequest}. */
+    public TimeProof fetchTime(NodeAddress node, TimeRequest timeRequest, boolean closesConnection, Duration timeout)
             throws AttemptException, InterruptedException {
         try {
-            String target = ReadPaths.TIME + "?nonce=" + BASE64URL.encodeToString(nonce.toByteArray());
+            String target = ReadPaths.TIME + "?" + timeRequest.formatParameters()
+                    + (closesConnection ? "&" + CLOSE_PARAMETER : "");
             TimeProof proof;
             try {
                 proof = TimeProof.decode(fetchBody(node, target, TimeProof.MAX_ENCODED_BYTES, timeout));
@@ -144,16 +155,20 @@ public final class NodeFetcher {
                 throw describeForeignResponse(e);
             }
             return verifyTime(
-                    proof, nonce, resolveSigner(node, EMPTY_CHAIN, proof.time().keyEpoch(), timeout));
+                    proof,
+                    timeRequest,
+                    resolveSigner(node, EMPTY_CHAIN, proof.time().keyEpoch(), timeout));
         } catch (VerificationException e) {
             throw AttemptException.ofRejection(e);
         }
     }
 
-    /** Moves to the key epoch of the root that {@code node} serves, or throws if that root is not authentic. */
-    public void adoptServedKeyEpoch(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
+    /** Moves to the key epoch of the root that {@code node} serves at {@code path}, or throws if it is not authentic. */
+    public void adoptServedKeyEpoch(NodeAddress node, String path, boolean closesConnection, Duration timeout)
+            throws AttemptException, InterruptedException {
         try {
-            SignedRoot root = SignedRoot.decode(fetchBody(node, ReadPaths.ROOT, SignedNote.MAX_BYTES, timeout));
+            String target = path + (closesConnection ? "?" + CLOSE_PARAMETER : "");
+            SignedRoot root = SignedRoot.decode(fetchBody(node, target, SignedNote.MAX_BYTES, timeout));
             CandidateTrust signer =
                     resolveSigner(node, EMPTY_CHAIN, root.header().keyEpoch(), timeout);
             signer.getTrustRoot().verifyRoot(root);
@@ -190,24 +205,25 @@ public final class NodeFetcher {
     }
 
     /** Ignores an invalid proof, which may be of an adjacent key epoch. The time search then asks the same node. */
-    private @Nullable SignedTime verifyAttachedProof(
-            HttpResponse response, @Nullable Hash nonce, CandidateTrust signer) {
+    private @Nullable TimeProof verifyAttachedProof(
+            HttpResponse response, @Nullable TimeRequest timeRequest, CandidateTrust signer) {
         String header = response.getHeader(TimeProof.HEADER_NAME);
-        if (nonce == null || header == null) {
+        if (timeRequest == null || header == null) {
             return null;
         }
         try {
-            return verifyTime(TimeProof.decode(Base64.getUrlDecoder().decode(header)), nonce, signer);
+            return verifyTime(TimeProof.decode(Base64.getUrlDecoder().decode(header)), timeRequest, signer);
         } catch (VerificationException | IllegalArgumentException _) {
             return null;
         }
     }
 
     /** A proof by a recovery's key retires the stolen key, whose roots it would otherwise show to be fresh. */
-    private SignedTime verifyTime(TimeProof proof, Hash nonce, CandidateTrust signer) throws VerificationException {
-        signer.getTrustRoot().verifyTime(proof, nonce);
+    private TimeProof verifyTime(TimeProof proof, TimeRequest timeRequest, CandidateTrust signer)
+            throws VerificationException {
+        signer.getTrustRoot().verifyTime(proof, timeRequest.nonce(), timeRequest.accepted());
         trust.adoptRecovery(signer.chain());
-        return proof.time();
+        return proof;
     }
 
     private boolean mayLackFloorRoot(NodeAddress node) {
@@ -272,7 +288,12 @@ public final class NodeFetcher {
     }
 
     private static HttpRequest buildQueryRequest(
-            NodeAddress node, TreeId tree, Query query, TrustState state, boolean sendsRoot, @Nullable Hash nonce) {
+            NodeAddress node,
+            TreeId tree,
+            Query query,
+            TrustState state,
+            boolean sendsRoot,
+            @Nullable TimeRequest timeRequest) {
         SignedRoot floor = state.floor();
         String parameters = "q=" + BASE64URL.encodeToString(query.encode());
         if (floor != null) {
@@ -283,8 +304,8 @@ public final class NodeFetcher {
                         "&root=" + BASE64URL.encodeToString(floor.getEncoded().array());
             }
         }
-        if (nonce != null) {
-            parameters += "&nonce=" + BASE64URL.encodeToString(nonce.toByteArray());
+        if (timeRequest != null) {
+            parameters += "&" + timeRequest.formatParameters();
         }
         String url = node.url() + (tree == TreeId.DATA ? ReadPaths.LOOKUP : ReadPaths.DIRECTORY);
         return HttpRequest.ofParameters(url, parameters).withMaxResponseBytes(query.getMaxAnswerBytes());

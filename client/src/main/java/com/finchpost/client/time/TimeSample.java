@@ -30,6 +30,20 @@ record TimeSample(long keyEpoch, long timestampMillis, ClockReading reading) {
         return timestampMillis + Math.max(0, now.monotonicMillis() - reading.monotonicMillis());
     }
 
+    /** Returns the sample with the same bounds, apart from drift and slew, that is {@code millis} older. */
+    TimeSample backdate(long millis) {
+        Long rawMillis = reading.rawMillis();
+        var earlier = new ClockReading(
+                reading.wallMillis() - millis,
+                reading.monotonicMillis() - millis,
+                rawMillis == null ? null : rawMillis - millis);
+        return new TimeSample(keyEpoch, timestampMillis - millis, earlier);
+    }
+
+    TimeState.RootTime toRootTime() {
+        return new TimeState.RootTime(keyEpoch, timestampMillis);
+    }
+
     boolean isContinuous(ClockReading now, long maxElapsedMillis) {
         return !now.hasDivergedSince(reading) && now.measureMillisSince(reading) <= maxElapsedMillis;
     }

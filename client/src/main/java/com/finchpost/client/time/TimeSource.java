@@ -8,7 +8,9 @@ public enum TimeSource {
     DEVICE_CLOCK,
     /** No signer was reachable: an earlier time proof, carried forward by the device clock. */
     STORED_PROOF,
-    /** A time proof, and a monotonic clock that has covered all time since. */
+    /** The later of a shield's time proof, which a monotonic clock has carried, and the device's own evidence. */
+    DELEGATED_PROOF,
+    /** The origin's time proof, and a monotonic clock that has covered all time since. */
     PROOF;
 
     public String getWireName() {

@@ -1,17 +1,22 @@
 package com.finchpost.client.time;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.finchpost.client.fetch.NodeFetcher;
+import com.finchpost.client.fetch.NodeFetcher.TimeRequest;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.DeviceClock;
 import com.finchpost.client.selection.SearchTask;
 import com.finchpost.client.selection.Searcher;
 import com.finchpost.client.state.HintStore;
 import com.finchpost.client.state.TrustStore;
+import com.finchpost.client.time.TimeState.RootTime;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Query;
-import com.finchpost.protocol.time.SignedTime;
+import com.finchpost.protocol.time.AcceptedProofs;
+import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.AcceptanceRules;
 import com.finchpost.protocol.version.SignedRoot;
@@ -21,12 +26,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when a client needs a time proof, and obtains it, one search at a time. Thread-safe. */
+/** Decides when a client needs a time proof, and obtains it, with one search at a time for each {@link AcceptedProofs}. Thread-safe. */
 public final class TimeSynchronizer {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(20);
@@ -34,8 +43,8 @@ public final class TimeSynchronizer {
     /** Between background renewals of a proof that is still valid. */
     private static final long RENEWAL_RETRY_MILLIS = 60_000;
 
-    /** The first may have been running since before the answer's key epoch. */
-    private static final int MAX_SEARCHES_PER_ANSWER = 2;
+    /** The first may have been running since before the answer's key epoch, and a shield's proof may not suffice. */
+    private static final int MAX_SEARCHES_PER_ANSWER = 3;
 
     /** Requests share a nonce for this long, which raises the upper bound on the present by at most as much. */
     private static final long MAX_NONCE_AGE_MILLIS = 1_000;
@@ -46,62 +55,79 @@ public final class TimeSynchronizer {
     private final NodeFetcher fetcher;
     private final TrustStore trust;
     private final DeviceClock clock;
+    private final LongSupplier skippedMillis;
     private final TimeSource minSource;
+    private final AcceptedProofs accepted;
     private final Executor executor;
     private final Searcher searcher;
     private final TimeBound bound;
 
     // Guarded by this.
-    private @Nullable RunningSearch running;
+    private final Map<AcceptedProofs, RunningSearch> searches = new EnumMap<>(AcceptedProofs.class);
     private @Nullable Nonce sharedNonce;
     private long nextRenewalMillis = Long.MIN_VALUE;
 
-    /** {@code minSource} is the weakest time source by which an answer is accepted. */
+    /**
+     * @param minSource the weakest time source by which an answer is accepted, or null for the default
+     * @param skippedMillis idle time that a load generator has skipped, by which the proofs age
+     */
     public TimeSynchronizer(
             NodeFetcher fetcher,
             TrustStore trust,
             HintStore hints,
             DeviceClock clock,
-            TimeSource minSource,
+            LongSupplier skippedMillis,
+            boolean hasShields,
+            @Nullable TimeSource minSource,
             Executor executor,
             Searcher searcher) {
         this.fetcher = fetcher;
         this.trust = trust;
         this.clock = clock;
-        this.minSource = minSource;
+        this.skippedMillis = skippedMillis;
+        this.minSource =
+                requireNonNullElse(minSource, hasShields ? TimeSource.DELEGATED_PROOF : TimeSource.DEVICE_CLOCK);
+        accepted = hasShields && minSource != TimeSource.PROOF
+                ? AcceptedProofs.ORIGIN_OR_DELEGATED
+                : AcceptedProofs.ORIGIN;
         this.executor = executor;
         this.searcher = searcher;
         var proofStore = new ProofStore(clock, hints);
-        bound = new TimeBound(clock, proofStore::saveProof);
-        proofStore.loadProof(trust.getSnapshot().recoveryEpoch()).ifPresent(bound::restoreProof);
+        ClockReading now = ClockReading.of(clock);
+        TimeState state = proofStore
+                .loadProof(trust.getSnapshot().recoveryEpoch())
+                .map(stored -> TimeState.INITIAL.restoreProof(stored, now))
+                .orElse(TimeState.INITIAL);
         SignedRoot floor = trust.getState().floor();
         if (floor != null) {
-            bound.observeTimestamp(floor.header().keyEpoch(), floor.header().timestampMillis());
+            state = state.observeRoot(toRootTime(floor), now);
         }
+        bound = new TimeBound(state, clock, skippedMillis, proofStore::saveProof);
     }
 
     /** Starts a time search beside a lookup that will need one, or if a renewal is due. Does not block. */
     public synchronized void renewIfDue() {
-        long nowMillis = clock.readMonotonicMillis();
-        if (bound.isRenewalDue() && (nowMillis >= nextRenewalMillis || !bound.hasCoveredProof())) {
+        long nowMillis = clock.readMonotonicMillis() + skippedMillis.getAsLong();
+        if (bound.readState((state, now) -> state.isRenewalDue(accepted, now))
+                && (nowMillis >= nextRenewalMillis || !hasCoveredProof())) {
             nextRenewalMillis = nowMillis + RENEWAL_RETRY_MILLIS;
-            var _ = joinSearch();
+            var _ = joinSearch(accepted);
         }
     }
 
     /** Returns whether the last time search found no signer. {@link #awaitClock} then waits on one node alone. */
     public boolean isSignerMissing() {
-        return bound.isSignerMissing();
+        return isSignerMissing(accepted);
     }
 
     /** Returns the best available guess of the age of {@code root}. Never use it to accept an answer. */
     public long estimateAgeMillis(SignedRoot root) {
-        return bound.estimateNowMillis() - root.header().timestampMillis();
+        return estimateNowMillis() - root.header().timestampMillis();
     }
 
     /** Returns the best available guess of the present. Never use it to accept an answer. */
     public long estimateNowMillis() {
-        return bound.estimateNowMillis();
+        return bound.readState(TimeState::estimateNowMillis);
     }
 
     /**
@@ -111,12 +137,12 @@ public final class TimeSynchronizer {
     public PendingAnswer fetchAnswer(
             NodeAddress node, TreeId tree, Query query, Duration timeout, ProgressListener progress)
             throws AttemptException, InterruptedException {
-        boolean needsProof = tree == TreeId.DATA && !bound.hasCoveredProof() && !isSignerMissing();
+        boolean needsProof = tree == TreeId.DATA && !hasCoveredProof() && !isSignerMissing();
         Nonce nonce = needsProof ? getOrCreateNonce() : null;
         ClockReading sent = ClockReading.of(clock);
-        NodeFetcher.FetchedAnswer fetched =
-                fetcher.fetchAnswer(node, tree, query, nonce == null ? null : nonce.value(), timeout, progress);
-        SignedTime provenTime = fetched.provenTime();
+        NodeFetcher.FetchedAnswer fetched = fetcher.fetchAnswer(
+                node, tree, query, nonce == null ? null : new TimeRequest(nonce.value(), accepted), timeout, progress);
+        TimeProof provenTime = fetched.provenTime();
         if (nonce != null && provenTime != null) {
             recordProof(provenTime, nonce);
             cancelSearch();
@@ -130,27 +156,25 @@ public final class TimeSynchronizer {
      * @throws AttemptException naming the device clock, if there is no proof and no fallback applies
      */
     public AnswerClock awaitClock(PendingAnswer pending) throws AttemptException, InterruptedException {
-        VersionHeader header = pending.getAnswer().root().header();
-        bound.observeRecovery(
-                Math.max(trust.getSnapshot().recoveryEpoch(), pending.getChain().findRecoveryEpoch()));
-        bound.observeTimestamp(header.keyEpoch(), header.timestampMillis());
-        Optional<AnswerClock> proven = bound.findProvenClock(header, false);
-        for (int count = 0; proven.isEmpty() && !isSignerMissing() && count < MAX_SEARCHES_PER_ANSWER; count++) {
-            RunningSearch awaited;
-            synchronized (this) {
-                // A search may have ended since the loop's test.
-                proven = bound.findProvenClock(header, false);
-                if (proven.isPresent() || isSignerMissing()) {
-                    break;
-                }
-                awaited = joinSearch();
-                awaited.awaitingHeader = header;
-            }
-            awaited.search.markAwaited(pending.getNode());
-            awaited.ended.await();
-            proven = bound.findProvenClock(header, true);
+        RootTime root = toRootTime(pending.getAnswer().root());
+        String nodeUrl = pending.getNode().url();
+        long recoveryEpoch =
+                Math.max(trust.getSnapshot().recoveryEpoch(), pending.getChain().findRecoveryEpoch());
+        bound.updateState((state, now) -> state.observeRecovery(recoveryEpoch).observeRoot(root, now));
+        Verdict verdict = searchUntilBounded(root, pending);
+        if (!(verdict instanceof Verdict.Bounded)) {
+            requestProofFromAnsweringNode(pending);
+            Verdict renewed = bound.judgeRoot(root, nodeUrl, true);
+            verdict = renewed instanceof Verdict.Bounded ? renewed : verdict;
         }
-        return proven.isPresent() ? proven.get() : applyFallback(pending, header);
+        return switch (verdict) {
+            case Verdict.Bounded(TimeSource source, var upperBound) ->
+                new AnswerClock(source, () -> Instant.ofEpochMilli(upperBound.applyAsLong(ClockReading.of(clock))));
+            case Verdict.Refused(String reason) -> throw AttemptException.ofClock(reason);
+            case Verdict.NeedsProof _ ->
+                throw AttemptException.ofClock(
+                        "the device clock or the newest root changed during each search for one");
+        };
     }
 
     /** Rejects {@code pending} unless it is fresh and of a current key epoch. Adopts a recovery, but raises no floor. */
@@ -166,35 +190,88 @@ public final class TimeSynchronizer {
         }
     }
 
-    private AnswerClock applyFallback(PendingAnswer pending, VersionHeader header)
-            throws AttemptException, InterruptedException {
+    boolean hasOriginProof() {
+        long recoveryEpoch = trust.getSnapshot().recoveryEpoch();
+        bound.updateState((state, _) -> state.observeRecovery(recoveryEpoch));
+        return bound.readState((state, _) -> state.originProof() != null);
+    }
+
+    /** Renews the device's evidence through {@code node}, which then closes the connection. */
+    boolean tryRefreshOriginProof(NodeAddress node, Duration timeout) throws InterruptedException {
         try {
-            return bound.requireFallbackClock(header, pending.parseDate(), minSource);
-        } catch (AttemptException clockFailure) {
-            try {
-                var _ = requestProof(pending.getNode(), REQUEST_TIMEOUT);
-            } catch (AttemptException e) {
-                throw e.getRejection().isPresent() ? e : clockFailure;
-            }
-            return bound.findProvenClock(header, true).orElseThrow(() -> clockFailure);
+            var _ = requestProof(node, AcceptedProofs.ORIGIN, true, timeout);
+            return true;
+        } catch (AttemptException _) {
+            return false;
         }
     }
 
-    private synchronized RunningSearch joinSearch() {
-        RunningSearch current = running;
+    /** Awaits the proofs that {@code root} needs. Returns the fallback's verdict if one of them has no signer. */
+    private Verdict searchUntilBounded(RootTime root, PendingAnswer pending) throws InterruptedException {
+        for (int count = 0; ; count++) {
+            RunningSearch awaited;
+            // Otherwise a search could end between the verdict and the start of the next.
+            synchronized (this) {
+                Verdict verdict = bound.judgeRoot(root, pending.getNode().url(), count > 0);
+                if (!(verdict instanceof Verdict.NeedsProof(AcceptedProofs sufficient))) {
+                    return verdict;
+                }
+                AcceptedProofs requested = sufficient == AcceptedProofs.ORIGIN ? sufficient : accepted;
+                if (isSignerMissing(requested)) {
+                    return bound.readState(
+                            (state, now) -> state.findFallback(root, pending.parseDate(), minSource, now));
+                }
+                if (count == MAX_SEARCHES_PER_ANSWER) {
+                    return verdict;
+                }
+                awaited = joinSearch(requested);
+                awaited.awaitingRoot = root;
+            }
+            awaited.search.markAwaited(pending.getNode());
+            awaited.ended.await();
+        }
+    }
+
+    /** That node may reach a signer that no search has, or another shield than one that is wrong. */
+    private void requestProofFromAnsweringNode(PendingAnswer pending) throws AttemptException, InterruptedException {
+        try {
+            var _ = requestProof(pending.getNode(), accepted, false, REQUEST_TIMEOUT);
+        } catch (AttemptException e) {
+            if (e.getRejection().isPresent()) {
+                throw e;
+            }
+        }
+    }
+
+    private boolean isSignerMissing(AcceptedProofs requested) {
+        return bound.readState((state, _) -> state.isSignerMissing(requested));
+    }
+
+    private boolean hasCoveredProof() {
+        return bound.readState((state, _) -> state.hasCoveredProof());
+    }
+
+    private static RootTime toRootTime(SignedRoot root) {
+        return new RootTime(root.header().keyEpoch(), root.header().timestampMillis());
+    }
+
+    private synchronized RunningSearch joinSearch(AcceptedProofs requested) {
+        RunningSearch current = searches.get(requested);
         if (current == null) {
-            current = new RunningSearch();
+            current = new RunningSearch(requested);
             executor.execute(current);
-            running = current;
+            searches.put(requested, current);
         }
         return current;
     }
 
-    private SignedTime requestProof(NodeAddress node, Duration timeout) throws AttemptException, InterruptedException {
+    private TimeProof requestProof(
+            NodeAddress node, AcceptedProofs requested, boolean closesConnection, Duration timeout)
+            throws AttemptException, InterruptedException {
         Nonce nonce = getOrCreateNonce();
-        SignedTime time = fetcher.fetchTime(node, nonce.value(), timeout);
-        recordProof(time, nonce);
-        return time;
+        TimeProof proof = fetcher.fetchTime(node, new TimeRequest(nonce.value(), requested), closesConnection, timeout);
+        recordProof(proof, nonce);
+        return proof;
     }
 
     private synchronized Nonce getOrCreateNonce() {
@@ -211,24 +288,33 @@ public final class TimeSynchronizer {
         return nonce;
     }
 
-    private synchronized void recordProof(SignedTime time, Nonce nonce) {
+    private synchronized void recordProof(TimeProof proof, Nonce nonce) {
         sharedNonce = null;
-        bound.recordProof(new TimeSample(time.keyEpoch(), time.timestampMillis(), nonce.created()));
+        var sample = new TimeSample(proof.time().keyEpoch(), proof.time().timestampMillis(), nonce.created());
+        bound.updateState((state, now) ->
+                proof.isDelegated() ? state.recordDelegatedProof(sample) : state.recordOriginProof(sample, now));
     }
 
     private synchronized void cancelSearch() {
+        RunningSearch running = searches.get(accepted);
         if (running != null) {
             running.search.cancelSearch();
         }
     }
 
     private final class RunningSearch implements Runnable {
-        private final Searcher.RunningSearch<SignedTime> search = searcher.startTimeSearch(attempt ->
-                Optional.of(new SearchTask.Accepted<>(requestProof(attempt.getNode(), attempt.getTimeout()), 0)));
+        private final AcceptedProofs requested;
+        private final Searcher.RunningSearch<TimeProof> search;
         private final CountDownLatch ended = new CountDownLatch(1);
 
         /** Guarded by the synchronizer. */
-        private @Nullable VersionHeader awaitingHeader;
+        private @Nullable RootTime awaitingRoot;
+
+        RunningSearch(AcceptedProofs requested) {
+            this.requested = requested;
+            search = searcher.startTimeSearch(attempt -> Optional.of(new SearchTask.Accepted<>(
+                    requestProof(attempt.getNode(), requested, false, attempt.getTimeout()), 0)));
+        }
 
         @Override
         public void run() {
@@ -241,10 +327,11 @@ public final class TimeSynchronizer {
                 Thread.currentThread().interrupt();
             } finally {
                 synchronized (TimeSynchronizer.this) {
-                    if (isSignerMissing && awaitingHeader != null) {
-                        bound.recordOutage(awaitingHeader);
+                    RootTime root = awaitingRoot;
+                    if (isSignerMissing && root != null) {
+                        bound.updateState((state, now) -> state.recordOutage(root, requested, now));
                     }
-                    running = null;
+                    searches.remove(requested);
                 }
                 ended.countDown();
             }

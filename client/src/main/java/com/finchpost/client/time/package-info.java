@@ -5,8 +5,11 @@
  * since one, it bounds the present whatever the wall clock shows. Otherwise an answer waits for a new one. If no signer
  * is reachable, the client falls back to its stored proof, or to a wall clock that the answering node confirms.
  *
- * <p>{@code TimeBound} holds every rule, without I/O. {@code TimeSynchronizer} applies it to answers and requests
- * proofs, {@code TimeSearch} selects the nodes to ask, and {@code ProofStore} keeps the last proof. {@code
- * KeyEpochMonitor} bounds how long a client can miss a key change. The TypeScript client has the same classes.
+ * <p>A shield's proof is as good only together with the device's evidence: its stored proof of the origin, or else its
+ * wall clock. A client that has shields uses no fallback by default.
+ *
+ * <p>{@code TimeState} holds every rule, as pure transitions, and {@code TimeBound} the current state. {@code
+ * TimeSynchronizer} applies it to answers and requests proofs, and {@code ProofStore} keeps the origin's. {@code
+ * KeyEpochMonitor} bounds how long a client can miss a key change. The TypeScript client has the same parts.
  */
 package com.finchpost.client.time;

@@ -73,14 +73,10 @@ public record VerifyingClientFactory(
             return new SimulatedClient(company -> lookupPage(client, company), transport::closeConnections, client);
         }
         var transport = new BrowserTransport(eventLoops, network.tls(), network.addressPolicy(), customizer);
-        var device = new BrowserDevice(transport, recorder);
-        FinchpostClient client = buildClient(
-                builder.transport(transport).clock(device).skippedTime(transport::getSkippedMillis), clientIndex);
+        FinchpostClient client =
+                buildClient(builder.transport(transport).skippedTime(transport::getSkippedMillis), clientIndex);
         return new SimulatedClient(
-                company -> device.observeLookup(lookupPage(client, company)),
-                transport::closeConnections,
-                client,
-                device);
+                company -> lookupPage(client, company), transport::closeConnections, client, transport);
     }
 
     private FinchpostClient buildClient(ClientBuilder builder, int clientIndex) throws IOException {
