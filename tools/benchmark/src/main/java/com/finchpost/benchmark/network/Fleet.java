@@ -2,9 +2,11 @@ package com.finchpost.benchmark.network;
 
 import com.finchpost.client.NetworkProfile;
 import com.finchpost.files.DurableFiles;
+import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
+import com.finchpost.harness.cluster.NodeDirectory;
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.load.ClientAddresses;
@@ -32,10 +34,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A running cluster in a temporary directory, for one measurement. It is also removed if the JVM is interrupted. */
 final class Fleet implements Closeable {
@@ -44,14 +48,15 @@ final class Fleet implements Closeable {
     final LocalCluster cluster;
     final NetworkProfile network;
     final List<String> regions;
-    final EventLoops eventLoops = createEventLoops();
+    final EventLoops eventLoops;
 
     private final ClientAddresses clientAddresses;
     private final Path directory;
     private final List<LoadResult> writeResults = new ArrayList<>();
     private final Thread shutdownHook = new Thread(this::removeCluster);
 
-    private Fleet(ClusterSpec spec) throws IOException {
+    private Fleet(ClusterSpec spec, EventLoops eventLoops) throws IOException {
+        this.eventLoops = eventLoops;
         directory = Files.createTempDirectory("finchpost-bench-");
         cluster = LocalCluster.create(directory, spec);
         network = NetworkProfile.of(cluster.getClientConfig());
@@ -61,7 +66,12 @@ final class Fleet implements Closeable {
 
     /** Returns when every node is ready. If the start fails, the directory stays, for its logs. */
     static Fleet start(ClusterSpec spec) throws IOException {
-        Fleet fleet = new Fleet(spec);
+        return start(spec, createEventLoops());
+    }
+
+    /** Like {@link #start(ClusterSpec)}, for clients on {@code eventLoops}, which the fleet closes. */
+    static Fleet start(ClusterSpec spec, EventLoops eventLoops) throws IOException {
+        Fleet fleet = new Fleet(spec, eventLoops);
         fleet.setLinks(0, List.of());
         Runtime.getRuntime().addShutdownHook(fleet.shutdownHook);
         try {
@@ -105,6 +115,21 @@ final class Fleet implements Closeable {
                 .toList();
     }
 
+    /** Restarts {@code nodes} with another {@code uplink_mbps}, and waits until they are ready. */
+    void restartWithUplinks(List<ClusterNode> nodes, ToDoubleFunction<ClusterNode> uplinkMbps) throws IOException {
+        cluster.killNodes(ClusterNode.listIds(nodes));
+        for (ClusterNode node : nodes) {
+            NodeDirectory files = cluster.getNodeDirectory(node.id());
+            Path file =
+                    node.role() == ClusterNode.Role.ORIGIN ? files.getOriginConfigFile() : files.getMirrorConfigFile();
+            ObjectNode config = JsonFiles.readFile(file, ObjectNode.class);
+            config.withObjectProperty("server").put("uplink_mbps", uplinkMbps.applyAsDouble(node));
+            JsonFiles.writeFile(file, config);
+        }
+        cluster.startNodes(ClusterNode.listIds(nodes));
+        cluster.awaitReady(ClusterNode.listIds(cluster.getNodes()));
+    }
+
     List<ClusterNode> listMirrorsIn(String region) {
         return cluster.getMirrors().stream()
                 .filter(mirror -> mirror.region().equals(region))
@@ -129,6 +154,22 @@ final class Fleet implements Closeable {
     /** Runs the read load and the write load together, and checks the answers. */
     LoadReport runLoad(FleetSettings settings, LoadSchedule schedule, SimulatedClient.Factory clients)
             throws IOException, InterruptedException, ExecutionException {
+        return createValidReport(collectResults(settings, schedule, clients));
+    }
+
+    /** Like {@link #runLoad}, but the caller must judge {@link LoadReport#listDisturbances}. */
+    LoadReport runLoadDespiteDisturbances(
+            FleetSettings settings, LoadSchedule schedule, SimulatedClient.Factory clients)
+            throws IOException, InterruptedException, ExecutionException {
+        LoadReport report = new LoadReport(collectResults(settings, schedule, clients));
+        report.listFailureCauses().forEach(LOGGER::info);
+        report.listDisturbances().forEach(LOGGER::warn);
+        return report;
+    }
+
+    private List<LoadResult> collectResults(
+            FleetSettings settings, LoadSchedule schedule, SimulatedClient.Factory clients)
+            throws IOException, InterruptedException, ExecutionException {
         FutureTask<LoadResult> writes =
                 new FutureTask<>(() -> writeEdits(settings.dataset(), schedule, settings.editsPerSecond()));
         Thread.startVirtualThread(writes);
@@ -136,7 +177,7 @@ final class Fleet implements Closeable {
         LoadResult reads =
                 ReadLoad.run(settings.dataset(), settings.traffic(), schedule, clients, eventLoops, editCount);
         writeResults.add(writes.get());
-        return checkReads(reads);
+        return Stream.concat(Stream.of(reads), writeResults.stream()).toList();
     }
 
     /** Checks {@code reads}, which ran beside {@link #runLoad}, against every edit written so far. */

@@ -15,6 +15,9 @@ public record FleetScale(
      */
     public static final FleetScale PEAK = new FleetScale(3, 25, 2, 0.25, 200_000, 2680, 300);
 
+    /** Small enough for one generator to offer eight times its capacity, which replaces the rate. */
+    public static final FleetScale OVERLOAD = new FleetScale(3, 8, 2, 1, 30_000, 1, 15);
+
     public static FleetScale selectScale(int processorCount) {
         if (processorCount >= 24) {
             return new FleetScale(5, 160, 8, 0.25, 30_000, 1000, 300);

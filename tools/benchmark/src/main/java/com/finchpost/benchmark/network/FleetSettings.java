@@ -70,6 +70,25 @@ public record FleetSettings(
                 .dataset(dataset);
     }
 
+    FleetSettings withTraffic(ReadTraffic newTraffic) {
+        return new FleetSettings(
+                originCount,
+                mirrorCount,
+                shieldCount,
+                regionCount,
+                mirrorCoverage,
+                dataset,
+                newTraffic,
+                editsPerSecond,
+                warmupSeconds,
+                durationSeconds,
+                regionIsKnown,
+                profile,
+                originUplinkMbps,
+                mirrorUplinkMbps,
+                shieldUplinkMbps);
+    }
+
     /** Returns the figures of {@code report}, followed by the scale at which they were measured. */
     Figures summarizeReport(LoadReport report) {
         return report.summarize()

@@ -3,6 +3,7 @@ package com.finchpost.benchmark.network;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.finchpost.client.selection.DeviceClock;
+import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.load.ClientClass;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadReport;
@@ -19,7 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * On top of the reference faults, the mirrors of whole regions fall silent under load, and the clients there restart:
+ * On top of the reference faults, the mirrors and shields of whole regions fall silent under load, and the clients there restart:
  * they keep their stored state, but lose their connections and their time proofs. The first region is lost after a
  * fifth of the measured time, and the others after half of it.
  */
@@ -29,14 +30,16 @@ public final class RegionLossBenchmark {
 
     private final FleetSettings settings;
     private final Fleet fleet;
+    private final boolean keepsShields;
     private final Set<String> lostRegions = ConcurrentHashMap.newKeySet();
 
-    private RegionLossBenchmark(FleetSettings settings, Fleet fleet) {
+    private RegionLossBenchmark(FleetSettings settings, Fleet fleet, boolean keepsShields) {
+        this.keepsShields = keepsShields;
         this.settings = settings;
         this.fleet = fleet;
     }
 
-    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount)
+    public static BenchmarkResult run(FleetSettings settings, int lostRegionCount, boolean keepsShields)
             throws IOException, InterruptedException, ExecutionException {
         checkArgument(
                 lostRegionCount >= 1 && lostRegionCount <= settings.regionCount(),
@@ -44,7 +47,7 @@ public final class RegionLossBenchmark {
                 lostRegionCount,
                 settings.regionCount());
         try (Fleet fleet = Fleet.start(settings.createClusterSpec().referenceFaults())) {
-            return new RegionLossBenchmark(settings, fleet)
+            return new RegionLossBenchmark(settings, fleet, keepsShields)
                     .measureRegionLoss(settings.startSchedule(), lostRegionCount);
         }
     }
@@ -75,6 +78,7 @@ public final class RegionLossBenchmark {
                 0,
                 regions.stream()
                         .flatMap(region -> fleet.listMirrorsAndShieldsIn(region).stream())
+                        .filter(node -> !keepsShields || node.role() != ClusterNode.Role.SHIELD)
                         .toList());
         lostRegions.addAll(regions);
     }

@@ -31,6 +31,17 @@ public final class Figures {
         return this;
     }
 
+    public Figures putBoolean(String name, boolean value) {
+        values.put(name, value);
+        return this;
+    }
+
+    /** Adds each figure of {@code other}, with {@code prefix} before its name. */
+    public Figures putAll(String prefix, Figures other) {
+        other.values.properties().forEach(figure -> values.set(prefix + figure.getKey(), figure.getValue()));
+        return this;
+    }
+
     /** Returns one JSON object, or else one line per figure. */
     public String format(boolean json) {
         return json

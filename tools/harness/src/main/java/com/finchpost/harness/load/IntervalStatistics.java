@@ -1,6 +1,7 @@
 package com.finchpost.harness.load;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Map;
@@ -35,6 +36,11 @@ public final class IntervalStatistics {
 
     public long countLookups(ClientClass... classes) {
         return mergeWaits(classes).getTotalCount();
+    }
+
+    /** Counts the lookups that succeeded within {@code maxWait}, to the histogram's precision of 1%. */
+    public long countAnswersWithin(Duration maxWait) {
+        return mergeWaits(ClientClass.values()).getCountBetweenValues(0, maxWait.toNanos() / NANOS_PER_UNIT);
     }
 
     /** Returns a percentile of the wait, at most 1% too high. It is infinite among failures and NaN without lookups. */

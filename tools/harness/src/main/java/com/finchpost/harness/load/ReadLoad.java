@@ -85,7 +85,7 @@ public final class ReadLoad {
                         new GeneratorMonitor(load.recorder, InstantSource.system(), load::measureArrivalDelayNanos)) {
             monitor.start();
             load.finishedLookups.acquire(load.scheduleLookups(
-                    population, new ArrivalThrottle(traffic.lookupsPerSecond(), eventLoops.getGroup())));
+                    population, new ArrivalThrottle(traffic.computeMaxRate(), eventLoops.getGroup())));
         }
         return LoadResult.ofReads(dataset, load.recorder, load.answers.compact(dataset, editLimit));
     }
@@ -106,13 +106,17 @@ public final class ReadLoad {
             ReadTraffic.Stage stage = traffic.findStage(offsetSeconds - schedule.warmupSeconds());
             double rate = stage.lookupsPerSecond() * Math.max(progress, INITIAL_RATE_SHARE);
             int pendingCount = lookupCount - finishedLookups.availablePermits();
-            // Only the ramp skips arrivals: a backlog from interpreted code would last into the measured interval.
+            if (pendingCount >= stage.maxConcurrency()) {
+                offsetSeconds += random.nextExponential() / rate;
+                continue;
+            }
+            // The ramp skips arrivals too: a backlog from interpreted code would last into the measured interval.
             if (!throttle.awaitAdmission(scheduledNanos + MAX_ARRIVAL_DELAY_NANOS)) {
                 recorder.getSecond(schedule.startSecond() + (long) offsetSeconds)
                         .recordFailure(drawClientClass(false));
             } else if (progress == 1 || pendingCount <= MIN_RAMP_CONCURRENCY + rate * MAX_RAMP_WAIT_SECONDS) {
                 startLookup(
-                        selectClient(population, progress < 1),
+                        selectClient(population, stage, progress < 1),
                         stage.hotShare(),
                         scheduledNanos,
                         schedule.startSecond() + (long) offsetSeconds);
@@ -128,7 +132,11 @@ public final class ReadLoad {
         return LongMath.saturatedSubtract(System.nanoTime() - schedule.startNanos(), nextArrivalOffsetNanos);
     }
 
-    private ClientPopulation.Selection selectClient(ClientPopulation population, boolean isRamp) throws IOException {
+    private ClientPopulation.Selection selectClient(
+            ClientPopulation population, ReadTraffic.Stage stage, boolean isRamp) throws IOException {
+        if (stage.addsClients() && population.getSize() < traffic.clientCount()) {
+            return population.selectClient(ClientClass.NEW, traffic.clientCount(), random);
+        }
         if (traffic.pattern() == ReadTraffic.Pattern.REFERENCE) {
             return population.selectClient(drawClientClass(isRamp), traffic.clientCount(), random);
         }

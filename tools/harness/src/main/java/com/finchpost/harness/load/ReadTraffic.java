@@ -41,8 +41,19 @@ public record ReadTraffic(
         BROWSING
     }
 
-    /** The traffic from {@code offsetSeconds} after the warm-up until the next stage. */
-    public record Stage(int offsetSeconds, double lookupsPerSecond, double hotShare) {
+    /**
+     * The traffic from {@code offsetSeconds} after the warm-up until the next stage.
+     *
+     * @param maxConcurrency arrivals are skipped while this many lookups are pending, which makes the load closed-loop
+     * @param addsClients whether every lookup comes from a new client until the population is complete
+     */
+    public record Stage(
+            int offsetSeconds, double lookupsPerSecond, double hotShare, int maxConcurrency, boolean addsClients) {
+        /** Creates an open-loop stage. */
+        public Stage(int offsetSeconds, double lookupsPerSecond, double hotShare) {
+            this(offsetSeconds, lookupsPerSecond, hotShare, Integer.MAX_VALUE, false);
+        }
+
         public Stage {
             checkArgument(offsetSeconds >= 0, "stage offset is %s s; expected at least 0", offsetSeconds);
             checkArgument(lookupsPerSecond > 0, "rate is %s; expected a positive number", lookupsPerSecond);
@@ -74,6 +85,10 @@ public record ReadTraffic(
 
     public ReadTraffic withPattern(Pattern newPattern) {
         return new ReadTraffic(lookupsPerSecond, clientCount, coldShare, newShare, hotShare, stages, newPattern);
+    }
+
+    double computeMaxRate() {
+        return stages.stream().mapToDouble(Stage::lookupsPerSecond).reduce(lookupsPerSecond, Math::max);
     }
 
     static Duration drawBrowsingGap(RandomGenerator random) {

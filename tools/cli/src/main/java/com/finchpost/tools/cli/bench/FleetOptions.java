@@ -50,12 +50,14 @@ final class FleetOptions {
 
     @Option(
             names = "--origin-uplink-mbps",
-            description = "Uplink of each origin node. Default: 100 in bench network, and otherwise no limit.")
+            description =
+                    "Uplink of each origin node. Default: 100 in bench network and region-loss, and otherwise no limit.")
     private @Nullable Double originUplinkMbps;
 
     @Option(
             names = "--mirror-uplink-mbps",
-            description = "Uplink of each mirror. Default: 40 in bench network, and otherwise no limit.")
+            description =
+                    "Uplink of each mirror. Default: 40 in bench network and region-loss, and otherwise no limit.")
     private @Nullable Double mirrorUplinkMbps;
 
     @Option(names = "--origins", description = "Origin nodes, each in another region." + SCALED_DEFAULT)
@@ -66,7 +68,8 @@ final class FleetOptions {
 
     @Option(
             names = "--shields",
-            description = "Shields. Default: one per region in bench network and bench browser, and otherwise none.")
+            description =
+                    "Shields. Default: one per region in bench network, browser and region-loss, and otherwise none.")
     private @Nullable Integer shieldCount;
 
     @Option(
@@ -119,6 +122,13 @@ final class FleetOptions {
     private boolean json;
 
     private double defaultRateFactor = 1;
+    private FleetScale defaultScale =
+            FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
+
+    void setDefaults(FleetScale scale, int defaultClientCount) {
+        defaultScale = scale;
+        clientCount = requireNonNullElse(clientCount, defaultClientCount);
+    }
 
     /** For a benchmark that needs processors for other clients too. */
     void scaleDefaultRate(double factor) {
@@ -161,9 +171,7 @@ final class FleetOptions {
             @Nullable Integer editsPerSecond,
             @Nullable Double originMbps,
             @Nullable Double mirrorMbps) {
-        FleetScale scale = preset == Preset.PEAK
-                ? FleetScale.PEAK
-                : FleetScale.selectScale(Runtime.getRuntime().availableProcessors());
+        FleetScale scale = preset == Preset.PEAK ? FleetScale.PEAK : defaultScale;
         double lookupsPerSecond = requireNonNullElse(rate, defaultRateFactor * scale.lookupsPerSecond());
         int defaultClientCount = (int) Math.min(Math.ceil(2 * lookupsPerSecond), MAX_DEFAULT_CLIENT_COUNT);
         int regions = requireNonNullElse(regionCount, scale.regionCount());

@@ -16,8 +16,12 @@ public final class RegionLossBenchCommand implements WideAreaBenchCommand {
     @Option(names = "--lost-regions", description = "Regions to lose. With all of them, only the origin remains.")
     private int lostRegionCount = 2;
 
+    @Option(names = "--keep-shields", description = "The shields of the lost regions keep running.")
+    private boolean keepsShields;
+
     @Override
     public int runBenchmark() throws Exception {
-        return options.printResult(RegionLossBenchmark.run(options.createSettings(), lostRegionCount));
+        return options.printResult(
+                RegionLossBenchmark.run(options.createSettingsAtReferenceRatios(), lostRegionCount, keepsShields));
     }
 }
