@@ -51,7 +51,7 @@ public final class BareNettyServer extends Http2FrameAdapter {
                 Path.of(arguments[1]).toFile(), Path.of(arguments[2]).toFile()));
         Map<AsciiString, ByteBuf> answers = loadAnswers(Path.of(arguments[3]));
         new ServerBootstrap()
-                .group(EventLoops.create(1).getGroup())
+                .group(EventLoops.create().getGroup())
                 .channel(EpollServerSocketChannel.class)
                 .childHandler(new ChannelInitializer<Channel>() {
                     @Override

@@ -43,6 +43,10 @@ final class ClosedLoopLoad {
         static final Concurrency MULTIPLEXED = new Concurrency(12, 16, Integer.MAX_VALUE);
         static final Concurrency TENTH_COLD = new Concurrency(96, 1, 10);
         static final Concurrency COLD = new Concurrency(96, 1, 1);
+
+        Concurrency scaleTo(int coreCount) {
+            return new Concurrency(connectionCount * coreCount, streamsPerConnection, requestsPerConnection);
+        }
     }
 
     /**

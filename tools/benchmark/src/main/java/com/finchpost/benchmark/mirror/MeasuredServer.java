@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -18,15 +19,27 @@ record MeasuredServer(String name, ProcessHandle process, String urlPrefix) {
         return urlPrefix + BinaryParameters.encode(query.encode());
     }
 
+    /** Returns the process and its workers. */
+    List<ProcessHandle> listProcesses() {
+        return Stream.concat(Stream.of(process), process.children()).toList();
+    }
+
     Duration readCpuTime() {
-        return process.info().totalCpuDuration().orElseThrow(() -> new IllegalStateException(name + " has exited"));
+        return listProcesses().stream()
+                .map(member -> member.info()
+                        .totalCpuDuration()
+                        .orElseThrow(() -> new IllegalStateException(name + " has exited")))
+                .reduce(Duration.ZERO, Duration::plus);
     }
 
     /** Returns the CPU time in the kernel: {@code stime} of {@code /proc/PID/stat}, which counts 10 ms ticks. */
     Duration readKernelTime() throws IOException {
-        String[] fields =
-                Files.readString(Path.of("/proc/" + process.pid() + "/stat")).split(" ", -1);
-        return Duration.ofMillis(10 * Long.parseLong(fields[14]));
+        long tickCount = 0;
+        for (ProcessHandle member : listProcesses()) {
+            tickCount += Long.parseLong(
+                    Files.readString(Path.of("/proc/" + member.pid() + "/stat")).split(" ", -1)[14]);
+        }
+        return Duration.ofMillis(10 * tickCount);
     }
 
     /** Returns the CPU time of the live threads of a JVM's optimizing compiler. */

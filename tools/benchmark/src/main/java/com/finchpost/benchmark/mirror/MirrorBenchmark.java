@@ -44,7 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures one mirror process on one core while it applies edits, in alternation with nginx and bare Netty. */
+/** Measures one mirror process on reserved cores while it applies edits, in alternation with nginx and bare Netty. */
 public final class MirrorBenchmark {
     /**
      * The options of {@code finchpost bench mirror}.
@@ -55,6 +55,7 @@ public final class MirrorBenchmark {
      */
     public record Settings(
             Dataset dataset,
+            int coreCount,
             double coverage,
             @Nullable Long cacheBytes,
             @Nullable Long diskCacheBytes,
@@ -66,12 +67,13 @@ public final class MirrorBenchmark {
             Duration runDuration,
             Duration warmupDuration) {
         public Settings {
+            checkArgument(coreCount >= 1, "cores is %s; expected at least 1", coreCount);
             checkArgument(coverage > 0 && coverage <= 1, "coverage is %s; expected above 0, up to 1", coverage);
             checkArgument(runCount >= 1 && runDuration.isPositive(), "runs and duration must be positive");
         }
     }
 
-    private static final int MAX_CLIENT_THREADS = 8;
+    private static final int MAX_CLIENT_THREADS_PER_CORE = 8;
     private static final int MAX_SAVE_ATTEMPTS = 5;
     private static final int MAX_WARMUP_SECONDS = 30;
     private static final Duration IDLE_COMPILER_TIME = Duration.ofMillis(50);
@@ -82,7 +84,7 @@ public final class MirrorBenchmark {
 
     private final Settings settings;
     private final Consumer<String> progress;
-    private final ReservedCore core;
+    private final ReservedCores cores;
     private final LocalCluster cluster;
     private final ClusterNode mirrorNode;
     private final MeasuredServer mirror;
@@ -102,12 +104,12 @@ public final class MirrorBenchmark {
     private MirrorBenchmark(
             Settings settings,
             Consumer<String> progress,
-            ReservedCore core,
+            ReservedCores cores,
             LocalCluster cluster,
             EventLoops eventLoops) {
         this.settings = settings;
         this.progress = progress;
-        this.core = core;
+        this.cores = cores;
         this.cluster = cluster;
         mirrorNode = cluster.getMirrors().getFirst();
         mirror = new MeasuredServer(
@@ -129,21 +131,25 @@ public final class MirrorBenchmark {
                 .mirrorCoverage(settings.coverage())
                 .tls(true)
                 .dataset(settings.dataset())
-                .mirrorJvmOptions(
-                        Stream.concat(Stream.of(PeerServers.COMPILER_THREADS_OPTION), settings.jvmOptions().stream())
-                                .toList())
+                .mirrorJvmOptions(Stream.concat(
+                                PeerServers.listJvmOptions(settings.coreCount()).stream(),
+                                settings.jvmOptions().stream())
+                        .toList())
                 .mirrorCustomizer(config -> {
                     config.diskCacheBytes(settings.diskCacheBytes());
                     Optional.ofNullable(settings.cacheBytes()).ifPresent(config::cacheBytes);
                 });
-        int clientThreadCount = Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 1, MAX_CLIENT_THREADS);
+        int clientThreadCount = Math.clamp(
+                Runtime.getRuntime().availableProcessors() - settings.coreCount() - 1,
+                1,
+                MAX_CLIENT_THREADS_PER_CORE * settings.coreCount());
         Path directory = Files.createTempDirectory("finchpost-bench-mirror");
         progress.accept("Importing and syncing " + settings.dataset().recordCount() + " records in " + directory);
-        try (ReservedCore core = new ReservedCore();
+        try (ReservedCores cores = new ReservedCores(settings.coreCount());
                 LocalCluster cluster = LocalCluster.create(directory.resolve("cluster"), spec);
                 EventLoops eventLoops = EventLoops.create(clientThreadCount)) {
             cluster.startAll();
-            return new MirrorBenchmark(settings, progress, core, cluster, eventLoops)
+            return new MirrorBenchmark(settings, progress, cores, cluster, eventLoops)
                     .measureAll(directory.resolve("answers"));
         } finally {
             DurableFiles.deleteRecursively(directory);
@@ -160,13 +166,16 @@ public final class MirrorBenchmark {
         Thread.ofVirtual().start(edits);
         Path nodeDirectory = cluster.getNodeDirectory(mirrorNode.id()).getPath();
         try (PeerServers peerServers = new PeerServers(
-                answerDirectory, nodeDirectory.resolve("server.pem"), nodeDirectory.resolve("server.key"))) {
+                answerDirectory,
+                nodeDirectory.resolve("server.pem"),
+                nodeDirectory.resolve("server.key"),
+                settings.coreCount())) {
             List<MeasuredServer> allServers = List.of(mirror);
             if (settings.withPeers()) {
                 saveAnswers(answerDirectory);
                 allServers = List.of(mirror, peerServers.startNginx(), peerServers.startNetty());
             }
-            figures.putCount("records", settings.dataset().recordCount());
+            figures.putCount("records", settings.dataset().recordCount()).putCount("cores", settings.coreCount());
             long startNanos = System.nanoTime();
             double editCountBefore = fetchEditCount();
             for (Workload workload : settings.workloads()) {
@@ -294,20 +303,24 @@ public final class MirrorBenchmark {
     private Run measureRun(Workload workload, MeasuredServer server) throws IOException {
         // Reloads the popular answers that edits invalidated while the other servers were measured.
         runWorkload(workload, server, Duration.ofSeconds(1));
-        core.pinProcess(server.process());
+        for (ProcessHandle process : server.listProcesses()) {
+            cores.pinProcess(process);
+        }
         Duration cpuBefore = server.readCpuTime();
         Duration kernelBefore = server.readKernelTime();
         Totals totals = runWorkload(workload, server, settings.runDuration());
         double kernelMicros = server.readKernelTime().minus(kernelBefore).toNanos() / 1e3;
         double cpuSeconds = server.readCpuTime().minus(cpuBefore).toNanos() / 1e9;
         sampleMirrorState();
-        core.unpinProcess(server.process());
+        for (ProcessHandle process : server.listProcesses()) {
+            cores.unpinProcess(process);
+        }
         Run run = new Run(
                 totals.answerCount() / totals.seconds(),
-                cpuSeconds / totals.seconds(),
+                cpuSeconds / totals.seconds() / settings.coreCount(),
                 kernelMicros / totals.answerCount(),
                 totals);
-        progress.accept("%s %s: %.0f lookups/s, core %.0f%% busy"
+        progress.accept("%s %s: %.0f lookups/s, cores %.0f%% busy"
                 .formatted(workload, server.name(), run.lookupsPerSecond(), 100 * run.cpuUtilization()));
         return run;
     }
@@ -332,7 +345,7 @@ public final class MirrorBenchmark {
                 server,
                 _ -> workload.sampleQuery(settings.dataset(), ThreadLocalRandom.current()),
                 verifier::verifyAnswer,
-                workload.concurrency,
+                workload.concurrency.scaleTo(settings.coreCount()),
                 Integer.MAX_VALUE,
                 duration);
     }

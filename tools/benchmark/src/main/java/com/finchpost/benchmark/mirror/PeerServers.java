@@ -20,12 +20,13 @@ import java.util.List;
 /** Runs nginx and {@link BareNettyServer} on a directory of answers, with the mirror's certificate. */
 final class PeerServers implements AutoCloseable {
     /**
-     * One process, so that its id identifies the worker. The descriptor cache is as large as the limit allows, and a
+     * One worker per core, which runs as this user. The descriptor cache is as large as the limit allows, and a
      * typical answer takes one file read, one DATA frame and one socket write.
      */
     private static final String NGINX_CONFIG = """
             daemon off;
-            master_process off;
+            user $USER;
+            worker_processes $CORES;
             pid nginx.pid;
             events { worker_connections 1000; multi_accept on; }
             http {
@@ -39,7 +40,7 @@ final class PeerServers implements AutoCloseable {
                 output_buffers 1 64k;
                 keepalive_requests 1000000000;
                 server {
-                    listen 127.0.0.1:$PORT ssl http2 backlog=4096;
+                    listen 127.0.0.1:$PORT ssl http2 reuseport backlog=4096;
                     http2_chunk_size 16k;
                     ssl_protocols TLSv1.3;
                     ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
@@ -50,20 +51,24 @@ final class PeerServers implements AutoCloseable {
             }
             """;
 
-    /** Shortens the warm-up of a JVM that is sized for one processor. */
-    static final String COMPILER_THREADS_OPTION = "-XX:CICompilerCount=9";
-
     private static final int NGINX_RESERVED_DESCRIPTORS = 1100;
 
     private final Path answerDirectory;
     private final Path certificateFile;
     private final Path keyFile;
+    private final int coreCount;
     private final List<Process> processes = new ArrayList<>();
 
-    PeerServers(Path answerDirectory, Path certificateFile, Path keyFile) {
+    PeerServers(Path answerDirectory, Path certificateFile, Path keyFile, int coreCount) {
+        this.coreCount = coreCount;
         this.answerDirectory = answerDirectory;
         this.certificateFile = certificateFile;
         this.keyFile = keyFile;
+    }
+
+    /** Returns the options of a measured JVM. The extra compiler threads shorten its warm-up. */
+    static List<String> listJvmOptions(int coreCount) {
+        return List.of("-XX:ActiveProcessorCount=" + coreCount, "-XX:+UseSerialGC", "-XX:CICompilerCount=9");
     }
 
     MeasuredServer startNginx() throws IOException {
@@ -75,6 +80,8 @@ final class PeerServers implements AutoCloseable {
                 NGINX_CONFIG
                         .replace(
                                 "$OPEN_FILES", Long.toString(Math.max(1, descriptorLimit - NGINX_RESERVED_DESCRIPTORS)))
+                        .replace("$USER", System.getProperty("user.name"))
+                        .replace("$CORES", Integer.toString(coreCount))
                         .replace("$PORT", Integer.toString(port))
                         .replace("$CERTIFICATE", certificateFile.toString())
                         .replace("$KEY", keyFile.toString())
@@ -88,7 +95,7 @@ final class PeerServers implements AutoCloseable {
     MeasuredServer startNetty() throws IOException {
         int port = LoopbackPorts.findFreePort();
         List<String> options = new ArrayList<>(JvmCommand.MIRROR_OPTIONS);
-        options.add(COMPILER_THREADS_OPTION);
+        options.addAll(listJvmOptions(coreCount));
         return startServer(
                 "netty",
                 port,
@@ -104,7 +111,9 @@ final class PeerServers implements AutoCloseable {
 
     @Override
     public void close() {
-        processes.forEach(process -> process.destroyForcibly().onExit().join());
+        // After SIGKILL, nginx's workers would keep running.
+        processes.forEach(Process::destroy);
+        processes.forEach(process -> process.onExit().join());
     }
 
     private MeasuredServer startServer(String name, int port, List<String> command) throws IOException {

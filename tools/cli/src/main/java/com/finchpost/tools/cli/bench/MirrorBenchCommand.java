@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "mirror", description = "Measure lookups per second on one mirror core, against nginx and bare Netty.")
+@Command(name = "mirror", description = "Measure lookups per second of one mirror, against nginx and bare Netty.")
 public final class MirrorBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Option(names = "--records", description = "Records to generate.")
     private long recordCount = 1_000_000;
+
+    @Option(names = "--cores", description = "Cores of each server. The clients need about three times as many.")
+    private int coreCount = 1;
 
     @Option(names = "--seed", description = "Seed of the dataset.")
     private long seed = 1;
@@ -58,6 +61,7 @@ public final class MirrorBenchCommand extends PrintingCommand implements Callabl
     public Integer call() throws IOException {
         var settings = new MirrorBenchmark.Settings(
                 new Dataset(seed, recordCount),
+                coreCount,
                 coverage,
                 cacheMebibytes == null ? null : cacheMebibytes << 20,
                 diskCacheMebibytes == null ? null : diskCacheMebibytes << 20,

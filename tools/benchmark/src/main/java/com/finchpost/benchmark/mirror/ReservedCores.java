@@ -7,19 +7,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.math.BigInteger;
 
-/** Keeps this process, and those that it starts later, off one CPU, on which one server at a time is measured. */
-final class ReservedCore implements Closeable {
+/** Keeps this process, and those that it starts later, off some CPUs, on which one server at a time is measured. */
+final class ReservedCores implements Closeable {
     private final BigInteger allowedMask;
     private final BigInteger reservedMask;
 
-    ReservedCore() throws IOException {
+    ReservedCores(int coreCount) throws IOException {
         allowedMask = ProcessAffinity.readOwnMask();
-        checkState(allowedMask.bitCount() >= 2, "the benchmark needs at least 2 CPUs");
-        reservedMask = BigInteger.ONE.shiftLeft(allowedMask.bitLength() - 1);
+        checkState(allowedMask.bitCount() > coreCount, "the benchmark needs at least %s CPUs", coreCount + 1);
+        BigInteger mask = allowedMask;
+        while (mask.bitCount() > coreCount) {
+            mask = mask.clearBit(mask.getLowestSetBit());
+        }
+        reservedMask = mask;
         unpinProcess(ProcessHandle.current());
     }
 
-    /** Moves all threads of {@code process} to the reserved CPU: I/O, storage, compaction, GC and JIT. */
+    /** Moves all threads of {@code process} to the reserved CPUs: I/O, storage, compaction, GC and JIT. */
     void pinProcess(ProcessHandle process) throws IOException {
         ProcessAffinity.setMask(process, reservedMask);
     }
