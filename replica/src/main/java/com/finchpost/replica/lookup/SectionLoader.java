@@ -1,6 +1,6 @@
 package com.finchpost.replica.lookup;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.function.Function.identity;
 
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.BucketQuery;
@@ -13,15 +13,17 @@ import com.finchpost.server.Metrics;
 import com.finchpost.store.StoreException;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.transport.MemoryAccount;
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +47,7 @@ public final class SectionLoader {
 
     // Separate, because a peer's request that joined a forwarded load could wait for itself.
     private final Map<LoadKey, CompletableFuture<List<byte[]>>> storeLoads = new ConcurrentHashMap<>();
-    private final Map<LoadKey, CompletableFuture<List<byte[]>>> fileLoads = new ConcurrentHashMap<>();
+    private final Map<LoadKey, CompletableFuture<FileSection>> fileLoads = new ConcurrentHashMap<>();
     private final Map<LoadKey, CompletableFuture<List<byte[]>>> forwardedLoads = new ConcurrentHashMap<>();
 
     private final LongAdder hitCount;
@@ -54,6 +56,11 @@ public final class SectionLoader {
     private final LongAdder forwardedCount;
 
     private record LoadKey(Query subQuery, Hash bucketHash) {}
+
+    /** The page file's section of a bucket. An outdated one is the base of a difference; a missing one is empty. */
+    private record FileSection(List<byte[]> buffers, boolean isCurrent) {
+        static final FileSection MISSING = new FileSection(List.of(), false);
+    }
 
     public SectionLoader(
             Replica replica, SectionSource forwarder, EntryCache entries, Executor diskExecutor, Metrics metrics) {
@@ -116,7 +123,7 @@ public final class SectionLoader {
                 return fallback.get();
             }
         }
-        return loadOnce(storeLoads, bucket, bucketHash, memory, () -> {
+        return loadOnce(storeLoads, bucket, bucketHash, memory, identity(), () -> {
                     storeCount.increment();
                     return readFromDisk(() -> readSection(tree, bucket, bucketHash, memory));
                 })
@@ -127,20 +134,19 @@ public final class SectionLoader {
     /** Loads the section of a bucket that the store lacks: from the page file, else from another node. */
     private CompletableFuture<List<byte[]>> loadRemoteSection(
             BucketQuery bucket, Hash bucketHash, Runnable forwardListener, MemoryAccount memory) {
-        boolean hasEntry = cache.mayContainSection(bucket);
-        CompletableFuture<List<byte[]>> cached = hasEntry
+        CompletableFuture<FileSection> cached = cache.mayContainSection(bucket)
                 ? loadOnce(
                         fileLoads,
                         bucket,
                         bucketHash,
                         memory,
-                        () -> readFromDisk(() ->
-                                requireNonNullElse(cache.loadSection(TreeId.DATA, bucket, bucketHash), List.of())))
-                : CompletableFuture.completedFuture(List.of());
+                        FileSection::buffers,
+                        () -> readFromDisk(() -> readFileSection(bucket, bucketHash)))
+                : CompletableFuture.completedFuture(FileSection.MISSING);
         return cached.thenCompose(section -> {
-            if (!section.isEmpty()) {
+            if (section.isCurrent()) {
                 hitCount.increment();
-                return cached;
+                return CompletableFuture.completedFuture(section.buffers());
             }
             forwardListener.run();
             return loadOnce(
@@ -148,21 +154,27 @@ public final class SectionLoader {
                     bucket,
                     bucketHash,
                     memory,
-                    () -> forwardSection(bucket, bucketHash, hasEntry, memory));
+                    identity(),
+                    () -> forwardSection(bucket, bucketHash, Iterables.getFirst(section.buffers(), null), memory));
         });
     }
 
+    private FileSection readFileSection(BucketQuery bucket, Hash bucketHash) {
+        List<byte[]> current = cache.loadSection(TreeId.DATA, bucket, bucketHash);
+        if (current != null) {
+            return new FileSection(current, true);
+        }
+        byte[] outdated = cache.loadBaseSection(bucket, _ -> true);
+        return outdated == null ? FileSection.MISSING : new FileSection(List.of(outdated), false);
+    }
+
     private CompletableFuture<List<byte[]>> forwardSection(
-            BucketQuery bucket, Hash bucketHash, boolean hasEntry, MemoryAccount memory) {
+            BucketQuery bucket, Hash bucketHash, byte @Nullable [] outdated, MemoryAccount memory) {
         forwardedCount.increment();
-        CompletableFuture<Optional<byte[]>> base = hasEntry
-                ? readFromDisk(() -> Optional.ofNullable(cache.loadBaseSection(bucket, _ -> true)))
-                : CompletableFuture.completedFuture(Optional.empty());
-        return base.thenCompose(outdated -> forwarder.fetchSection(bucket, bucketHash, outdated.orElse(null), memory))
-                .thenApply(section -> {
-                    cacheSection(bucket, bucketHash, section);
-                    return List.of(section);
-                });
+        return forwarder.fetchSection(bucket, bucketHash, outdated, memory).thenApply(section -> {
+            cacheSection(bucket, bucketHash, section);
+            return List.of(section);
+        });
     }
 
     private void cacheSection(BucketQuery bucket, Hash bucketHash, byte[] section) {
@@ -183,22 +195,27 @@ public final class SectionLoader {
                 diskExecutor);
     }
 
-    /** Runs {@code loader}, unless the same load is already in {@code pendingLoads}. */
-    private CompletableFuture<List<byte[]>> loadOnce(
-            Map<LoadKey, CompletableFuture<List<byte[]>>> pendingLoads,
+    /** Runs {@code loader}, unless the same load is already in {@code pendingLoads}, and charges the result. */
+    private <T> CompletableFuture<T> loadOnce(
+            Map<LoadKey, CompletableFuture<T>> pendingLoads,
             BucketQuery bucket,
             Hash bucketHash,
             MemoryAccount memory,
-            Supplier<CompletableFuture<List<byte[]>>> loader) {
+            Function<T, List<byte[]>> toBuffers,
+            Supplier<CompletableFuture<T>> loader) {
+        UnaryOperator<T> charger = loaded -> {
+            var _ = chargeSection(toBuffers.apply(loaded), memory);
+            return loaded;
+        };
         LoadKey key = new LoadKey(bucket.query(), bucketHash);
-        CompletableFuture<List<byte[]>> result = new CompletableFuture<>();
-        CompletableFuture<List<byte[]>> pending = pendingLoads.putIfAbsent(key, result);
+        CompletableFuture<T> result = new CompletableFuture<>();
+        CompletableFuture<T> pending = pendingLoads.putIfAbsent(key, result);
         if (pending != null) {
             coalescedCount.increment();
             // The pending load is charged to another client, whose lack of memory must not fail this one.
-            return pending.thenApply(section -> chargeSection(section, memory))
+            return pending.thenApply(charger)
                     .exceptionallyCompose(error -> pending.isCompletedExceptionally() && MemoryAccount.isRefusal(error)
-                            ? loadOnce(pendingLoads, bucket, bucketHash, memory, loader)
+                            ? loadOnce(pendingLoads, bucket, bucketHash, memory, toBuffers, loader)
                             : CompletableFuture.failedFuture(error));
         }
         var _ = CompletableFuture.completedFuture(loader)
@@ -207,7 +224,7 @@ public final class SectionLoader {
                     pendingLoads.remove(key);
                     var _ = error == null ? result.complete(section) : result.completeExceptionally(error);
                 });
-        return result.thenApply(section -> chargeSection(section, memory));
+        return result.thenApply(charger);
     }
 
     private static List<byte[]> chargeSection(List<byte[]> section, MemoryAccount memory) {
