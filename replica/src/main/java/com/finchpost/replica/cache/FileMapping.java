@@ -11,10 +11,15 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.nio.channels.FileChannel;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A read-only mapping from which an event loop can copy without a system call or a wait for the disk. Thread-safe. */
 final class FileMapping {
+    private static final Logger LOG = LoggerFactory.getLogger(FileMapping.class);
+    private static final AtomicBoolean HAS_LOGGED_FAILURE = new AtomicBoolean();
     private static final int PAGE_BYTES = 4096;
 
     private final Arena arena = Arena.ofShared();
@@ -54,7 +59,12 @@ final class FileMapping {
             return null;
         } catch (Throwable e) {
             Throwables.throwIfUnchecked(e);
-            // mincore failed.
+            if (!HAS_LOGGED_FAILURE.getAndSet(true)) {
+                LOG.warn(
+                        "mincore failed, so every cached lookup waits for a disk thread; allow that system call, as with"
+                                + " SystemCallFilter=mincore in a systemd unit: {}",
+                        e.toString());
+            }
             return null;
         }
     }
