@@ -1,3 +1,4 @@
+import type { CompactMirrors } from './compact-config.js';
 import { getErrorMessage } from './errors.js';
 import { isValidNodeUrl } from './network/address-policy.js';
 import { utf8ToBytes } from './protocol/bytes.js';
@@ -30,6 +31,8 @@ export interface ClientConfig {
   readonly region?: string | null;
   readonly ca_certificate?: string | null;
   readonly allow_private_addresses?: boolean;
+  /** No member of the file. `decodeCompactConfig` sets it, so that a client need not read `mirrors`. */
+  readonly compactMirrors?: CompactMirrors;
 }
 
 type MemberRules = Readonly<

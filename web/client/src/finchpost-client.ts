@@ -30,7 +30,7 @@ import { MAX_ROOT_AGE_MS } from './protocol/verifier.js';
 import { warmUpVerifier } from './protocol/warm-up.js';
 import { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
-import { DirectoryCache } from './selection/directory-cache.js';
+import { DirectoryCache, type DirectoryState } from './selection/directory-cache.js';
 import { type Attempt, Searcher } from './selection/searcher.js';
 import { Semaphore } from './selection/semaphore.js';
 import { AcceptanceLock } from './state/acceptance-lock.js';
@@ -141,6 +141,7 @@ export class FinchpostClient {
     hints: HintStore,
     policyStore: PolicyStore,
     policyState: PolicyState | undefined,
+    directoryState: DirectoryState | undefined,
   ) {
     const { clock = readSystemClock, onAttemptFailure } = options;
     const parameters = resolveParameters(options);
@@ -169,13 +170,20 @@ export class FinchpostClient {
       reportProbe: (outcome) => this.#searcher.reportProbe(outcome),
       onAttemptFailure,
     });
-    this.#directory = new DirectoryCache(config, clock, hints, async (range, source) => {
-      const query = new Query([range]);
-      const { results } = await (source
-        ? this.#background.readDirectory(source, query)
-        : this.#searchAnswer(query, 'directory'));
-      return results[0] as RangeResult;
-    });
+    this.#directory = new DirectoryCache(
+      config,
+      directoryState,
+      trustStore.verifier.recoveryEpoch,
+      clock,
+      hints,
+      async (range, source) => {
+        const query = new Query([range]);
+        const { results } = await (source
+          ? this.#background.readDirectory(source, query)
+          : this.#searchAnswer(query, 'directory'));
+        return results[0] as RangeResult;
+      },
+    );
     this.#searcher = new Searcher(
       {
         parameters,
@@ -222,19 +230,23 @@ export class FinchpostClient {
     const trustRoot = parseTrustRoot(utf8ToBytes(config.trust_root));
     const hints = new HintStore(options.store);
     const policyStore = new PolicyStore(hints, IS_BROWSER || !!options.sessionStore);
-    const [trustStore, storedState] = await Promise.all([
+    const [trustStore, storedState, directoryState] = await Promise.all([
       TrustStore.open(options.store, trustRoot),
       policyStore.loadState(),
+      DirectoryCache.loadState(hints),
     ]);
     const regionPrior = storedState ? undefined : await readRegionPrior(config, options);
     const state = regionPrior ? createPriorState(regionPrior) : storedState;
-    const client = new FinchpostClient(config, options, trustStore, hints, policyStore, state);
-    await Promise.all([
-      client.#directory.loadState(trustStore.verifier.recoveryEpoch),
-      client.#time.loadState(),
-      client.#keyEpochMonitor.loadState(),
-    ]);
-    client.#updateDirectory();
+    const client = new FinchpostClient(
+      config,
+      options,
+      trustStore,
+      hints,
+      policyStore,
+      state,
+      directoryState,
+    );
+    await Promise.all([client.#time.loadState(), client.#keyEpochMonitor.loadState()]);
     // The timer lets a waiting lookup send its request first. Verification reports an error.
     setTimeout(() => void warmUpVerifier().catch(() => undefined));
     return client;
@@ -269,7 +281,8 @@ export class FinchpostClient {
         .refreshIfDue(this.#searcher.getHomeRegion(), answer.node)
         .then((isRefreshed) => isRefreshed && this.#updateDirectory()),
     );
-    void this.#time.linkExternalClocks();
+    // The timer lets the caller use the answer first.
+    if (this.options.readExternalClocks) setTimeout(() => void this.#time.linkExternalClocks());
     void this.#keyEpochMonitor.checkIfDue(answer.node);
     return addJsonConversion(answer);
   }

@@ -1,4 +1,5 @@
 export { type CompanyRecords, createCompanyRanges, DEFAULT_REVIEW_LIMIT } from './company.js';
+export { decodeCompactConfig, encodeCompactConfig } from './compact-config.js';
 export {
   type ClientConfig,
   type Coordinates,
@@ -36,6 +37,7 @@ export {
   type StateStore,
   type ValueUpdate,
 } from './state/state-store.js';
+export { WorkerStateStore } from './state/worker-state-store.js';
 export {
   type ClockReading,
   type DeviceClock,

@@ -174,6 +174,29 @@ describe('a directory refresh', { concurrency: true }, () => {
     );
   });
 
+  it('is stored without the entries that are as configured', async () => {
+    const fleet = new FakeFleet(1);
+    fleet.config = {
+      ...fleet.config,
+      region: 'europe',
+      mirrors: [createAddress('mirror-0'), createAddress('distant', 'asia')],
+    };
+    fleet.current = createVersion({ directory: new ReferenceTree([createEntry('added')], 0) });
+    const store = new MemoryStateStore();
+    const state = { nodes: [], regionRefreshedAt: 0, fullRefreshedAt: Date.now() };
+    await store.updateValue('directory', () => JSON.stringify({ format: 1, value: state }));
+    await fleet.lookupOnce({ store });
+    assert.doesNotMatch((await store.readValue('directory')) ?? '', /distant/);
+    assert.deepEqual(
+      (await fleet.openClient({ store })).getStatus().mirrors.map(({ id, status }) => [id, status]),
+      [
+        ['mirror-0', 'delisted'],
+        ['distant', 'online'],
+        ['added', 'online'],
+      ],
+    );
+  });
+
   it('does not turn a configured origin node into a mirror', async () => {
     const fleet = new FakeFleet(0);
     const store = new MemoryStateStore();

@@ -6,12 +6,14 @@ import { existsSync } from 'node:fs';
 import { mkdir, readFile, rename, utimes, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { it } from 'node:test';
+import { setTimeout } from 'node:timers/promises';
 import { openDB } from 'idb';
-import { IndexedDbStateStore } from '../src/index.js';
+import { IndexedDbStateStore, MemoryStateStore, WorkerStateStore } from '../src/index.js';
 import { FileStateStore } from '../src/node.js';
+import { FakeFleet } from './support/fake-fleet.js';
 import { createTemporaryDirectory } from './support/fixtures.js';
 
-for (const Store of [FileStateStore, IndexedDbStateStore]) {
+for (const Store of [FileStateStore, IndexedDbStateStore, WorkerStateStore]) {
   it(`${Store.name} loses no concurrent update from other instances`, async () => {
     const name = join(createTemporaryDirectory(), 'new', 'state.json');
     assert.equal(await new Store(name).readValue('count'), undefined);
@@ -91,14 +93,38 @@ for (const completedStepCount of [0, 1]) {
   });
 }
 
-it('IndexedDbStateStore updates with strict durability', async (context) => {
-  const { mock } = context.mock.method(IDBObjectStore.prototype, 'put');
-  await new IndexedDbStateStore('durability').updateValue('key', () => 'value');
-  const writes = mock.calls.filter((call) => call.arguments[1] === 'key');
-  assert.deepEqual(
-    writes.map(({ result }) => result?.transaction?.durability),
-    ['strict'],
+for (const Store of [IndexedDbStateStore, WorkerStateStore]) {
+  it(`${Store.name} updates with strict durability`, async (context) => {
+    const { mock } = context.mock.method(IDBObjectStore.prototype, 'put');
+    await new Store('durability').updateValue('key', () => 'value');
+    const writes = mock.calls.filter((call) => call.arguments[1] === 'key');
+    assert.deepEqual(
+      writes.map(({ result }) => result?.transaction?.durability),
+      ['strict'],
+    );
+  });
+}
+
+it('WorkerStateStore reads the data of an IndexedDbStateStore, and keeps it if an update fails', async () => {
+  await new IndexedDbStateStore('upgrade').updateValue('floor', () => '3');
+  const store = new WorkerStateStore('upgrade');
+  await assert.rejects(
+    store.updateValue('floor', () => assert.fail('invalid floor')),
+    /invalid floor/,
   );
+  assert.equal(await store.readValue('floor'), '3');
+});
+
+it('a client raises the floor only under the lock of its store', async () => {
+  const store = new MemoryStateStore();
+  const floors: (string | undefined)[] = [];
+  const recordFloor = async () => void floors.push(await store.readValue('trust'));
+  const acquireLock = () =>
+    setTimeout(10)
+      .then(recordFloor)
+      .then(() => recordFloor);
+  await new FakeFleet().lookupOnce({ store: Object.assign(store, { acquireLock }) });
+  assert.deepEqual(floors, [undefined, (await store.readValue('trust')) ?? 'a floor']);
 });
 
 it('FileStateStore leaves a file of another format unchanged', async () => {

@@ -33,11 +33,11 @@ export const OBSERVERS: Record<string, string> = {
   // Reports each request, whether the worker sends it or passes it to the network frame.
   'background.js': `{
     let channel;
-    for (const [owner, name] of [[globalThis, 'fetch'], [Client.prototype, 'postMessage']]) {
+    for (const [owner, name] of [[globalThis, 'fetch'], [Client.prototype, 'postMessage'], [MessagePort.prototype, 'postMessage']]) {
       const send = owner[name];
       owner[name] = function (request, options) {
         const result = send.call(this, request, options);
-        const url = request.url ?? request;
+        const url = request?.url ?? request;
         if (String(url).startsWith('http')) (channel ??= new BroadcastChannel('requests')).postMessage(url);
         return result;
       };

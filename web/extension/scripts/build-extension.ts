@@ -1,7 +1,7 @@
 import { createHash } from 'node:crypto';
 import { mkdir, readdir, readFile, writeFile } from 'node:fs/promises';
 import { basename, dirname, join } from 'node:path';
-import { parseClientConfig } from '@finchpost/client';
+import { encodeCompactConfig, parseClientConfig } from '@finchpost/client';
 import { build } from 'esbuild';
 import { zipSync } from 'fflate';
 import { createManifest, ICON_PATHS, type TargetBrowser } from './manifest.js';
@@ -75,7 +75,7 @@ async function bundleScripts(
     target: 'es2023',
     plugins: [STYLE_PLUGIN],
     define: {
-      CLIENT_CONFIG_JSON: JSON.stringify(JSON.stringify(config)),
+      COMPACT_CONFIG: JSON.stringify(encodeCompactConfig(config)),
       STATE_DATABASE_NAME: JSON.stringify(`finchpost/${stateId}`),
       TARGET_BROWSER: JSON.stringify(browser),
     },

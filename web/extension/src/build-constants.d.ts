@@ -1,5 +1,5 @@
 /** Constants that scripts/build-extension.ts substitutes. */
-declare const CLIENT_CONFIG_JSON: string;
+declare const COMPACT_CONFIG: string;
 declare const STATE_DATABASE_NAME: string;
 declare const TARGET_BROWSER: 'chromium' | 'firefox';
 

@@ -1,3 +1,4 @@
+import type { CompactMirrors } from '../compact-config.js';
 import type { NodeAddress } from '../config.js';
 
 export type NodeRole = 'mirror' | 'origin';
@@ -12,31 +13,62 @@ export interface NodeEntry extends NodeAddress {
 /** Every node that a client knows. Immutable. */
 export class NodeDirectory {
   readonly origins: readonly NodeEntry[];
-  readonly mirrors: readonly NodeEntry[];
   readonly regions: readonly string[];
   readonly maxWeight: number;
-  readonly #mirrorsByRegion = new Map<string, NodeEntry[]>();
-  readonly #mirrorsByUrl = new Map<string, NodeEntry>();
+  readonly #nodesByUrl = new Map<string, NodeEntry>();
+  readonly #listedByRegion: ReadonlyMap<string, readonly NodeEntry[]>;
+  /** The regions that have been decoded. */
+  readonly #mirrorsByRegion = new Map<string, readonly NodeEntry[]>();
+  #mirrors: readonly NodeEntry[] | undefined;
 
-  constructor(nodes: readonly NodeEntry[]) {
+  /** @param compact further mirrors, decoded on demand. An entry of `nodes` replaces one with the same URL */
+  constructor(
+    private readonly nodes: readonly NodeEntry[],
+    private readonly compact?: CompactMirrors,
+  ) {
+    nodes.forEach((node) => this.#nodesByUrl.set(node.url, node));
+    const listed = nodes.filter(({ role }) => role === 'mirror');
     this.origins = nodes.filter(({ role }) => role === 'origin');
-    this.mirrors = nodes.filter(({ role }) => role === 'mirror');
-    for (const mirror of this.mirrors) {
-      this.#mirrorsByUrl.set(mirror.url, mirror);
-      const neighbors = this.#mirrorsByRegion.get(mirror.region);
-      if (neighbors) neighbors.push(mirror);
-      else this.#mirrorsByRegion.set(mirror.region, [mirror]);
-    }
-    this.regions = [...this.#mirrorsByRegion.keys()];
-    this.maxWeight = this.mirrors.reduce((max, { weight }) => Math.max(max, weight), 0);
+    this.#listedByRegion = groupByRegion(listed);
+    this.regions = [...new Set([...(compact?.regions ?? []), ...this.#listedByRegion.keys()])];
+    this.maxWeight = listed.reduce(
+      (max, { weight }) => Math.max(max, weight),
+      compact?.maxWeight ?? 0,
+    );
+  }
+
+  get hasMirrors(): boolean {
+    return this.regions.length > 0;
+  }
+
+  /** Decodes every region, so only a search that leaves its region may read it. */
+  get mirrors(): readonly NodeEntry[] {
+    this.#mirrors ??= mergeByUrl(
+      createEntries('mirror', this.compact?.decodeAll() ?? []),
+      this.nodes,
+    ).filter(({ role }) => role === 'mirror');
+    return this.#mirrors;
   }
 
   getMirrorsIn(region: string): readonly NodeEntry[] {
-    return this.#mirrorsByRegion.get(region) ?? [];
+    let mirrors = this.#mirrorsByRegion.get(region);
+    if (!mirrors) {
+      const unlisted = this.compact
+        ?.decodeRegion(region)
+        .filter(({ url }) => !this.#nodesByUrl.has(url));
+      mirrors = createEntries('mirror', unlisted ?? []).concat(
+        this.#listedByRegion.get(region) ?? [],
+      );
+      this.#mirrorsByRegion.set(region, mirrors);
+    }
+    return mirrors;
   }
 
   findMirror(url: string): NodeEntry | undefined {
-    return this.#mirrorsByUrl.get(url);
+    const node = this.#nodesByUrl.get(url);
+    if (node) return node.role === 'mirror' ? node : undefined;
+    const address = this.compact?.findMirror(url);
+    return address && createEntries('mirror', [address])[0];
   }
 
   isOrigin(node: NodeEntry): boolean {
@@ -51,4 +83,33 @@ export class NodeDirectory {
   getOperator(node: NodeEntry): string {
     return node.operator ?? node.url;
   }
+}
+
+/** Returns the entries of configured nodes. */
+export function createEntries(role: NodeRole, addresses: readonly NodeAddress[]): NodeEntry[] {
+  return addresses.map(({ id, url, region, weight }) => ({
+    id,
+    url,
+    region,
+    weight,
+    role,
+    status: 'online',
+  }));
+}
+
+/** An entry in a later list replaces one with the same URL in an earlier list, and takes its index. */
+export function mergeByUrl(...lists: (readonly NodeEntry[])[]): NodeEntry[] {
+  const nodesByUrl = new Map<string, NodeEntry>();
+  for (const nodes of lists) nodes.forEach((node) => nodesByUrl.set(node.url, node));
+  return Array.from(nodesByUrl.values());
+}
+
+export function groupByRegion<T extends NodeAddress>(nodes: readonly T[]): Map<string, T[]> {
+  const nodesByRegion = new Map<string, T[]>();
+  for (const node of nodes) {
+    const neighbors = nodesByRegion.get(node.region);
+    if (neighbors) neighbors.push(node);
+    else nodesByRegion.set(node.region, [node]);
+  }
+  return nodesByRegion;
 }

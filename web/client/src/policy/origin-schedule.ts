@@ -24,7 +24,7 @@ export class OriginSchedule {
   /** Returns the delay before a new search asks the origin. */
   computeDelayMillis(): number {
     const { directory, latency, parameters } = this.context;
-    if (this.#isPreferred() || directory.mirrors.length === 0) return 0;
+    if (this.#isPreferred() || !directory.hasMirrors) return 0;
     return Math.min(
       latency.getColdDelayMillis() + parameters.originHedgeCount * latency.getLaterDelayMillis(),
       parameters.maxDelayMillis,

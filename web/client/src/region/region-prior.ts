@@ -13,14 +13,14 @@ export function readSystemTimeZone(): string {
 export function findRegionPrior(config: ClientConfig, timeZone: string): string | undefined {
   const device = findCoordinates(timeZone);
   if (!device) return undefined;
+  const listedRegions = new Set(
+    config.compactMirrors?.regions ?? config.mirrors.map(({ region }) => region),
+  );
+  for (const { region } of config.shields ?? []) listedRegions.add(region);
   return Object.entries(config.regions ?? {})
     .map(([name, coordinates]) => ({ name, angle: computeAngle(device, coordinates) }))
     .sort((left, right) => left.angle - right.angle || (left.name < right.name ? -1 : 1))
-    .find(({ name }) =>
-      [config.shields, config.mirrors].some((nodes) =>
-        nodes?.some(({ region }) => region === name),
-      ),
-    )?.name;
+    .find(({ name }) => listedRegions.has(name))?.name;
 }
 
 /** Takes an IANA name or alias in any letter case. A zone such as UTC has no location. */

@@ -1,6 +1,13 @@
+import type { CompactMirrors } from '../compact-config.js';
 import { type ClientConfig, isNodeAddress } from '../config.js';
 import { isPrivateUrl } from '../network/address-policy.js';
-import { NodeDirectory, type NodeEntry, type NodeRole } from '../policy/node-directory.js';
+import {
+  createEntries,
+  mergeByUrl,
+  NodeDirectory,
+  type NodeEntry,
+  type NodeRole,
+} from '../policy/node-directory.js';
 import { decodeUtf8, utf8ToBytes } from '../protocol/bytes.js';
 import type { RangeResult } from '../protocol/proof-verifier.js';
 import {
@@ -17,7 +24,8 @@ const REGION_REFRESH_MS = 6 * HOUR_MS;
 const PAGE_REFRESH_MS = 12 * HOUR_MS;
 const RETRY_INTERVAL_MS = 60_000;
 
-interface DirectoryState {
+export interface DirectoryState {
+  /** The stored state omits the entries that are as configured. */
   nodes: readonly NodeEntry[];
   regionRefreshedAt: number;
   /** When the page before `cursor` was read. */
@@ -35,44 +43,43 @@ export type RangeReader = (range: Range, source?: NodeEntry) => Promise<RangeRes
  * home region or one page of the rest, so its size does not depend on how long the client was idle.
  */
 export class DirectoryCache {
-  readonly #configuredNodes: readonly NodeEntry[];
+  /** Until they are decoded, `#configuredNodes` and `#state` omit these mirrors. */
+  #compactMirrors: CompactMirrors | undefined;
+  #configuredNodes: readonly NodeEntry[];
   #state: DirectoryState;
   #nextRefreshMs = -Infinity;
 
+  /** @param stored the result of `loadState` */
   constructor(
     private readonly config: ClientConfig,
+    stored: DirectoryState | undefined,
+    recoveryEpoch: bigint,
     private readonly clock: DeviceClock,
     private readonly hints: HintStore,
     private readonly readRange: RangeReader,
   ) {
-    const addresses = {
-      mirror: config.mirrors.concat(config.shields ?? []),
-      origin: config.origins,
-    };
-    this.#configuredNodes = (['mirror', 'origin'] as const).flatMap((role) =>
-      addresses[role].map((node): NodeEntry => ({ ...node, role, status: 'online' })),
+    this.#compactMirrors = config.compactMirrors;
+    this.#configuredNodes = createEntries(
+      'mirror',
+      config.compactMirrors ? [] : config.mirrors,
+    ).concat(
+      createEntries('mirror', config.shields ?? []),
+      createEntries('origin', config.origins),
     );
     // Random phases spread the refreshes of clients that were installed together.
     const { wallMs } = clock();
     this.#state = {
-      nodes: this.#configuredNodes,
       regionRefreshedAt: wallMs - Math.random() * REGION_REFRESH_MS,
       fullRefreshedAt: wallMs - Math.random() * PAGE_REFRESH_MS,
-    };
-  }
-
-  async loadState(recoveryEpoch: bigint): Promise<void> {
-    const stored = await this.hints.loadHint<DirectoryState>(STATE_KEY);
-    if (!stored) {
-      this.#state.recoveryEpoch = String(recoveryEpoch);
-      this.hints.saveHint(STATE_KEY, { ...this.#state, nodes: [] });
-    }
-    this.#state = {
-      ...this.#state,
-      ...stored,
+      ...(stored ?? { recoveryEpoch: String(recoveryEpoch) }),
       nodes: mergeByUrl(this.#configuredNodes, this.#omitDemotedOrigins(stored?.nodes ?? [])),
     };
+    if (!stored) this.#saveState();
     this.applyRecovery(recoveryEpoch);
+  }
+
+  static loadState(hints: HintStore): Promise<DirectoryState | undefined> {
+    return hints.loadHint<DirectoryState>(STATE_KEY);
   }
 
   /**
@@ -83,6 +90,7 @@ export class DirectoryCache {
    */
   applyRecovery(keyEpoch: bigint): boolean {
     if (keyEpoch <= BigInt(this.#state.recoveryEpoch ?? 0)) return false;
+    this.#decodeMirrors();
     const learned = this.#state.nodes.map((node): NodeEntry => ({
       ...node,
       role: 'mirror',
@@ -98,11 +106,12 @@ export class DirectoryCache {
   }
 
   listNodes(role: NodeRole): NodeEntry[] {
+    this.#decodeMirrors();
     return this.#state.nodes.filter((node) => node.role === role);
   }
 
   getDirectory(): NodeDirectory {
-    return new NodeDirectory(this.#state.nodes);
+    return new NodeDirectory(this.#state.nodes, this.#compactMirrors);
   }
 
   /**
@@ -113,7 +122,8 @@ export class DirectoryCache {
   async refreshIfDue(homeRegion: string | undefined, source: NodeEntry): Promise<boolean> {
     const { clock } = this;
     const { cursor = '', fullRefreshedAt, nodes, regionRefreshedAt } = this.#state;
-    const isEmpty = !nodes.some(({ role }) => role === 'mirror');
+    const isEmpty =
+      !this.#compactMirrors?.regions.length && !nodes.some(({ role }) => role === 'mirror');
     const isRegionDue =
       homeRegion && !isWithinInterval(clock, regionRefreshedAt, REGION_REFRESH_MS);
     const isPageDue = !isWithinInterval(clock, fullRefreshedAt, PAGE_REFRESH_MS);
@@ -129,7 +139,7 @@ export class DirectoryCache {
       this.#state.cursor = await this.#refreshEntries('mirror', source, '', cursor);
       this.#state.fullRefreshedAt = clock().wallMs;
     }
-    this.hints.saveHint(STATE_KEY, this.#state);
+    this.#saveState();
     return true;
   }
 
@@ -137,7 +147,7 @@ export class DirectoryCache {
     await this.#refreshEntries('mirror');
     await this.#refreshEntries('origin');
     this.#state.regionRefreshedAt = this.#state.fullRefreshedAt = this.clock().wallMs;
-    this.hints.saveHint(STATE_KEY, this.#state);
+    this.#saveState();
   }
 
   /**
@@ -165,6 +175,7 @@ export class DirectoryCache {
       return this.#refreshEntries(role, source, prefix, pageKey);
     }
 
+    this.#decodeMirrors();
     const endKey = cursor && decodeUtf8(cursor);
     const isRefreshed = (node: NodeEntry) => {
       const key = `${node.region}/${node.id}`;
@@ -177,6 +188,21 @@ export class DirectoryCache {
       this.#omitDemotedOrigins(listed),
     );
     return endKey;
+  }
+
+  #decodeMirrors(): void {
+    if (!this.#compactMirrors) return;
+    this.#compactMirrors = undefined;
+    const mirrors = createEntries('mirror', this.config.mirrors);
+    this.#configuredNodes = mirrors.concat(this.#configuredNodes);
+    this.#state.nodes = mergeByUrl(mirrors, this.#state.nodes);
+  }
+
+  #saveState(): void {
+    const { nodes } = this.#state;
+    // A merge keeps the order of the configured nodes.
+    const changedNodes = nodes.filter((node, index) => node !== this.#configuredNodes[index]);
+    this.hints.saveHint(STATE_KEY, { ...this.#state, nodes: changedNodes });
   }
 
   /** A stolen online key can sign a mirror entry with the URL of a configured origin node. */
@@ -206,9 +232,4 @@ export class DirectoryCache {
       ...(typeof operator === 'string' && operator !== '' && { operator }),
     };
   }
-}
-
-/** An entry in a later list replaces one with the same URL in an earlier list. */
-function mergeByUrl(...lists: (readonly NodeEntry[])[]): NodeEntry[] {
-  return [...new Map(lists.flat().map((node) => [node.url, node])).values()];
 }

@@ -1,19 +1,10 @@
-import { type DBSchema, type IDBPDatabase, type IDBPObjectStore, openDB } from 'idb';
 import { KeyedMutex } from './keyed-mutex.js';
+import { type MarkerKey, StateDatabase, type Store } from './state-database.js';
 import type { ReleaseLock, StateStore, ValueUpdate } from './state-store.js';
 
 /** Above the longest time for which a running tab holds the lock. */
 const LOCK_TIMEOUT_MS = 5500;
 const MAX_RETRY_DELAY_MS = 50;
-
-/** The value's key, the kind of marker, and the writer's id. */
-type MarkerKey = [string, 'pending' | 'revoked', string];
-
-interface Schema extends DBSchema {
-  state: { key: string | MarkerKey; value: string };
-}
-
-type Store<Mode extends IDBTransactionMode> = IDBPObjectStore<Schema, ['state'], 'state', Mode>;
 
 /** Updates within one page take turns, instead of revoking each other. */
 const pageMutex = new KeyedMutex<string>();
@@ -26,12 +17,14 @@ const pageMutex = new KeyedMutex<string>();
  * the value. Its write adds its own `revoked` marker, and so fails if another writer has added it.
  */
 export class IndexedDbStateStore implements StateStore {
-  #database: Promise<IDBPDatabase<Schema>> | undefined;
+  readonly #database: StateDatabase;
 
-  constructor(private readonly databaseName: string) {}
+  constructor(private readonly databaseName: string) {
+    this.#database = new StateDatabase(databaseName);
+  }
 
   readValue(key: string): Promise<string | undefined> {
-    return this.#runTransaction('readonly', 'relaxed', (store) => store.get(key));
+    return this.#database.readValue(key);
   }
 
   async updateValue(key: string, update: ValueUpdate): Promise<void> {
@@ -77,7 +70,7 @@ export class IndexedDbStateStore implements StateStore {
       current = await this.#registerWriter(pending);
       value = update(current);
       // Strict durability, because the default reports a commit before fsync.
-      [replaced] = await this.#runTransaction('readwrite', 'strict', (store) =>
+      [replaced] = await this.#database.runTransaction('readwrite', 'strict', (store) =>
         Promise.all([
           store.get(key),
           value === undefined ? undefined : store.put(value, key),
@@ -86,9 +79,9 @@ export class IndexedDbStateStore implements StateStore {
           store.add('', revoked).catch(() => undefined),
         ]),
       );
-      this.#runTransaction('readwrite', 'relaxed', deleteMarkers).catch(() => undefined);
+      this.#database.runTransaction('readwrite', 'relaxed', deleteMarkers).catch(() => undefined);
     } catch (error) {
-      const [revokedCount] = await this.#runTransaction('readwrite', 'relaxed', (store) =>
+      const [revokedCount] = await this.#database.runTransaction('readwrite', 'relaxed', (store) =>
         Promise.all([store.count(revoked), deleteMarkers(store)]),
       );
       if (revokedCount === 0) throw error;
@@ -105,7 +98,7 @@ export class IndexedDbStateStore implements StateStore {
   /** Returns the value, which no earlier writer can change any more. */
   async #registerWriter(pending: MarkerKey): Promise<string | undefined> {
     const [key] = pending;
-    const [others, current] = await this.#runTransaction('readwrite', 'relaxed', (store) =>
+    const [others, current] = await this.#database.runTransaction('readwrite', 'relaxed', (store) =>
       Promise.all([
         store.getAllKeys(IDBKeyRange.bound([key, 'pending'], [key, 'pending', []])),
         store.get(key),
@@ -113,7 +106,7 @@ export class IndexedDbStateStore implements StateStore {
       ]),
     );
     if (others.length === 0) return current;
-    const [latest] = await this.#runTransaction('readwrite', 'relaxed', (store) =>
+    const [latest] = await this.#database.runTransaction('readwrite', 'relaxed', (store) =>
       Promise.all([
         store.get(key),
         ...(others as MarkerKey[]).flatMap((other) => [
@@ -123,29 +116,5 @@ export class IndexedDbStateStore implements StateStore {
       ]),
     );
     return latest;
-  }
-
-  /** `sendRequests` must make all its requests before it returns. */
-  async #runTransaction<Mode extends 'readonly' | 'readwrite', T>(
-    mode: Mode,
-    durability: IDBTransactionDurability,
-    sendRequests: (store: Store<Mode>) => Promise<T>,
-  ): Promise<T> {
-    const transaction = (await this.#openDatabase()).transaction('state', mode, { durability });
-    const outcome = Promise.all([sendRequests(transaction.store), transaction.done]);
-    transaction.commit();
-    return (await outcome)[0];
-  }
-
-  #openDatabase(): Promise<IDBPDatabase<Schema>> {
-    if (!this.#database) {
-      const resetConnection = () => (this.#database = undefined);
-      this.#database = openDB<Schema>(this.databaseName, 1, {
-        upgrade: (database) => database.createObjectStore('state'),
-        terminated: resetConnection,
-      });
-      this.#database.catch(resetConnection);
-    }
-    return this.#database;
   }
 }

@@ -8,6 +8,7 @@ import {
   FinchpostClient,
   MemoryStateStore,
   type NodeAddress,
+  parseClientConfig,
 } from '../../src/index.js';
 import {
   createTimeProof,
@@ -55,8 +56,15 @@ export class FakeFleet {
     };
   }
 
-  openClient(options: Partial<ClientOptions> = {}): Promise<FinchpostClient> {
-    return FinchpostClient.open(this.config, {
+  async openClient(options: Partial<ClientOptions> = {}): Promise<FinchpostClient> {
+    return this.openValidatedClient((await parseClientConfig(this.config)).config, options);
+  }
+
+  openValidatedClient(
+    config: ClientConfig,
+    options: Partial<ClientOptions>,
+  ): Promise<FinchpostClient> {
+    return FinchpostClient.openValidated(config, {
       store: new MemoryStateStore(),
       fetch: this.#fetch,
       onAttemptFailure: (failure) => this.failures.push(failure),

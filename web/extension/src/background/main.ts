@@ -1,15 +1,15 @@
 /** The background worker: the only part of the extension that uses the network. */
 import {
-  type ClientConfig,
+  decodeCompactConfig,
   type FetchFunction,
   FinchpostClient,
   getErrorMessage,
-  IndexedDbStateStore,
   LookupError,
   readSystemTimeZone,
   StorageError,
+  WorkerStateStore,
 } from '@finchpost/client';
-import { createFrameFetch } from '../frame-fetch.js';
+import { FrameChannel } from '../frame-fetch.js';
 import {
   broadcastNotification,
   type Diagnostics,
@@ -37,8 +37,7 @@ import { listCandidateHosts, lookupSite } from './site-lookup.js';
  */
 const fetchWithoutOrigin: FetchFunction = (url, init) =>
   fetch(url, { ...init, mode: 'same-origin' });
-const browserFetch =
-  TARGET_BROWSER === 'firefox' ? fetchWithoutOrigin : createFrameFetch(openClockDocument);
+const frameChannel = TARGET_BROWSER === 'firefox' ? undefined : new FrameChannel(openClockDocument);
 
 /** Firefox stores an `Alt-Svc` on disk, also from a redirect, whose headers `fetch` does not expose. */
 function addHeaderListener(listener: HeaderListener): void {
@@ -76,9 +75,14 @@ async function isLookupAllowed({ host, badgeMode }: LookupRequest): Promise<bool
   return !(await getSiteHiddenSetting(host).readValue()) && badgeMode === (await currentMode);
 }
 
+async function connectFrame(): Promise<void> {
+  if (await hasConsent()) await frameChannel?.connectFrame();
+}
+
 async function openClient(): Promise<FinchpostClient> {
-  const config = JSON.parse(CLIENT_CONFIG_JSON) as ClientConfig;
-  const store = new IndexedDbStateStore(STATE_DATABASE_NAME);
+  connectFrame().catch(() => undefined); // A request tries again, and reports the error.
+  const config = decodeCompactConfig(COMPACT_CONFIG);
+  const store = new WorkerStateStore(STATE_DATABASE_NAME);
   const originUrls = config.origins.map(({ url }) => url);
   const client = await FinchpostClient.openValidated(config, {
     store,
@@ -87,7 +91,7 @@ async function openClient(): Promise<FinchpostClient> {
     readTimeZone: () => installedTimeZone.readValue(),
     minTimeSource: config.shields?.length ? 'delegated_proof' : 'stored_proof',
     fetch: createPrivateFetch({
-      fetch: browserFetch,
+      fetch: frameChannel?.fetch ?? fetchWithoutOrigin,
       store,
       hasConsent,
       originUrls,
@@ -123,13 +127,15 @@ async function handleLookup(request: LookupRequest): Promise<SiteAnswer | SiteFa
     );
     if (!result) return { kind: 'unavailable', cause: 'consent' };
     const { answer, metadata } = result;
-    log.recordAnswer(metadata);
     domainVersions.recordVersion(host, metadata.version);
-    if (request.supersededRecords !== serializeRecords(answer)) {
+    // After the reply, which would wait behind these calls in the browser process.
+    setTimeout(() => {
+      log.recordAnswer(metadata);
+      if (request.supersededRecords === serializeRecords(answer)) return;
       const { keyEpoch, version } = answer;
       const candidateHosts = listCandidateHosts(host);
       void broadcastNotification({ type: 'answer', viewId, candidateHosts, keyEpoch, version });
-    }
+    });
     return answer;
   } catch (error) {
     log.recordError(getErrorMessage(error));

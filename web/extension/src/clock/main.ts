@@ -1,6 +1,6 @@
 /** Chromium's offscreen document. It provides a monotonic clock, and hosts the network frame. */
 import { serveClockReadings } from '../external-clock.js';
-import { relayFrameRequests } from '../frame-fetch.js';
+import { relayFrameChannels } from '../frame-fetch.js';
 
 serveClockReadings();
-relayFrameRequests();
+relayFrameChannels();

@@ -1,4 +1,4 @@
 /** The dedicated worker of the credentialless frame. */
-import { serveFrameRequests } from '../frame-fetch.js';
+import { serveFrameChannels } from '../frame-fetch.js';
 
-serveFrameRequests();
+serveFrameChannels();

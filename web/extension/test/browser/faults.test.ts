@@ -194,22 +194,6 @@ describe('the extension', () => {
       },
     );
 
-    it('accepts an answer only under the Web Lock of its store', async () => {
-      await (await session.openShop(SHOP)).waitUntilVerified();
-      await session.evaluateInWorker(`
-        indexedDB.databases().then(([{ name }]) => new Promise((resolveAcquired) => {
-          globalThis.lockReleased = navigator.locks.request('finchpost:' + name, async () => {
-            resolveAcquired();
-            while ((await navigator.locks.query()).pending.length === 0);
-          });
-        }))`);
-      await (await session.openShop('bargain-gadgets')).waitUntilVerified();
-      // Throws unless the lookup has waited for the lock, which alone releases it.
-      await session.evaluateInWorker(
-        `Promise.race([lockReleased, Promise.reject(new Error('lock was not requested'))])`,
-      );
-    });
-
     it('rejects an older version in another tab, after a worker stop and after a browser kill', async () => {
       await session.openVerifiedShop(SHOP);
       const olderAnswer = await (

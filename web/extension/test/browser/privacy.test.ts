@@ -78,12 +78,13 @@ async function waitForStoredExclusion(session: ExtensionSession): Promise<void> 
 
 /** Holds the frame's reply to each request to the tracker until the worker has cancelled that request. */
 const DELAY_TRACKER_REPLIES = `{
-  const { postMessage } = Client.prototype;
-  Client.prototype.postMessage = function (request, [port]) {
-    if (!request.url.includes('tracker.localhost')) return postMessage.call(this, request, [port]);
+  const { postMessage } = MessagePort.prototype;
+  MessagePort.prototype.postMessage = function (request, ports) {
+    if (!request.url?.includes('tracker.localhost')) return postMessage.call(this, request, ports);
+    const [port] = ports;
     const { port1, port2 } = new MessageChannel();
     const reply = new Promise((resolve) => (port1.onmessage = ({ data }) => resolve(data)));
-    port.onmessage = () => reply.then((data) => port.postMessage(data, data.body ? [data.body] : []));
+    port.onmessage = () => reply.then((data) => port.postMessage(data));
     postMessage.call(this, request, [port2]);
   };
 }`;

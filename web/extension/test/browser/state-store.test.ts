@@ -74,5 +74,15 @@ for (const [browserName, launchBrowser] of Object.entries(LAUNCHERS)) {
     const burst = 'Promise.all(Array.from({ length: 20 }, () => incrementCount()))';
     await Promise.all([pausedTab, otherTab].map((tab) => tab.evaluate(burst)));
     assert.equal(await otherTab.evaluate("store.readValue('count')"), '44');
+
+    await pausedTab.evaluate(
+      'store.acquireLock().then((release) => void (window.releaseLock = release))',
+    );
+    const acquisition = otherTab.evaluate('store.acquireLock().then(() => true)');
+    await waitUntil(() =>
+      pausedTab.evaluate('navigator.locks.query().then(({ pending }) => pending.length === 1)'),
+    );
+    await pausedTab.evaluate('releaseLock()');
+    assert.equal(await acquisition, true);
   });
 }
