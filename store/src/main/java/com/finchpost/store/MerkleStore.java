@@ -45,7 +45,9 @@ public final class MerkleStore implements AutoCloseable {
     private MerkleStore(Path directory, StoreOptions options, boolean deferred) {
         this.directory = directory;
         this.options = options;
-        state = deferred ? createClosedState() : loadState(TopTree.createEmpty(options.bucketBits()));
+        state = deferred
+                ? createClosedState()
+                : loadState(TopTree.createEmpty(options.bucketBits(), options.hashBlocks()));
         state.purgeScheduler().startSchedule();
     }
 
@@ -327,7 +329,8 @@ public final class MerkleStore implements AutoCloseable {
     private State createClosedState() {
         loadNativeLibrary();
         EngineSnapshot snapshot = Engine.createClosedSnapshot(directory);
-        return createState(snapshot, TopTree.createEmpty(options.bucketBits()), TopTree.createEmpty(0));
+        return createState(
+                snapshot, TopTree.createEmpty(options.bucketBits(), options.hashBlocks()), TopTree.createEmpty(0));
     }
 
     private State createState(EngineSnapshot snapshot, TopTree dataHashes, TopTree directoryHashes) {

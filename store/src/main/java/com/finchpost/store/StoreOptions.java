@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param quota checked before each commit; null for none
  * @param minimizesWrites whether to use leaf logs, a compressed write-ahead log and fewer compactions. They cut disk
  *     writes several times and slow uncached reads, so only mirrors use them; see journal/disk-writes.md
+ * @param hashBlocks holds most of a top tree of over 2^20 buckets
  */
 public record StoreOptions(
         int bucketBits,
         long writeBufferBytes,
         Duration purgeInterval,
         @Nullable DiskQuota quota,
-        boolean minimizesWrites) {
+        boolean minimizesWrites,
+        HashBlockStore hashBlocks) {
     private static final Duration PURGE_INTERVAL = Duration.ofHours(12);
 
     /** Leaves 3 of the 25 hours within which deleted bytes must leave the disk for the purge itself. */
@@ -34,6 +36,20 @@ public record StoreOptions(
             throw new IllegalArgumentException(
                     "bucket_bits is " + bucketBits + ", expected 0 to " + Limits.MAX_BUCKET_BITS);
         }
+    }
+
+    /** Creates options that keep the top tree on the heap. */
+    public StoreOptions(
+            int bucketBits,
+            long writeBufferBytes,
+            Duration purgeInterval,
+            @Nullable DiskQuota quota,
+            boolean minimizesWrites) {
+        this(bucketBits, writeBufferBytes, purgeInterval, quota, minimizesWrites, HashBlockStore.HEAP);
+    }
+
+    public StoreOptions withHashBlocks(HashBlockStore blocks) {
+        return new StoreOptions(bucketBits, writeBufferBytes, purgeInterval, quota, minimizesWrites, blocks);
     }
 
     /** Favours low memory use. */

@@ -32,8 +32,8 @@ record StoredTree(TreeId id, TopTree topTree, Engine engine, EngineSnapshot snap
     static TopTree loadTopTree(EngineSnapshot snapshot, TreeId id, TopTree previous) {
         int bucketBits = previous.getBucketBits();
         KeySpace keySpace = KeySpace.BUCKET_HASHES;
-        TopTree.Builder builder =
-                new TopTree.Builder(TopTree.createEmpty(bucketBits), tree -> tree.shareNodes(previous));
+        TopTree.Builder builder = new TopTree.Builder(
+                TopTree.createEmpty(bucketBits, previous.getBlockStore()), tree -> tree.shareNodes(previous));
         snapshot.scanRange(
                 keySpace.getColumn(),
                 keySpace.encodeBucketKey(id, bucketBits, 0),

@@ -23,18 +23,17 @@ import java.util.stream.IntStream;
  * The complete binary tree over all bucket hashes. Immutable; an update copies only the changed paths, so retained
  * versions share everything else, and so do subtrees of empty buckets.
  *
- * <p>Bucket hashes are packed in groups of eight. The two levels inside a group are recomputed when read (four hashes
- * per proof), because they are three quarters of all inner nodes.
+ * <p>The leaves are {@link BucketGroup}s. Above 2^20 buckets, most of their bytes are in a {@link HashBlockStore}, which a
+ * tree passes on to the trees that are derived from it.
  */
 public final class TopTree implements TopTreeView {
-    private static final int GROUP_BITS = 3;
-
-    // Heap sizes with compressed references. A group includes its array and its hash.
     private static final int INNER_HEAP_BYTES = 56;
-    private static final int GROUP_HEAP_BYTES = 344;
 
-    private sealed interface Node {
+    interface Node {
         Hash hash();
+
+        /** Returns the node's own size, with compressed references. */
+        int getHeapBytes();
     }
 
     /** Holds the words of its hash, because a separate {@link Hash} costs a CPU cache miss per level of a proof. */
@@ -52,70 +51,59 @@ public final class TopTree implements TopTreeView {
             return new Hash(word0, word1, word2, word3);
         }
 
+        @Override
+        public int getHeapBytes() {
+            return INNER_HEAP_BYTES;
+        }
+
         /** Bucket hashes cover their keys, so only empty siblings are equal. */
         boolean isEmpty() {
             return left.hash().equals(right.hash());
         }
     }
 
-    private static final class Group implements Node {
-        private final byte[] bucketHashes;
-        private final Hash hash;
-
-        Group(byte[] bucketHashes) {
-            this.bucketHashes = bucketHashes;
-            this.hash = computeHash(0, bucketHashes.length / Hash.BYTES);
-        }
-
-        @Override
-        public Hash hash() {
-            return hash;
-        }
-
-        Hash computeHash(int firstBucket, int bucketCount) {
-            int half = bucketCount / 2;
-            return half == 0
-                    ? Hash.read(bucketHashes, getOffset(firstBucket))
-                    : TreeHashes.hashTopNode(computeHash(firstBucket, half), computeHash(firstBucket + half, half));
-        }
-
-        int getOffset(int bucketIndex) {
-            return (bucketIndex * Hash.BYTES) & (bucketHashes.length - 1);
-        }
-    }
-
     private final int bucketBits;
     private final Node root;
+    private final HashBlockStore blocks;
 
-    private TopTree(int bucketBits, Node root) {
+    private TopTree(int bucketBits, Node root, HashBlockStore blocks) {
         this.bucketBits = bucketBits;
         this.root = root;
+        this.blocks = blocks;
     }
 
-    /** Returns the tree in which every bucket is empty. */
+    /** Returns the tree in which every bucket is empty, and whose updates stay on the heap. */
     public static TopTree createEmpty(int bucketBits) {
-        int groupBits = Math.min(bucketBits, GROUP_BITS);
-        byte[] emptyHashes = new byte[Hash.BYTES << groupBits];
-        for (int offset = 0; offset < emptyHashes.length; offset += Hash.BYTES) {
-            TreeHashes.EMPTY_BUCKET.write(emptyHashes, offset);
-        }
-        Node node = new Group(emptyHashes);
-        for (int height = groupBits; height < bucketBits; height++) {
+        return createEmpty(bucketBits, HashBlockStore.HEAP);
+    }
+
+    public static TopTree createEmpty(int bucketBits, HashBlockStore blocks) {
+        Node node = BucketGroup.createEmpty(bucketBits);
+        for (int height = BucketGroup.getGroupBits(bucketBits); height < bucketBits; height++) {
             node = new Inner(node, node);
         }
-        return new TopTree(bucketBits, node);
+        return new TopTree(bucketBits, node, blocks);
     }
 
     /** Calls {@code bucketHashes} once for each bucket, in ascending order. */
     public static TopTree build(int bucketBits, IntFunction<Hash> bucketHashes) {
-        Builder builder = new Builder(createEmpty(bucketBits));
-        for (int bucketIndex = 0; bucketIndex < (1 << bucketBits); bucketIndex++) {
+        return createEmpty(bucketBits).withBucketRange(0, 1 << bucketBits, bucketHashes);
+    }
+
+    /** Returns this tree with the non-empty ones of {@code bucketHashes} in {@code [fromBucket, toBucket)}. */
+    public TopTree withBucketRange(int fromBucket, int toBucket, IntFunction<Hash> bucketHashes) {
+        Builder builder = new Builder(this);
+        for (int bucketIndex = fromBucket; bucketIndex < toBucket; bucketIndex++) {
             Hash hash = bucketHashes.apply(bucketIndex);
             if (!hash.equals(TreeHashes.EMPTY_BUCKET)) {
                 builder.putBucketHash(bucketIndex, hash);
             }
         }
         return builder.build();
+    }
+
+    HashBlockStore getBlockStore() {
+        return blocks;
     }
 
     public int getBucketBits() {
@@ -142,7 +130,7 @@ public final class TopTree implements TopTreeView {
         for (int bit = depth - 1; bit >= 0; bit--) {
             if (!(node instanceof Inner inner)) {
                 int height = bucketBits - depth;
-                return ((Group) node).computeHash(index << height, 1 << height);
+                return ((BucketGroup) node).computeHash(index << height, 1 << height);
             }
             node = ((index >>> bit) & 1) == 0 ? inner.left() : inner.right();
         }
@@ -152,20 +140,21 @@ public final class TopTree implements TopTreeView {
     @Override
     public TopTreeView getSubtree(int childIndex) {
         return root instanceof Inner inner
-                ? new TopTree(bucketBits - 1, childIndex == 0 ? inner.left() : inner.right())
+                ? new TopTree(bucketBits - 1, childIndex == 0 ? inner.left() : inner.right(), blocks)
                 : TopTreeView.super.getSubtree(childIndex);
     }
 
     /** Returns this tree with the given hashes, by bucket index. */
     public TopTree withBucketHashes(Map<Integer, Hash> changes) {
         changes.keySet().forEach(bucketIndex -> Objects.checkIndex(bucketIndex, getBucketCount()));
-        return new TopTree(bucketBits, updateNode(root, 0, getBucketCount(), ImmutableSortedMap.copyOf(changes)));
+        return new TopTree(
+                bucketBits, updateNode(root, 0, getBucketCount(), ImmutableSortedMap.copyOf(changes)), blocks);
     }
 
     /** Returns an equal tree that uses the nodes of {@code other} for every non-empty subtree that both have. */
     public TopTree shareNodes(TopTree other) {
         Node shared = shareNode(root, other.root);
-        return shared.hash().equals(other.getRootHash()) ? other : new TopTree(bucketBits, shared);
+        return shared.hash().equals(other.getRootHash()) ? other : new TopTree(bucketBits, shared, blocks);
     }
 
     private static Node shareNode(Node node, Node other) {
@@ -184,9 +173,10 @@ public final class TopTree implements TopTreeView {
                 : new Inner(inner.hash(), left, right);
     }
 
-    /** Returns the heap size of a tree of this size without empty buckets. */
+    /** Returns the most heap that a tree of this size takes, without its blocks. */
     public long getMaxHeapBytes() {
-        return (long) Math.max(1, getBucketCount() >> GROUP_BITS) * (GROUP_HEAP_BYTES + INNER_HEAP_BYTES);
+        return (long) (getBucketCount() >> BucketGroup.getGroupBits(bucketBits))
+                * (BucketGroup.getMaxHeapBytes(bucketBits) + INNER_HEAP_BYTES);
     }
 
     /** Returns, for each tree, the heap size of the nodes that no earlier tree has. The first tree counts as 0. */
@@ -214,7 +204,7 @@ public final class TopTree implements TopTreeView {
                 continue;
             }
             if (treeIndexes[index] > 0) {
-                byteCounts[treeIndexes[index]] += nodes[index] instanceof Inner ? INNER_HEAP_BYTES : GROUP_HEAP_BYTES;
+                byteCounts[treeIndexes[index]] += nodes[index].getHeapBytes();
             }
             if (nodes[index] instanceof Inner inner && !inner.isEmpty()) {
                 parents[parentCount] = inner;
@@ -268,24 +258,17 @@ public final class TopTree implements TopTreeView {
         return changes;
     }
 
-    private static Node updateNode(Node node, int firstBucket, int bucketCount, NavigableMap<Integer, Hash> changes) {
+    private Node updateNode(Node node, int firstBucket, int bucketCount, NavigableMap<Integer, Hash> changes) {
         Integer firstChange = changes.ceilingKey(firstBucket);
         if (firstChange == null || firstChange >= firstBucket + bucketCount) {
             return node;
         }
         int half = bucketCount / 2;
-        return switch (node) {
-            case Inner inner ->
-                new Inner(
+        return node instanceof Inner inner
+                ? new Inner(
                         updateNode(inner.left(), firstBucket, half, changes),
-                        updateNode(inner.right(), firstBucket + half, half, changes));
-            case Group group -> {
-                byte[] bucketHashes = group.bucketHashes.clone();
-                changes.subMap(firstBucket, firstBucket + bucketCount)
-                        .forEach((bucketIndex, hash) -> hash.write(bucketHashes, group.getOffset(bucketIndex)));
-                yield new Group(bucketHashes);
-            }
-        };
+                        updateNode(inner.right(), firstBucket + half, half, changes))
+                : ((BucketGroup) node).withHashes(changes.subMap(firstBucket, firstBucket + bucketCount), blocks);
     }
 
     private record Comparison(int fromBucket, int toBucket, IntConsumer differingBucketSink) {
@@ -301,8 +284,12 @@ public final class TopTree implements TopTreeView {
                 compareNodes(firstInner.right(), secondInner.right(), firstBucket + half, half);
                 return;
             }
+            byte[] firstHashes = ((BucketGroup) first).readHashes();
+            byte[] secondHashes = ((BucketGroup) second).readHashes();
             for (int bucketIndex = start; bucketIndex < end; bucketIndex++) {
-                if (!((Group) first).computeHash(bucketIndex, 1).equals(((Group) second).computeHash(bucketIndex, 1))) {
+                int offset = (bucketIndex - firstBucket) * Hash.BYTES;
+                if (!Arrays.equals(
+                        firstHashes, offset, offset + Hash.BYTES, secondHashes, offset, offset + Hash.BYTES)) {
                     differingBucketSink.accept(bucketIndex);
                 }
             }

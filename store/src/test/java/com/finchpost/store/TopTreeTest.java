@@ -8,12 +8,18 @@ import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.testing.ReferenceTree;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TopTreeView;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,5 +95,60 @@ class TopTreeTest {
                         .boxed()
                         .collect(Collectors.toMap(
                                 index -> RecordKey.of("company-" + index, "score"), _ -> Bytes.EMPTY)));
+    }
+
+    @Test
+    void largeTreeInAFileKeepsEveryRetainedVersionWhileSlotsAreReused(@TempDir Path directory) throws Exception {
+        int bucketBits = 21;
+        int editedCount = 1 << 13;
+        int firstBucket = 5 * editedCount;
+        var random = new SplittableRandom(1);
+        Path path = directory.resolve("blocks");
+        // The edited subtree of the large tree must equal a small tree, whose groups are dense.
+        Map<TopTree, TopTree> expectedByVersion = new HashMap<>();
+        try (var blocks = new HashBlockFile(path)) {
+            TopTree tree = TopTree.createEmpty(bucketBits, blocks);
+            TopTree expected = TopTree.createEmpty(13);
+            for (int version = 0; version < 600; version++) {
+                Map<Integer, Hash> changes = new TreeMap<>();
+                for (int count = random.nextInt(1500); count > 0; count--) {
+                    changes.put(random.nextInt(editedCount), new Hash(random.nextLong(), version, 0, 0));
+                }
+                TopTree previous = tree;
+                expected = expected.withBucketHashes(changes);
+                tree = tree.withBucketHashes(changes.entrySet().stream()
+                        .collect(Collectors.toMap(change -> firstBucket + change.getKey(), Map.Entry::getValue)));
+                assertThat(tree.findDifferingBuckets(previous, 0, tree.getBucketCount()))
+                        .isEqualTo(changes.keySet().stream()
+                                .mapToInt(index -> firstBucket + index)
+                                .toArray());
+                if (version % 100 == 0) {
+                    expectedByVersion.put(tree, expected);
+                }
+            }
+            assertThat(Files.size(path)).as("about 18,000 blocks were written").isEqualTo(16 << 20);
+        }
+
+        expectedByVersion.forEach((tree, expected) -> {
+            for (int depth = 0; depth <= 13; depth++) {
+                for (int index = 0; index < (1 << depth); index++) {
+                    assertThat(tree.getNodeHash(bucketBits - 13 + depth, (5 << depth) + index))
+                            .isEqualTo(expected.getNodeHash(depth, index));
+                }
+            }
+        });
+        assertThat(path).doesNotExist();
+    }
+
+    @Test
+    void blockThatTheDiskRefusesStaysOnTheHeap(@TempDir Path directory) throws Exception {
+        IntFunction<Hash> hashes = index -> new Hash(index, 1, 2, 3);
+        try (var blocks = new HashBlockFile(directory.resolve("missing/blocks"))) {
+            TopTree tree = TopTree.createEmpty(21, blocks).withBucketRange(0, 1024, hashes);
+
+            assertThat(tree.getNodeHash(11, 0))
+                    .isEqualTo(TopTree.build(10, hashes).getRootHash());
+            assertThat(tree.getBucketHash(700)).isEqualTo(hashes.apply(700));
+        }
     }
 }

@@ -21,6 +21,7 @@ import com.finchpost.replica.Replica;
 import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.server.Metrics;
 import com.finchpost.store.DiskQuota;
+import com.finchpost.store.HashBlockFile;
 import com.finchpost.store.MerkleStore;
 import com.finchpost.store.StoreCorruptionException;
 import com.finchpost.store.StoreException;
@@ -55,6 +56,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MirrorStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MirrorStore.class);
+    private static final String HASH_BLOCKS_FILE_NAME = "top-tree-blocks";
     private static final Duration SCRUB_PERIOD = Duration.ofDays(1);
     private static final Duration SCRUB_TIME_SLICE = Duration.ofMillis(50);
     private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
@@ -71,7 +73,7 @@ public final class MirrorStore implements AutoCloseable {
     private final Duration scrubPeriod;
 
     private final DiskMonitor diskMonitor;
-    private final VersionFile versionFile;
+    private final HashBlockFile hashBlocks;
     private final VersionSaver saver;
     private final Semaphore wakeups = new Semaphore(0);
     private final Thread thread;
@@ -145,7 +147,8 @@ public final class MirrorStore implements AutoCloseable {
         runner = new RepairRunner(transport, metrics);
         diskMonitor =
                 new DiskMonitor(requireNonNull(storeDirectory.toAbsolutePath().getParent()), Ticker.systemTicker());
-        versionFile = new VersionFile(storeDirectory.resolveSibling(VersionFile.FILE_NAME));
+        hashBlocks = new HashBlockFile(storeDirectory.resolveSibling(HASH_BLOCKS_FILE_NAME));
+        var versionFile = new VersionFile(storeDirectory.resolveSibling(VersionFile.FILE_NAME), hashBlocks);
         resynchronizer =
                 new Resynchronizer(holders, runner, () -> requireNonNull(writer).reportStoreFailure());
 
@@ -316,6 +319,11 @@ public final class MirrorStore implements AutoCloseable {
             Uninterruptibles.joinUninterruptibly(thread);
             opened.close();
         }
+        try {
+            hashBlocks.close();
+        } catch (IOException e) {
+            diskMonitor.reportFailure(e);
+        }
     }
 
     private synchronized boolean tryPublishSavedVersions(Map<VersionHeader, TopTree> versions) throws IOException {
@@ -347,7 +355,11 @@ public final class MirrorStore implements AutoCloseable {
         }
         StoreWriter opened = writer;
         if (opened == null) {
-            opened = new StoreWriter(replica, storeDirectory, StoreOptions.forMirror(bucketBits, quota), diskMonitor);
+            opened = new StoreWriter(
+                    replica,
+                    storeDirectory,
+                    StoreOptions.forMirror(bucketBits, quota).withHashBlocks(hashBlocks),
+                    diskMonitor);
             writer = opened;
             replica.setCorruptionListener((_, _) -> requireNonNull(writer).reportStoreFailure());
             thread.start();
@@ -365,11 +377,11 @@ public final class MirrorStore implements AutoCloseable {
             return newest;
         }
         TopTree stored = opened.getStoredTree(TreeId.DATA);
-        VersionFile.SavedVersion saved = versionFile.readVersion();
-        if (saved == null || saved.topTree().getBucketBits() != stored.getBucketBits()) {
+        TopTree saved = saver.takeBaseTree();
+        if (saved == null || saved.getBucketBits() != stored.getBucketBits()) {
             return stored;
         }
-        TopTree base = saved.topTree().shareNodes(stored);
+        TopTree base = saved.shareNodes(stored);
         precedingManifests = saver.readVerifiedManifests(base).stream()
                 .filter(applied -> applied.isInWindowOf(target))
                 .toList();

@@ -3,9 +3,7 @@ package com.finchpost.mirror.storage;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -13,11 +11,11 @@ import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
+import com.finchpost.store.HashBlockStore;
 import com.finchpost.store.TopTree;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -31,8 +29,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,13 +43,12 @@ final class VersionFile {
     static final String FILE_NAME = "top-tree";
 
     private static final Logger LOG = LoggerFactory.getLogger(VersionFile.class);
-    private static final int FORMAT = 1;
-    private static final int HEADER_BYTES = 2;
+    static final int FORMAT = 1;
+    static final int HEADER_BYTES = 2;
 
-    /** The file is rewritten when the appended bytes exceed both this and the size of the bucket hashes. */
+    // The file is rewritten when the appended bytes exceed the size of the bucket hashes, within these limits.
     private static final long MIN_APPENDED_BYTES = 8L << 20;
-
-    private static final int MAX_VARINT_BYTES = 5;
+    private static final long MAX_APPENDED_BYTES = 64L << 20;
 
     /** The largest aligned write that a power loss cannot tear. */
     private static final int SECTOR_BYTES = 512;
@@ -64,23 +59,12 @@ final class VersionFile {
             return root != null ? root.header() : requireNonNull(manifest).header();
         }
 
-        private boolean matchesRoot() {
+        boolean matchesRoot() {
             return topTree.getRootHash().equals(getHeader().dataRoot());
         }
 
         private Bytes getEncodedNote() {
             return root != null ? root.getEncoded() : requireNonNull(manifest).getEncoded();
-        }
-    }
-
-    private record VersionNote(
-            @Nullable SignedRoot root, @Nullable VersionManifest manifest) {
-        static VersionNote decodeNote(byte[] encoded) throws VerificationException {
-            try {
-                return new VersionNote(SignedRoot.decode(encoded), null);
-            } catch (VerificationException _) {
-                return new VersionNote(null, VersionManifest.decode(encoded));
-            }
         }
     }
 
@@ -94,17 +78,19 @@ final class VersionFile {
     }
 
     private final Path file;
+    private final HashBlockStore blocks;
     private final FileOpener opener;
 
     /** Weak, so that the replica's budget decides how long the tree stays on the heap. */
     private WeakReference<TopTree> writtenTree = new WeakReference<>(null);
 
-    VersionFile(Path file) {
+    VersionFile(Path file, HashBlockStore blocks) {
         // An interrupt would close a FileChannel in the middle of a write.
-        this(file, () -> new RandomAccessFile(file.toFile(), "rw"));
+        this(file, blocks, () -> new RandomAccessFile(file.toFile(), "rw"));
     }
 
-    VersionFile(Path file, FileOpener opener) {
+    VersionFile(Path file, HashBlockStore blocks, FileOpener opener) {
+        this.blocks = blocks;
         this.file = file;
         this.opener = opener;
     }
@@ -112,14 +98,8 @@ final class VersionFile {
     /** Returns the last completely written version, or null if the file is missing or damaged. */
     @Nullable
     SavedVersion readVersion() {
-        try {
-            try {
-                return decodeVersion(Files.readAllBytes(file), Integer.MAX_VALUE);
-            } catch (VerificationException _) {
-                // A torn record can be well-formed. The file is read again because decodeVersion modifies its argument.
-                int recordCount = countIntactRecords(Files.readAllBytes(file));
-                return decodeVersion(Files.readAllBytes(file), recordCount);
-            }
+        try (var reader = new VersionFileReader(file)) {
+            return reader.readVersion(blocks);
         } catch (NoSuchFileException _) {
             return null;
         } catch (IOException | VerificationException e) {
@@ -143,7 +123,7 @@ final class VersionFile {
             appendRecord(version, topTree.findDifferingBuckets(base, 0, topTree.getBucketCount()));
         }
         long hashBytes = computeOffset(topTree.getBucketCount());
-        if (file.toFile().length() - hashBytes > Math.max(MIN_APPENDED_BYTES, hashBytes)) {
+        if (file.toFile().length() - hashBytes > Math.clamp(hashBytes, MIN_APPENDED_BYTES, MAX_APPENDED_BYTES)) {
             rewriteFile(version);
         }
         writtenTree = new WeakReference<>(topTree);
@@ -177,33 +157,20 @@ final class VersionFile {
      */
     private @Nullable Bytes mergeRecords(RandomAccessFile target, int bucketBits) throws IOException {
         Bytes lastNote = null;
-        long completeBytes = target.length();
-        try (DataInputStream input = openInput()) {
-            if (input.read() != FORMAT || input.read() != bucketBits) {
+        try (var reader = new VersionFileReader(file)) {
+            if (reader.getBucketBits() != bucketBits) {
                 return null;
             }
-            input.skipNBytes((long) Hash.BYTES << bucketBits);
-            while (input.available() > 0) {
-                input.mark(MAX_VARINT_BYTES);
-                var prefix = new ByteReader(input.readNBytes(MAX_VARINT_BYTES));
-                byte[] summary = new byte[prefix.readVarint(input.available())];
-                input.reset();
-                input.skipNBytes(prefix.getPosition());
-                input.readFully(summary);
-                TreeDifference.checkChanges(summary, bucketBits);
-                byte[] note = new byte[input.readUnsignedShort()];
-                input.readFully(note);
-                var _ = VersionNote.decodeNote(note);
-                VersionSummary.decodeInParts(summary, part -> overwriteHashes(target, part));
-                lastNote = Bytes.wrap(note);
-                completeBytes = target.length() - input.available();
+            for (var change = reader.readRecord(); change != null; change = reader.readRecord()) {
+                VersionSummary.decodeInParts(change.summary().array(), part -> overwriteHashes(target, part));
+                lastNote = change.getEncodedNote();
             }
-        } catch (EOFException | VerificationException e) {
-            LOG.debug("Dropping the incomplete last record of {}: {}", FILE_NAME, e.toString());
+            target.setLength(reader.getRecordOffset());
+        } catch (VerificationException e) {
+            LOG.debug("{} has no bucket hashes: {}", FILE_NAME, e.getMessage());
         } catch (UncheckedIOException e) {
             throw e.getCause();
         }
-        target.setLength(completeBytes);
         return lastNote;
     }
 
@@ -294,71 +261,7 @@ final class VersionFile {
         }
     }
 
-    /** Returns the length of the longest prefix of the records whose hashes yield its last note's root. */
-    private static int countIntactRecords(byte[] content) throws VerificationException {
-        ByteReader reader = new ByteReader(content);
-        int bucketBits = skipToRecords(reader);
-        var topTree = new AtomicReference<>(buildTree(bucketBits, content));
-        int intactCount = 0;
-        try {
-            for (int recordCount = 1; reader.getRemaining() > 0; recordCount++) {
-                VersionNote note = applyRecord(
-                        reader, bucketBits, part -> topTree.updateAndGet(tree -> tree.withBucketHashes(part)));
-                if (new SavedVersion(note.root(), note.manifest(), requireNonNull(topTree.get())).matchesRoot()) {
-                    intactCount = recordCount;
-                }
-            }
-        } catch (VerificationException e) {
-            LOG.debug("{} has an unreadable record: {}", FILE_NAME, e.getMessage());
-        }
-        return intactCount;
-    }
-
-    /** Returns the file's {@code bucket_bits}. */
-    private static int skipToRecords(ByteReader reader) throws VerificationException {
-        reader.expectFormat("version file", FORMAT);
-        int bucketBits = reader.readVarint(Limits.MAX_BUCKET_BITS);
-        reader.skipBytes(Hash.BYTES << bucketBits);
-        return bucketBits;
-    }
-
-    private static TopTree buildTree(int bucketBits, byte[] content) {
-        return TopTree.build(bucketBits, bucketIndex -> Hash.read(content, computeOffset(bucketIndex)));
-    }
-
-    /** Overwrites the bucket hashes at the start of {@code content}. Applies at least one record. */
-    private static SavedVersion decodeVersion(byte[] content, int maxRecordCount) throws VerificationException {
-        ByteReader reader = new ByteReader(content);
-        int bucketBits = skipToRecords(reader);
-        Consumer<Map<Integer, Hash>> hashWriter =
-                part -> part.forEach((bucketIndex, hash) -> hash.write(content, computeOffset(bucketIndex)));
-        VersionNote note = applyRecord(reader, bucketBits, hashWriter);
-        try {
-            for (int recordCount = 1; recordCount < maxRecordCount && reader.getRemaining() > 0; recordCount++) {
-                note = applyRecord(reader, bucketBits, hashWriter);
-            }
-        } catch (VerificationException e) {
-            LOG.debug("The last record of {} is incomplete: {}", FILE_NAME, e.getMessage());
-        }
-        var saved = new SavedVersion(note.root(), note.manifest(), buildTree(bucketBits, content));
-        if (!saved.matchesRoot()) {
-            throw VerificationException.badProof("bucket hashes do not match the root of version "
-                    + saved.getHeader().version());
-        }
-        return saved;
-    }
-
-    /** Passes the next record's bucket hashes to {@code hashConsumer}, if the whole record can be read. */
-    private static VersionNote applyRecord(ByteReader reader, int bucketBits, Consumer<Map<Integer, Hash>> hashConsumer)
-            throws VerificationException {
-        byte[] summary = reader.readVarintPrefixed(reader.getRemaining()).array();
-        TreeDifference.checkChanges(summary, bucketBits);
-        VersionNote note = VersionNote.decodeNote(reader.readU16Prefixed().array());
-        VersionSummary.decodeInParts(summary, hashConsumer);
-        return note;
-    }
-
-    private static int computeOffset(int bucketIndex) {
+    static int computeOffset(int bucketIndex) {
         return HEADER_BYTES + bucketIndex * Hash.BYTES;
     }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +55,11 @@ final class VersionSaver implements Runnable {
     private final LongSupplier savedKeyEpoch;
     private final DiskMonitor diskMonitor;
     private final Publisher publisher;
+    /** The result of the first read, until it is taken. Each read of a large tree takes seconds, and makes another copy. */
+    private final AtomicReference<VersionFile.@Nullable SavedVersion> initialVersion = new AtomicReference<>();
+
+    private volatile boolean isBaseTaken;
+
     private @Nullable VersionHeader savedHeader;
     private List<VersionManifest> savedManifests = List.of();
 
@@ -80,7 +86,7 @@ final class VersionSaver implements Runnable {
             while (replica.getLatest() == null && System.nanoTime() - startNanos < RESTORE_DELAY.toNanos()) {
                 Thread.sleep(SAVE_INTERVAL);
             }
-            if (replica.getLatest() == null) {
+            if (replica.getLatest() == null && !isBaseTaken) {
                 restoreVersions();
             }
             while (true) {
@@ -95,7 +101,8 @@ final class VersionSaver implements Runnable {
     /** Reads the files. Returns null if they hold no authentic version. */
     @Nullable
     SavedVersions readSavedVersions() {
-        VersionFile.SavedVersion saved = readVerifiedVersion();
+        initialVersion.set(versionFile.readVersion());
+        VersionFile.SavedVersion saved = verifyVersion(initialVersion.get());
         if (saved == null) {
             return null;
         }
@@ -104,8 +111,20 @@ final class VersionSaver implements Runnable {
                 collectTrees(saved, readVerifiedManifests(saved.topTree())).lastKey());
     }
 
-    private VersionFile.@Nullable SavedVersion readVerifiedVersion() {
-        VersionFile.SavedVersion saved = versionFile.readVersion();
+    /** Returns the saved tree, unverified, for a resynchronisation, which replaces the saved versions. Thread-safe. */
+    @Nullable
+    TopTree takeBaseTree() {
+        isBaseTaken = true;
+        VersionFile.SavedVersion saved = takeVersion();
+        return saved == null ? null : saved.topTree();
+    }
+
+    private VersionFile.@Nullable SavedVersion takeVersion() {
+        VersionFile.SavedVersion initial = initialVersion.getAndSet(null);
+        return initial != null ? initial : versionFile.readVersion();
+    }
+
+    private VersionFile.@Nullable SavedVersion verifyVersion(VersionFile.@Nullable SavedVersion saved) {
         try {
             if (saved != null) {
                 TrustRoot trustRoot = replica.selectTrustRoot(saved.getHeader().keyEpoch());
@@ -123,7 +142,7 @@ final class VersionSaver implements Runnable {
     }
 
     private void restoreVersions() {
-        VersionFile.SavedVersion saved = readVerifiedVersion();
+        VersionFile.SavedVersion saved = verifyVersion(takeVersion());
         if (saved == null) {
             return;
         }

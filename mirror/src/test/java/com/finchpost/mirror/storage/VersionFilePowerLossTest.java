@@ -8,6 +8,7 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.store.HashBlockStore;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -42,7 +43,7 @@ class VersionFilePowerLossTest extends OriginTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void tornRecordYieldsThePreviousVersion(boolean hasRoot) throws Exception {
-        var file = new VersionFile(path);
+        var file = new VersionFile(path, HashBlockStore.HEAP);
         writeVersions(file, 3, hasRoot);
         int intactBytes = (int) Files.size(path);
         writeVersions(file, 1, hasRoot);
@@ -60,7 +61,7 @@ class VersionFilePowerLossTest extends OriginTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void firstSaveKeepsAVersion(boolean hasRoot) throws Exception {
-        writeVersions(new VersionFile(path), 3, hasRoot);
+        writeVersions(new VersionFile(path, HashBlockStore.HEAP), 3, hasRoot);
         syncedContent = Files.readAllBytes(path);
 
         writeVersions(createObservedFile(), 1, hasRoot);
@@ -71,7 +72,7 @@ class VersionFilePowerLossTest extends OriginTestBase {
 
     @Test
     void compactionKeepsAVersion() throws Exception {
-        writeVersions(new VersionFile(path), 1, true);
+        writeVersions(new VersionFile(path, HashBlockStore.HEAP), 1, true);
         syncedContent = Files.readAllBytes(path);
         VersionFile file = createObservedFile();
         writeVersions(file, 2, true);
@@ -103,7 +104,7 @@ class VersionFilePowerLossTest extends OriginTestBase {
 
     /** Simulates power losses before each fsync and after each truncation. */
     private VersionFile createObservedFile() {
-        return new VersionFile(path, new VersionFile.FileOpener() {
+        return new VersionFile(path, HashBlockStore.HEAP, new VersionFile.FileOpener() {
             @Override
             public RandomAccessFile openFile() throws IOException {
                 return new RandomAccessFile(path.toFile(), "rw") {
@@ -138,7 +139,8 @@ class VersionFilePowerLossTest extends OriginTestBase {
     }
 
     private void recoverImage(byte[] image) throws IOException {
-        VersionFile.SavedVersion saved = new VersionFile(Files.write(directory.resolve("image"), image)).readVersion();
+        VersionFile.SavedVersion saved =
+                new VersionFile(Files.write(directory.resolve("image"), image), HashBlockStore.HEAP).readVersion();
         recoveredVersions.add(saved == null ? 0 : saved.getHeader().version());
     }
 }

@@ -2,9 +2,14 @@ package com.finchpost.mirror.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.testing.TestNetwork;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.store.HashBlockStore;
+import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -12,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -25,7 +31,7 @@ class VersionFileTest extends OriginTestBase {
     @BeforeEach
     void writeThreeVersions() throws Exception {
         path = directory.resolve("top-tree");
-        file = new VersionFile(path);
+        file = new VersionFile(path, HashBlockStore.HEAP);
         for (String score : List.of("1", "2", "3")) {
             file.writeVersion(
                     origin.sealVersion(List.of(TestOrigin.createPut(SCORE_KEY, score))),
@@ -54,7 +60,7 @@ class VersionFileTest extends OriginTestBase {
         VersionFile.SavedVersion saved = file.readVersion();
         var rewrites = new FutureTask<>(() -> {
             for (int index = 0; index < 500; index++) {
-                new VersionFile(path).writeVersion(saved.root(), saved.topTree());
+                new VersionFile(path, HashBlockStore.HEAP).writeVersion(saved.root(), saved.topTree());
             }
             return Files.size(path);
         });
@@ -102,11 +108,26 @@ class VersionFileTest extends OriginTestBase {
         for (int length : List.of(0, 1, 2, 40, content.length - 1, content.length)) {
             Files.write(path, Arrays.copyOf(content, length));
 
-            writeNextVersion(new VersionFile(path));
+            writeNextVersion(new VersionFile(path, HashBlockStore.HEAP));
 
             expectedVersion++;
             assertThat(file.readVersion().root().getVersion()).isEqualTo(expectedVersion);
         }
+    }
+
+    @Test
+    void treeOfSeveralRangesIsReadWithTheRecordsOfEach() throws Exception {
+        VersionHeader header = origin.getReplica().getLatest().header();
+        file = new VersionFile(directory.resolve("large-tree"), HashBlockStore.HEAP);
+        TopTree tree = TopTree.createEmpty(21);
+        for (int bucketIndex : List.of(7, (1 << 21) - 1, 1 << 20, (1 << 20) - 1)) {
+            tree = tree.withBucketHashes(Map.of(bucketIndex, new Hash(bucketIndex, 0, 0, 0)));
+            var next = new VersionHeader(
+                    header.networkId(), 1, bucketIndex, 0, 21, tree.getRootHash(), header.directoryRoot());
+            file.writeVersion(SignedRoot.sign(next, TestNetwork.deriveKey("online")), tree);
+        }
+
+        assertThat(file.readVersion().topTree().getRootHash()).isEqualTo(tree.getRootHash());
     }
 
     private void writeNextVersion(VersionFile target) throws Exception {
@@ -117,7 +138,7 @@ class VersionFileTest extends OriginTestBase {
 
     /** After each overwrite or truncation, adds the version that a restart would read to {@code versions}; 0 for none. */
     private VersionFile createObservedFile(List<Long> versions) {
-        return new VersionFile(path, () -> new RandomAccessFile(path.toFile(), "rw") {
+        return new VersionFile(path, HashBlockStore.HEAP, () -> new RandomAccessFile(path.toFile(), "rw") {
             @Override
             public void write(byte[] bytes) throws IOException {
                 super.write(bytes);

@@ -12,6 +12,7 @@ import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.replica.Replica;
 import com.finchpost.replica.testing.OriginTestBase;
 import com.finchpost.replica.testing.TestOrigin;
+import com.finchpost.store.HashBlockStore;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.List;
@@ -120,7 +121,7 @@ class VersionSaverTest extends OriginTestBase {
     }
 
     private VersionFile createVersionFile() {
-        return new VersionFile(directory.resolve(VersionFile.FILE_NAME));
+        return new VersionFile(directory.resolve(VersionFile.FILE_NAME), HashBlockStore.HEAP);
     }
 
     private VersionSaver createSaver(Replica replica) {

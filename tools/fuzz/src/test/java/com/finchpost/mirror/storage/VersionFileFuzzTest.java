@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.finchpost.fuzz.Seeds;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.store.HashBlockStore;
 import com.finchpost.store.TopTree;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ class VersionFileFuzzTest {
 
     static Stream<byte[]> listFiles() throws IOException {
         Path path = directory.resolve("seed");
-        var file = new VersionFile(path);
+        var file = new VersionFile(path, HashBlockStore.HEAP);
         Stream.Builder<byte[]> seeds = Stream.builder();
         TopTree tree = TopTree.createEmpty(2);
         for (int bucketIndex = 0; bucketIndex < 3; bucketIndex++) {
@@ -36,7 +37,8 @@ class VersionFileFuzzTest {
     @MethodSource("listFiles")
     @FuzzTest
     void fuzzVersionFile(byte[] input) throws IOException {
-        var saved = new VersionFile(Files.write(directory.resolve(VersionFile.FILE_NAME), input)).readVersion();
+        var saved = new VersionFile(Files.write(directory.resolve(VersionFile.FILE_NAME), input), HashBlockStore.HEAP)
+                .readVersion();
         if (saved != null) {
             assertEquals(saved.getHeader().dataRoot(), saved.topTree().getRootHash());
         }
