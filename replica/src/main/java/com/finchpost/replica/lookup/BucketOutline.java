@@ -30,10 +30,14 @@ import org.jspecify.annotations.Nullable;
  * node      = hash || u8 left_partition_count || u16 left_length || node || node     over several partitions
  *           | hash || u16 length || first_leaf_proof || u16 length || last_leaf_path || last_leaf
  *             || u8 value_count
+ *           | hash                                                                   pruned
  * last_leaf = u8 length || sort_key || (0x00 || value_hash | 0x01 || u8 length || value)
  * </pre>
  *
  * <p>{@code value_count} is the number of records before the last if they are few and none is inlined, otherwise 0.
+ *
+ * <p>The outline of one slice of a large bucket prunes the other subtrees. Each counts as one partition, with the lowest or
+ * the highest hash.
  */
 @SuppressWarnings("ArrayRecordComponent")
 record BucketOutline(byte[] encoded) {
@@ -43,10 +47,17 @@ record BucketOutline(byte[] encoded) {
     /** Neighbours are in partitions that the query does not name. */
     static final ProofCodec NEIGHBOR_CODEC = new ProofCodec(List.of());
 
+    static final Hash PRUNED_BEFORE = new Hash(0, 0, 0, 0);
+    static final Hash PRUNED_AFTER = new Hash(-1, -1, -1, -1);
+
     static final int BRANCH_HEADER_BYTES = Hash.BYTES + 1 + Short.BYTES;
 
     boolean isOversized() {
         return getPartitionCount() == 0;
+    }
+
+    static boolean isPrunedHash(Hash partitionHash) {
+        return partitionHash.equals(PRUNED_BEFORE) || partitionHash.equals(PRUNED_AFTER);
     }
 
     /** Returns the partition's index or, as a binary search does, {@code -(insertion index) - 1}. */

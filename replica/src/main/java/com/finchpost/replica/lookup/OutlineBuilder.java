@@ -6,6 +6,8 @@ import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.proof.ProofNode;
+import com.finchpost.protocol.tree.RecordKey;
+import com.finchpost.protocol.tree.TreeHashes;
 import com.finchpost.store.trie.TrieBranch;
 import com.finchpost.store.trie.TrieLeaf;
 import com.finchpost.store.trie.TrieNode;
@@ -20,6 +22,9 @@ final class OutlineBuilder {
     /** A bucket has about six partitions. With many more, each edit would cause more reads than its outline saves. */
     static final int MAX_PARTITIONS = 32;
 
+    /** The partitions whose hashes share this many bits are a slice. At 600M records, it has about four. */
+    static final int SLICE_BITS = 24;
+
     private static final int MAX_NODE_BYTES = 0xFFFF;
 
     // A rebuild reads every value of its partition, so these limits are about one page of reviews.
@@ -31,28 +36,53 @@ final class OutlineBuilder {
     private final BucketOutline outdated;
     private final List<Hash> outdatedSubtreeHashes = new ArrayList<>();
 
-    private OutlineBuilder(BucketOutline outdated) {
+    // The partitions without a leaf of a rank in this closed range are pruned.
+    private final int minRank;
+    private final int maxRank;
+
+    private OutlineBuilder(BucketOutline outdated, int minRank, int maxRank) {
+        this.minRank = minRank;
+        this.maxRank = maxRank;
         this.outdated = outdated;
         for (int index = 0; index < outdated.getPartitionCount(); index++) {
-            outdatedSubtreeHashes.add(outdated.getSubtreeHash(index));
+            outdatedSubtreeHashes.add(
+                    BucketOutline.isPrunedHash(outdated.getPartitionHash(index))
+                            ? TreeHashes.EMPTY_BUCKET
+                            : outdated.getSubtreeHash(index));
         }
     }
 
     /** Copies the unchanged partitions from {@code outdated}, without reading their pages. */
     static BucketOutline buildOutline(TrieNode root, BucketOutline outdated) {
-        OutlineBuilder builder = new OutlineBuilder(outdated);
-        byte[] nodes = builder.encodeNode(root);
+        return new OutlineBuilder(outdated, 0, root.leafCount() - 1).encodeOutline(root);
+    }
+
+    /** Builds an outline that answers only for the slice of {@code partitionHash}: it has that and one neighbour per side. */
+    static BucketOutline buildSliceOutline(TrieNode root, Hash partitionHash, BucketOutline outdated) {
+        long lowBits = -1L >>> SLICE_BITS;
+        var first = new RecordKey(new Hash(partitionHash.word0() & ~lowBits, 0, 0, 0), Bytes.EMPTY);
+        var last = new RecordKey(new Hash(partitionHash.word0() | lowBits, -1, -1, -1), Bytes.EMPTY);
+        return new OutlineBuilder(outdated, TrieSearch.findRank(root, first) - 1, TrieSearch.findRank(root, last))
+                .encodeOutline(root);
+    }
+
+    private BucketOutline encodeOutline(TrieNode root) {
+        byte[] nodes = encodeNode(root, 0);
         if (nodes == null) {
             return BucketOutline.OVERSIZED;
         }
-        int partitionCount = builder.partitionHashes.size();
+        int partitionCount = partitionHashes.size();
         ByteWriter writer = new ByteWriter(1 + partitionCount * Hash.BYTES + nodes.length).writeU8(partitionCount);
-        builder.partitionHashes.forEach(writer::writeHash);
+        partitionHashes.forEach(writer::writeHash);
         return new BucketOutline(writer.writeBytes(nodes).toByteArray());
     }
 
     /** Returns null if the outline exceeds a limit. */
-    private byte @Nullable [] encodeNode(TrieNode node) {
+    private byte @Nullable [] encodeNode(TrieNode node, int firstRank) {
+        if (firstRank > maxRank || firstRank + node.leafCount() <= minRank) {
+            partitionHashes.add(firstRank > maxRank ? BucketOutline.PRUNED_AFTER : BucketOutline.PRUNED_BEFORE);
+            return partitionHashes.size() > MAX_PARTITIONS ? null : node.hash().toByteArray();
+        }
         int outdatedIndex = outdatedSubtreeHashes.indexOf(node.hash());
         if (outdatedIndex >= 0 && partitionHashes.size() < MAX_PARTITIONS) {
             partitionHashes.add(outdated.getPartitionHash(outdatedIndex));
@@ -62,7 +92,7 @@ final class OutlineBuilder {
         int lastRank = node.leafCount() - 1;
         TrieLeaf lastLeaf = TrieSearch.getLeaf(node, lastRank);
         if (!partitionHash.equals(lastLeaf.key().partitionHash())) {
-            return encodeBranch((TrieBranch) node);
+            return encodeBranch((TrieBranch) node, firstRank);
         }
         partitionHashes.add(partitionHash);
         byte[] firstProof = NEIGHBOR_CODEC.encode(TrieProver.proveNeighbor(node, 0));
@@ -101,14 +131,15 @@ final class OutlineBuilder {
         return valueCount;
     }
 
-    private byte @Nullable [] encodeBranch(TrieBranch branch) {
+    private byte @Nullable [] encodeBranch(TrieBranch branch, int firstRank) {
         int precedingCount = partitionHashes.size();
-        byte[] left = encodeNode(branch.getLeft());
+        byte[] left = encodeNode(branch.getLeft(), firstRank);
         if (left == null || left.length > MAX_NODE_BYTES) {
             return null;
         }
         int leftCount = partitionHashes.size() - precedingCount;
-        byte[] right = encodeNode(branch.getRight());
+        byte[] right =
+                encodeNode(branch.getRight(), firstRank + branch.getLeft().leafCount());
         if (right == null) {
             return null;
         }

@@ -30,6 +30,7 @@ import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * Caches sections, each a list of buffers. Thread-safe.
  *
  * <p>A stored section of one partition is cached as a {@link BucketOutline} and a {@link PartitionProof}. So an edit
- * invalidates the compressed values of its own company only, and one outline answers every absence in its bucket. Other
+ * invalidates the compressed values of its own company only, and one outline answers every absence in its bucket. A
+ * bucket of too many partitions has one outline per slice instead, so its size affects neither a hit nor a rebuild. Other
  * sections, forwarded ones included, are cached whole. Every entry is validated by the hash of its subtree, which also
  * keeps the two trees apart.
  */
@@ -49,6 +51,7 @@ final class SectionCache {
     private static final int WHOLE_SECTION = 0;
     private static final int PARTITION_PROOF = 1;
     private static final int OUTLINE = 2;
+    private static final int SLICE_OUTLINE = 3;
 
     /** A section of more ranges is not refreshed ahead. */
     private static final int MAX_LISTED_RANGE_COUNT = 2;
@@ -76,8 +79,7 @@ final class SectionCache {
             return EMPTY_SECTION;
         }
         entries.recordRequest();
-        CacheEntry entry = usesOutline(tree, bucket) ? entries.findEntry(computeOutlineKey(bucket), bucketHash) : null;
-        BucketOutline outline = entry == null ? BucketOutline.OVERSIZED : new BucketOutline(entry.body());
+        BucketOutline outline = usesOutline(tree, bucket) ? findOutline(bucket, bucketHash) : BucketOutline.OVERSIZED;
         return outline.isOversized()
                 ? findWholeSection(computeSectionKey(tree, bucket.query()), bucketHash)
                 : assembleSection(outline, bucket.query());
@@ -207,18 +209,55 @@ final class SectionCache {
         return entry == null ? null : List.of(entry.body());
     }
 
+    private BucketOutline findOutline(BucketQuery bucket, Hash bucketHash) {
+        CacheKey key = computeOutlineKey(bucket);
+        BucketOutline outline = toOutline(entries.findEntry(key, bucketHash));
+        return outline.isOversized() && entries.mayContain(key)
+                ? toOutline(entries.findEntry(computeSliceKey(bucket), bucketHash))
+                : outline;
+    }
+
     private BucketOutline readOutline(
             BucketQuery bucket, Hash bucketHash, Supplier<TrieNode> trie, BooleanSupplier isServed) {
-        CacheKey key = computeOutlineKey(bucket);
+        BucketOutline outline = loadOrBuildOutline(
+                computeOutlineKey(bucket),
+                bucketHash,
+                isServed,
+                // A bucket counts as oversized until its entry expires, because finding that out reads most of its
+                // pages.
+                outdated -> outdated != null && toOutline(outdated).isOversized()
+                        ? null
+                        : OutlineBuilder.buildOutline(trie.get(), toOutline(outdated)));
+        return outline.isOversized()
+                ? loadOrBuildOutline(
+                        computeSliceKey(bucket),
+                        bucketHash,
+                        isServed,
+                        outdated -> OutlineBuilder.buildSliceOutline(
+                                trie.get(), getPartitionHash(bucket.query()), toOutline(outdated)))
+                : outline;
+    }
+
+    /** {@code builder} maps the key's outdated entry to the new outline, or to null to keep that entry. */
+    private BucketOutline loadOrBuildOutline(
+            CacheKey key,
+            Hash bucketHash,
+            BooleanSupplier isServed,
+            Function<@Nullable CacheEntry, @Nullable BucketOutline> builder) {
         CacheEntry entry = entries.loadEntry(key, bucketHash, isServed);
         if (entry != null) {
-            return new BucketOutline(entry.body());
+            return toOutline(entry);
         }
-        CacheEntry outdated = entries.loadBase(key, _ -> true);
-        BucketOutline outline = OutlineBuilder.buildOutline(
-                trie.get(), outdated == null ? BucketOutline.OVERSIZED : new BucketOutline(outdated.body()));
+        BucketOutline outline = builder.apply(entries.loadBase(key, _ -> true));
+        if (outline == null) {
+            return BucketOutline.OVERSIZED;
+        }
         entries.putEntry(key, new CacheEntry(bucketHash, outline.encoded()), isServed);
         return outline;
+    }
+
+    private static BucketOutline toOutline(@Nullable CacheEntry entry) {
+        return entry == null ? BucketOutline.OVERSIZED : new BucketOutline(entry.body());
     }
 
     private BooleanSupplier createServedCheck(TreeId tree, BucketQuery bucket, Hash bucketHash) {
@@ -231,7 +270,8 @@ final class SectionCache {
                 return false;
             }
         }
-        return tree == TreeId.DATA;
+        // No known name has the hash of a pruned subtree, but a query can.
+        return tree == TreeId.DATA && !BucketOutline.isPrunedHash(getPartitionHash(bucket.query()));
     }
 
     private static Hash getPartitionHash(Query query) {
@@ -240,6 +280,12 @@ final class SectionCache {
 
     private CacheKey computeOutlineKey(BucketQuery bucket) {
         return computeKey(OUTLINE, Ints.toByteArray(bucket.bucketIndex()));
+    }
+
+    private CacheKey computeSliceKey(BucketQuery bucket) {
+        return computeKey(
+                SLICE_OUTLINE,
+                Ints.toByteArray(getPartitionHash(bucket.query()).getBucketIndex(OutlineBuilder.SLICE_BITS)));
     }
 
     /** The key of a section that the {@link Refresher} may revalidate is listed, and its name is the sub-query. */

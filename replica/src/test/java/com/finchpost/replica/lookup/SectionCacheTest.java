@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** All partitions of these tests are in bucket 0. */
 class SectionCacheTest extends OriginTestBase {
     private static final int SORT_KEY_COUNT = 6;
 
     private SectionCache cache;
+    private int sliceCount = 1;
 
     @BeforeEach
     void createCache() {
@@ -40,8 +41,12 @@ class SectionCacheTest extends OriginTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 12, 3 * OutlineBuilder.MAX_PARTITIONS})
-    void sectionsEqualTheStoresProofsUnderRandomEdits(int partitionCount) throws VerificationException {
+    @CsvSource({"1, 1", "3, 1", "12, 1", "96, 1", "96, 16", "96, 1000"})
+    void sectionsEqualTheStoresProofsUnderRandomEdits(int partitionCount, int sliceCount) throws VerificationException {
+        this.sliceCount = sliceCount;
+        origin.sealVersion(IntStream.range(0, sliceCount > 1 ? partitionCount / 2 : 0)
+                .mapToObj(index -> createPut(index, 0, "a"))
+                .toList());
         List<Query> queries = Stream.generate(() -> createRandomQuery(partitionCount))
                 .limit(100)
                 .toList();
@@ -74,6 +79,27 @@ class SectionCacheTest extends OriginTestBase {
         Query lastRecord = Query.of(KeyRange.ofPoint(new RecordKey(createPartition(1), createSortKey(1))));
         assertThat(verifySection(lastRecord)).as("short last record").isTrue();
         assertThat(verifySection(createFullQuery(1))).as("edited partition").isFalse();
+    }
+
+    @Test
+    void editInALargeBucketInvalidatesOnlyItsOwnPartition() throws VerificationException {
+        sliceCount = 16;
+        origin.sealVersion(IntStream.range(0, 3 * OutlineBuilder.MAX_PARTITIONS)
+                .mapToObj(index -> createPut(index, 1, "a"))
+                .toList());
+        assertThat(verifySection(createFullQuery(0))).isFalse();
+
+        origin.sealVersion(List.of(createPut(1, 1, "b")));
+
+        assertThat(verifySection(createFullQuery(10 * sliceCount)))
+                .as("first absence in the slice")
+                .isFalse();
+        assertThat(verifySection(createFullQuery(11 * sliceCount)))
+                .as("second absence")
+                .isTrue();
+        assertThat(verifySection(createFullQuery(0))).as("unchanged partition").isTrue();
+        assertThat(verifySection(Query.of(KeyRange.ofPrefix(BucketOutline.PRUNED_BEFORE, "", 20))))
+                .isFalse();
     }
 
     @Test
@@ -147,7 +173,7 @@ class SectionCacheTest extends OriginTestBase {
         }
     }
 
-    private static PartitionProof provePartition(
+    private PartitionProof provePartition(
             StoreSnapshot trieSource, StoreSnapshot valueSource, @Nullable PartitionProof outdated) {
         return PartitionProver.provePartition(
                 leaves -> valueSource.readAdjacentValues(TreeId.DATA, leaves),
@@ -197,16 +223,20 @@ class SectionCacheTest extends OriginTestBase {
         };
     }
 
-    private static Query createFullQuery(int partitionIndex) {
+    private Query createFullQuery(int partitionIndex) {
         return Query.of(KeyRange.ofPrefix(createPartition(partitionIndex), "", 20));
     }
 
-    private static Mutation.Put createPut(int partitionIndex, int sortKeyIndex, String value) {
+    private Mutation.Put createPut(int partitionIndex, int sortKeyIndex, String value) {
         return TestOrigin.createPut(new RecordKey(createPartition(partitionIndex), createSortKey(sortKeyIndex)), value);
     }
 
-    private static Hash createPartition(int index) {
-        return new Hash(0, Hash.digest(new byte[] {(byte) index}).word0(), 0, 0);
+    private Hash createPartition(int index) {
+        return new Hash(
+                (long) (index % sliceCount) << (Long.SIZE - OutlineBuilder.SLICE_BITS),
+                Hash.digest(new byte[] {(byte) index}).word0(),
+                0,
+                0);
     }
 
     private static Bytes createSortKey(int index) {
