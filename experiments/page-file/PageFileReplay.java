@@ -22,7 +22,8 @@ import java.util.SplittableRandom;
  * Replays the traffic of {@code RegionSimulation} on the product's {@link EntryCache}, with real files and differences. It
  * keeps one bucket in 16, with a sixteenth of the file, index and budgets. Sections are random bytes of the modelled sizes.
  *
- * <p>Usage: {@code java -cp 'tools/cli/target/finchpost.jar' experiments/page-file/PageFileReplay.java [FILE_MIB [HOURS]]}
+ * <p>Usage: {@code java -cp 'tools/cli/target/finchpost.jar' experiments/page-file/PageFileReplay.java [FILE_MIB [HOURS [EDITS]]]}.
+ * With EDITS, 30 minutes at that many edits per second follow.
  */
 public final class PageFileReplay {
     private static final int SAMPLING = 16;
@@ -45,9 +46,11 @@ public final class PageFileReplay {
     private long second;
     private double refreshBudget;
     private long refreshCount;
+    private static int burstEditCount;
 
     public static void main(String[] arguments) throws Exception {
         long fileBytes = (arguments.length > 0 ? Long.parseLong(arguments[0]) : 3072) << 20;
+        burstEditCount = arguments.length > 2 ? Integer.parseInt(arguments[2]) : 0;
         Path directory = Files.createTempDirectory("page-file-replay");
         try {
             new PageFileReplay().run(directory, fileBytes, arguments.length > 1 ? Integer.parseInt(arguments[1]) : 48);
@@ -63,11 +66,11 @@ public final class PageFileReplay {
                 () -> Instant.ofEpochSecond(second), () -> second);
         long[] allReads = new long[2], reads = new long[2], localReads = new long[2];
         long reportSecond = 0, reportBytes = 0;
-        for (; second <= hours * 3600L; second++) {
+        for (; second <= hours * 3600L + (burstEditCount > 0 ? 1800 : 0); second++) {
             if (second % SAMPLING == 0) {
                 cache.endSecond(fileBytes / SAMPLING, 0);
             }
-            applyEdits();
+            applyEdits(second > hours * 3600L ? burstEditCount : 300);
             for (int count = 0; count < 134; count++) {
                 int key = 2 * drawRank() + (random.nextInt(4) == 0 ? 1 : 0);
                 int stratum = key / 2 < HEAD_RANKS ? 0 : 1;
@@ -81,11 +84,11 @@ public final class PageFileReplay {
                     localReads[stratum] += isHeld(key) ? readHeld(key) : readForwarded(key);
                 }
             }
-            if (second == 3600 || (second > 0 && second % (6 * 3600) == 0)) {
+            if (second == 3600 || (second > 0 && second % (6 * 3600) == 0) || (second >= hours * 3600L && second % 600 == 0)) {
                 double local = (1.0 * allReads[0] * localReads[0] / reads[0] + 1.0 * allReads[1] * localReads[1] / reads[1])
                         / (allReads[0] + allReads[1]);
                 double scale = (double) SAMPLING / (second - reportSecond);
-                System.out.printf("until %2d h: local %.1f%%, %.0f refreshes/s, writes %.1f GB/day%n", second / 3600,
+                System.out.printf("until %.2f h: local %.1f%%, %.0f refreshes/s, writes %.1f GB/day%n", second / 3600.0,
                         100 * local, refreshCount * scale, (cache.getWrittenBytes() - reportBytes) * scale * 86400 / 1e9);
                 reportSecond = second;
                 reportBytes = cache.getWrittenBytes();
@@ -95,9 +98,9 @@ public final class PageFileReplay {
         cache.close();
     }
 
-    private void applyEdits() {
+    private void applyEdits(int editCount) {
         Set<Integer> changedBuckets = new HashSet<>();
-        for (int count = 0; count < 300; count++) {
+        for (int count = 0; count < editCount; count++) {
             int rank = -Arrays.binarySearch(cumulativeRecords, random.nextDouble(cumulativeRecords[COMPANY_COUNT])) - 2;
             int bucket = bucketByKey[2 * rank];
             if (bucket < bucketVersions.length) {

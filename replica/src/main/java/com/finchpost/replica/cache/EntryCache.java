@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides which entries a {@link PageFile} holds, and in which form. An entry that an event loop cannot take from the
  * file, because it was not admitted or is stored as differences, goes to a small heap buffer. So a popular entry is built
- * once per change even on a full disk.
+ * once per change even on a full disk. While the write budget is low, updates wait in {@link DeferredUpdates}.
  *
  * <p>Thread-safe. The {@code load} and {@code put} methods block. Their {@code isServed} returns whether the entry is
  * still valid at a version that the node serves.
@@ -50,6 +50,7 @@ public final class EntryCache implements Closeable {
     private final FrequencySketch sketch;
     private final WriteBudget writeBudget;
     private final Cache<Bytes, CacheEntry> buffer;
+    private final DeferredUpdates deferredUpdates;
     private final long heapBytes;
     private int elapsedSeconds;
 
@@ -72,7 +73,8 @@ public final class EntryCache implements Closeable {
                 .<Bytes, CacheEntry>weigher((name, entry) ->
                         BUFFER_OVERHEAD_BYTES + name.length() + entry.header().length + entry.body().length)
                 .build();
-        heapBytes = bufferBytes + index.getHeapBytes() + sketch.getHeapBytes();
+        deferredUpdates = new DeferredUpdates(file, bufferBytes);
+        heapBytes = 2 * bufferBytes + index.getHeapBytes() + sketch.getHeapBytes();
     }
 
     /** Makes the entries of earlier processes readable. Reads the whole file, while the other methods work. */
@@ -157,9 +159,9 @@ public final class EntryCache implements Closeable {
         return chain == null ? findBufferedEntry(key, filter) : chain.entry();
     }
 
-    /** Returns the newest state in the file of a key from {@link #listIds}. */
+    /** Returns the newest state of a key from {@link #listIds}. */
     public @Nullable RecordChain loadChain(long id) {
-        return RecordChain.readChain(file, file.findRecord(file.findLocation(id), 1, _ -> true, true));
+        return loadChain(id, _ -> true);
     }
 
     /** Caches an entry that was built from the store, and counts that as a read. */
@@ -171,12 +173,24 @@ public final class EntryCache implements Closeable {
     }
 
     /**
-     * Offers the file an entry from another node, and returns whether it was written. Its body is a
+     * Offers the file an entry from another node, and returns whether it was taken. Its body is a
      * {@link CompressedBlock}, which may be uncompressed. The key's previous entries stay readable.
      */
     public boolean putBlock(CacheKey key, CacheEntry entry, BooleanSupplier isServed) {
-        RecordChain chain = loadChain(key, _ -> true);
-        if (chain == null) {
+        boolean defers = deferredUpdates.containsKey(key.id())
+                || (entry.body().length >= MIN_DIFFERENCE_BLOCK_BYTES && !writeBudget.hasBalance(Priority.DEFERRABLE));
+        if (!defers || !deferredUpdates.addState(key, entry, isServed)) {
+            return writeBlock(key, entry, isServed);
+        }
+        for (var evicted = deferredUpdates.pollEviction(); evicted != null; evicted = deferredUpdates.pollEviction()) {
+            var _ = writeBlock(evicted.key(), evicted.entry(), evicted.isServed());
+        }
+        return true;
+    }
+
+    private boolean writeBlock(CacheKey key, CacheEntry entry, BooleanSupplier isServed) {
+        RecordChain chain = loadWrittenChain(key.id(), _ -> true);
+        if (chain == null || !Arrays.equals(chain.key().name(), key.name())) {
             return isAdmitted(key) && appendEntry(key, compressBlock(entry), Priority.REMOTE, isServed);
         }
         byte[] difference = entry.body().length >= MIN_DIFFERENCE_BLOCK_BYTES
@@ -210,10 +224,10 @@ public final class EntryCache implements Closeable {
     }
 
     public long getBufferBytes() {
-        return buffer.policy().eviction().orElseThrow().weightedSize().orElseThrow();
+        return buffer.policy().eviction().orElseThrow().weightedSize().orElseThrow() + deferredUpdates.getHeapBytes();
     }
 
-    /** Returns the most heap that the index, the read counts and the buffer use. */
+    /** Returns the most heap that the index, the read counts and the buffers use. */
     public long getMaxHeapBytes() {
         return heapBytes;
     }
@@ -237,9 +251,17 @@ public final class EntryCache implements Closeable {
     }
 
     private @Nullable RecordChain loadChain(CacheKey key, Predicate<Hash> filter) {
-        RecordChain chain = RecordChain.readChain(
-                file, file.findRecord(file.findLocation(key.id()), MAX_SEARCHED_RECORDS, filter, true));
+        RecordChain chain = loadChain(key.id(), filter);
         return chain != null && Arrays.equals(chain.key().name(), key.name()) ? chain : null;
+    }
+
+    private @Nullable RecordChain loadChain(long id, Predicate<Hash> filter) {
+        RecordChain deferred = deferredUpdates.loadState(id, filter);
+        return deferred != null ? deferred : loadWrittenChain(id, filter);
+    }
+
+    private @Nullable RecordChain loadWrittenChain(long id, Predicate<Hash> filter) {
+        return RecordChain.readChain(file, file.findRecord(file.findLocation(id), MAX_SEARCHED_RECORDS, filter, true));
     }
 
     private boolean appendEntry(CacheKey key, CacheEntry entry, Priority priority, BooleanSupplier isServed) {

@@ -21,7 +21,9 @@ final class WriteBudget {
         /** Saves a request to another node. */
         REMOTE,
         /** Saves a store read. */
-        LOCAL
+        LOCAL,
+        /** An update that could wait in {@link DeferredUpdates}. */
+        DEFERRABLE
     }
 
     private final long maxBalance;
@@ -43,12 +45,20 @@ final class WriteBudget {
     }
 
     boolean tryAcquire(int byteCount, Priority priority) {
-        long minBalance = byteCount
-                + switch (priority) {
-                    case UPDATE -> 0L;
-                    case REMOTE -> RESERVE_BYTES;
-                    case LOCAL -> 2 * RESERVE_BYTES;
-                };
+        long minBalance = byteCount + getReserveBytes(priority);
         return balance.getAndUpdate(bytes -> bytes >= minBalance ? bytes - byteCount : bytes) >= minBalance;
+    }
+
+    boolean hasBalance(Priority priority) {
+        return balance.get() > getReserveBytes(priority);
+    }
+
+    private static long getReserveBytes(Priority priority) {
+        return switch (priority) {
+            case UPDATE -> 0;
+            case REMOTE -> RESERVE_BYTES;
+            case LOCAL -> 2 * RESERVE_BYTES;
+            case DEFERRABLE -> 3 * RESERVE_BYTES;
+        };
     }
 }

@@ -9,6 +9,7 @@ import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.replica.cache.WriteBudget.Priority;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,59 @@ class EntryCacheTest extends CacheTestBase {
     }
 
     @Test
+    void keysThatChangeInEveryVersionStayCurrentWithoutAWriteBudget() throws IOException {
+        reopenCache(1 << 20);
+        putEntries(0, 10);
+        exhaustWriteBudget();
+        long writtenBytes = cache.getWrittenBytes();
+
+        for (int version = 1; version <= 40; version++) {
+            for (int index = 0; index < 10; index++) {
+                assertThat(cache.putBlock(createKey(index), createEntry(100 * version + index), SERVED))
+                        .isTrue();
+                for (int recent = Math.max(0, version - 4); recent <= version; recent++) {
+                    assertThat(loadContent(index, 100 * recent + index)).isEqualTo(createContent(100 * recent + index));
+                }
+            }
+        }
+
+        assertThat(cache.getWrittenBytes()).isEqualTo(writtenBytes);
+    }
+
+    @Test
+    void deferredUpdatesAreBoundedAndAnEvictedKeyIsWrittenOnceUnlessItIsOutdated() throws IOException {
+        reopenCache(5 * CONTENT_BYTES);
+        putEntries(0, 20);
+        exhaustWriteBudget();
+
+        for (int index = 0; index < 20; index++) {
+            boolean isServed = index != 1;
+            cache.putBlock(createKey(index), createEntry(100 + index), SERVED);
+            cache.putBlock(createKey(index), createEntry(200 + index), () -> isServed);
+            assertThat(cache.getBufferBytes()).isLessThanOrEqualTo(2 * 5 * CONTENT_BYTES);
+        }
+
+        assertThat(isOnDisk(100)).isFalse();
+        assertThat(isOnDisk(200)).isTrue();
+        assertThat(isOnDisk(201)).isFalse();
+        assertThat(isOnDisk(219)).isFalse();
+        assertThat(loadContent(0, 200)).isEqualTo(createContent(200));
+        assertThat(loadContent(19, 219)).isEqualTo(createContent(219));
+    }
+
+    /** Writes until updates are deferred, and gives the file space for that. */
+    private void exhaustWriteBudget() {
+        cache.endSecond(8L * FILE_BYTES, 0);
+        putEntries(10_000, 10_000 + (int) (WriteBudget.RESERVE_BYTES / CONTENT_BYTES));
+    }
+
+    private byte[] loadContent(int keyIndex, int seed) {
+        byte[] block =
+                cache.loadBase(createKey(keyIndex), createHash(seed)::equals).body();
+        return Arrays.copyOfRange(block, block.length - CONTENT_BYTES, block.length);
+    }
+
+    @Test
     void rebuiltOrUnwrittenEntryIsServedFromTheBuffer() throws IOException {
         reopenCache(1 << 20);
         putEntries(0, 1);
@@ -89,6 +143,20 @@ class EntryCacheTest extends CacheTestBase {
         assertThat(DiskUsage.measureBytes(directory))
                 .isEqualTo(cache.getFileBytes())
                 .isLessThanOrEqualTo(FILE_BYTES);
+    }
+
+    @Test
+    void readCountsOrderKeysThatAreReadThousandsOfTimes() {
+        var sketch = new FrequencySketch(1 << 20);
+        for (int count = 0; count < 50_000; count++) {
+            sketch.recordRead(1);
+            if (count % 100 == 0) {
+                sketch.recordRead(2);
+            }
+        }
+
+        // The expected counts are 117 and 64, each with a deviation below 3.
+        assertThat(sketch.getReadCount(1)).isGreaterThan(sketch.getReadCount(2));
     }
 
     @Test

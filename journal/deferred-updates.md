@@ -1,0 +1,29 @@
+# Cached sections at 3,000 edits/s
+
+## Problem
+
+At ten times the edits, a small mirror's local share fell from 68% to 38% once the page file had used up its write budget. A refresh that could not be written was lost,
+although the busiest sections are outdated again a second later and never need the disk.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A larger budget | Not built: a hot page is rewritten in every version, up to 150 GB a day (calculated) |
+| Keep refused sections whole in the heap buffer | Not built: it has one state per key, and clients read a version that is two behind the newest |
+| **A write-back buffer of differences** | Chosen. It is used only while the budget is low, evicts the key that was updated least recently, and writes only its newest state |
+
+`PageFileReplay.java 3072 3 3000` runs the real cache for 60M records, with three hours at 300 edits/s and then 3,000. **These are projections,** one run each. It samples one bucket in 16, so it
+probably lacks the few most read companies, and understates the share.
+
+| Local share in minutes | 0 to 10 | 10 to 20 | 20 to 30 | Refreshes/s | Writes, GB/day |
+|---|---|---|---|---|---|
+| Before | 45.5% | 39.0% | 29.8% | 180 | 23 to 30 |
+| Deferred updates | 45.0% | 39.5% | 39.4% | 180 | 21 |
+| **And logarithmic read counts** | 46.7% | 41.3% | 41.7% | 180 | 21 |
+| Deferred updates, and 5 refreshes per read instead of 2 | 60.7% | 56.6% | 56.7% | 450 | 27 |
+
+**Wrong guess: the write budget is the only limit.** It causes the collapse, but at 60M records the limit of two refreshes per read sets the level. Read counts also saturated at 127, which
+the 2,000 most read companies reach, so "most read first" chose among them by chance. They are now logarithmic above 32.
+
+The last row was not adopted. By [the profile at 60M records](full-scale-mirror.md), 270 more refreshes a second take a fifth of a core, and following 3,000 edits/s already takes 0.58 of the only one.
