@@ -348,7 +348,7 @@ paths:
               type: object
               required: [shard_count, force]
               properties:
-                shard_count: {type: integer, description: A power of two up to 128}
+                shard_count: {type: integer, description: A power of two up to 512}
                 force: {type: boolean, description: Whether to split without waiting for mirrors}
       responses:
         '200':

@@ -42,6 +42,8 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Bulk transfers on long, lossy links](bulk-transfers.md)
 - [The directory: liveness and shard assignment](directory.md)
 - [Shard splits](shard-splits.md)
+- [Ten times the records](large-trees.md)
+- [Cached sections at 3,000 edits/s](deferred-updates.md)
 - [Enforcing a mirror's disk quota](disk-quota.md)
 - [A mirror's disk writes](disk-writes.md)
 - [A small mirror in a fleet](small-mirror.md)

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.config.ConfigFormat;
-import com.finchpost.protocol.note.SignedNote;
 import com.finchpost.protocol.version.SignedRoot;
 import com.finchpost.protocol.version.VersionHeader;
 import com.finchpost.protocol.version.VersionManifest;
@@ -18,7 +17,7 @@ public record ForkEvidence(int format, String firstNote, String secondNote) {
     public static final String PATH = "/v1/fork-evidence";
 
     /** Two notes, with JSON escapes. */
-    public static final int MAX_BYTES = 4 * SignedNote.MAX_BYTES;
+    public static final int MAX_BYTES = 4 * VersionManifest.MAX_BYTES;
 
     private static final int FORMAT = 1;
 

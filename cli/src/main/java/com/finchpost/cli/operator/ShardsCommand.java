@@ -34,7 +34,7 @@ final class ShardsCommand extends PrintingCommand {
     void requestSplit(
             @Mixin AdminOptions options,
             @Option(names = "--force", description = "Split now, without waiting for outdated mirrors.") boolean force,
-            @Parameters(paramLabel = "COUNT", description = "The new number of shards: a power of two up to 128.")
+            @Parameters(paramLabel = "COUNT", description = "The new number of shards: a power of two up to 512.")
                     int shardCount)
             throws IOException, InterruptedException {
         try (AdminClient client = options.openClient()) {

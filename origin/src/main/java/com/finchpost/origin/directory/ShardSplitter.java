@@ -81,7 +81,13 @@ public final class ShardSplitter {
                     "shard_count is %s, but the network has %s shards and cannot merge them",
                     shardCount,
                     layout.shardCount());
-            return new TreeLayout(layout.bucketBits(), shardCount);
+            var requested = new TreeLayout(layout.bucketBits(), shardCount);
+            checkArgument(
+                    shardCount <= getMaxShardCount(layout),
+                    "shard_count is %s; over %s shards need every origin node upgraded to this release",
+                    shardCount,
+                    getMaxShardCount(layout));
+            return requested;
         });
         return new SplitCommand.RequestSplit(shardCount, time.requireMillis());
     }
@@ -98,7 +104,7 @@ public final class ShardSplitter {
         }
         return new ShardStatus(
                 policy.layout().shardCount(),
-                policy.layout().getMaxShardCount(),
+                getMaxShardCount(policy.layout()),
                 policy.computeLargestShardBytes(),
                 maxShardBytes,
                 pending,
@@ -147,9 +153,13 @@ public final class ShardSplitter {
                 .toList();
     }
 
+    private int getMaxShardCount(TreeLayout layout) {
+        return SplitPolicy.computeMaxShardCount(layout, state.machine().getLogFormat());
+    }
+
     private SplitPolicy createPolicy(ControlState control) {
         TreeLayout layout = state.requireLayout(control);
-        TreeLayout finestLayout = new TreeLayout(layout.bucketBits(), layout.getMaxShardCount());
+        TreeLayout finestLayout = new TreeLayout(layout.bucketBits(), getMaxShardCount(layout));
         return new SplitPolicy(layout, ShardBudget.estimateShardBytes(state, finestLayout), maxShardBytes);
     }
 }

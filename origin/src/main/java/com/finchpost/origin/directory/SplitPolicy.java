@@ -2,6 +2,7 @@ package com.finchpost.origin.directory;
 
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.Sharding;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.collect.Lists;
@@ -25,6 +26,16 @@ record SplitPolicy(TreeLayout layout, List<Long> rangeBytes, long maxShardBytes)
     private static final double MAX_OUTDATED_OPERATOR_SHARE = 0.25;
     /** A mirror whose quota is twice {@code maxShardBytes} loses its only shard at 1.5. */
     private static final double URGENT_SIZE_RATIO = 1.4;
+
+    /** The most shards that an origin node of release 0.6.0 can apply. */
+    private static final int OLD_MAX_SHARD_COUNT = 128;
+
+    /** Returns the most shards to which splits of {@code layout} may lead at {@code logFormat}. */
+    static int computeMaxShardCount(TreeLayout layout, int logFormat) {
+        return logFormat >= LogFormat.MANY_SHARDS
+                ? layout.getMaxShardCount()
+                : Math.clamp(OLD_MAX_SHARD_COUNT, layout.shardCount(), layout.getMaxShardCount());
+    }
 
     /**
      * No split divides a shard's largest range, which may be one company. So the rest must exceed half of the limit. That

@@ -40,6 +40,9 @@ public final class LogFormat {
     /** The same format adds the command that locates a region. */
     public static final int REGIONS = ARCHIVE;
 
+    /** From this format, a split may lead to over 128 shards. */
+    public static final int MANY_SHARDS = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

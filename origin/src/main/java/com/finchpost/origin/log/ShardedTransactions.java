@@ -10,7 +10,6 @@ import com.finchpost.protocol.codec.CompressedBlock;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.MutationCodec;
-import com.finchpost.protocol.tree.TreeLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +27,7 @@ import java.util.Queue;
  */
 final class ShardedTransactions {
     static final int TAG = 4;
+    static final int MAX_SHARD_BITS = 7;
 
     private record SizedMutation(Mutation mutation, int encodedBytes) {}
 
@@ -49,7 +49,7 @@ final class ShardedTransactions {
     }
 
     private static List<Queue<SizedMutation>> readShards(ByteReader reader) throws VerificationException {
-        int shardCount = 1 << reader.readVarint(Integer.numberOfTrailingZeros(TreeLayout.MAX_SHARD_COUNT));
+        int shardCount = 1 << reader.readVarint(MAX_SHARD_BITS);
         int remainingContentBytes = ReplicatedLog.MAX_ENTRY_BYTES;
         List<Queue<SizedMutation>> shards = new ArrayList<>();
         while (shards.size() < shardCount) {

@@ -72,7 +72,7 @@ public record Genesis(
         return result;
     }
 
-    /** The number of buckets is fixed for the life of the network, so it must suit the data's final size. */
+    /** The number of buckets is fixed for the life of the network, and suits up to about ten times the expected size. */
     int chooseBucketBits(long importedCount) {
         if (bucketBits != null) {
             return bucketBits;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.MirrorRecord;
 import com.finchpost.origin.control.Sharding;
+import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.collect.Maps;
@@ -35,8 +36,18 @@ class SplitPolicyTest {
     void splitIsDueAboveTheSizeLimitWhileTheTreeAllowsIt() {
         assertThat(createPolicy(new TreeLayout(20, 16), 100).isSplitDue()).isFalse();
         assertThat(createPolicy(new TreeLayout(20, 16), 101).isSplitDue()).isTrue();
-        assertThat(createPolicy(new TreeLayout(20, 128), 101).isSplitDue()).isFalse();
+        assertThat(createPolicy(new TreeLayout(20, 128), 101).isSplitDue()).isTrue();
+        assertThat(createPolicy(new TreeLayout(20, 512), 101).isSplitDue()).isFalse();
         assertThat(createPolicy(new TreeLayout(4, 16), 101).isSplitDue()).isFalse();
+    }
+
+    @Test
+    void over128ShardsWaitForTheLogFormat() {
+        var layout = new TreeLayout(20, 16);
+
+        assertThat(SplitPolicy.computeMaxShardCount(layout, LogFormat.GUARDS)).isEqualTo(128);
+        assertThat(SplitPolicy.computeMaxShardCount(layout, LogFormat.MANY_SHARDS))
+                .isEqualTo(512);
     }
 
     @Test

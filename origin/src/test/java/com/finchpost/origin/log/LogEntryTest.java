@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.finchpost.protocol.VerificationException;
-import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Precondition;
 import com.finchpost.protocol.write.Transaction;
@@ -44,7 +43,7 @@ class LogEntryTest {
 
     /** Release 0.6.0 wrote these entries. They have many mutations per shard, and fragments of several zstd blocks. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 16, TreeLayout.MAX_SHARD_COUNT})
+    @ValueSource(ints = {1, 16, 1 << ShardedTransactions.MAX_SHARD_BITS})
     void largeShardedEntryOfRelease060Decodes(int shardCount) throws IOException, VerificationException {
         byte[] entry = Resources.toByteArray(
                 Resources.getResource(LogEntryTest.class, "sharded-entry-" + shardCount + ".bin"));

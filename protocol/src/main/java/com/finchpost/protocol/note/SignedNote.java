@@ -56,8 +56,12 @@ public final class SignedNote {
     }
 
     public static SignedNote decode(byte[] encoded) throws VerificationException {
-        if (encoded.length > MAX_BYTES) {
-            throw VerificationException.malformed("note has " + encoded.length + " bytes; the limit is " + MAX_BYTES);
+        return decode(encoded, MAX_BYTES);
+    }
+
+    public static SignedNote decode(byte[] encoded, int maxBytes) throws VerificationException {
+        if (encoded.length > maxBytes) {
+            throw VerificationException.malformed("note has " + encoded.length + " bytes; the limit is " + maxBytes);
         }
         String note = new String(encoded, UTF_8);
         String text = note.substring(0, note.lastIndexOf("\n\n") + 1);

@@ -10,7 +10,7 @@ public record TreeLayout(int bucketBits, int shardCount) {
     public static final int DEFAULT_SHARD_COUNT = 16;
 
     /** Bounded by the size of a manifest, which has one line per shard. */
-    public static final int MAX_SHARD_COUNT = 128;
+    public static final int MAX_SHARD_COUNT = 512;
 
     public TreeLayout {
         checkArgument(

@@ -25,6 +25,9 @@ public record VersionManifest(
         SignedNote note) {
     public static final Hash NO_PREVIOUS = new Hash(0, 0, 0, 0);
 
+    /** A shard's line has at most 56 bytes. */
+    public static final int MAX_BYTES = 32 * 1024;
+
     private static final String TYPE_LINE = "finchpost manifest 1";
     private static final int FIRST_SHARD_LINE = VersionHeader.LINE_COUNT + 2;
 
@@ -46,7 +49,7 @@ public record VersionManifest(
     }
 
     public static VersionManifest decode(byte[] encoded) throws VerificationException {
-        SignedNote note = SignedNote.decode(encoded);
+        SignedNote note = SignedNote.decode(encoded, MAX_BYTES);
         List<String> lines =
                 note.readLines(TYPE_LINE, FIRST_SHARD_LINE + 1, FIRST_SHARD_LINE + TreeLayout.MAX_SHARD_COUNT);
         List<PayloadDigest> shardDeltas = new ArrayList<>();

@@ -40,8 +40,8 @@ public record Announcement(long keyEpoch, @Nullable SignedRoot root, Map<Integer
         long keyEpoch = readCounter(reader);
         Bytes root = reader.readU16Prefixed();
         Map<Integer, VersionRange> ranges = new HashMap<>();
-        for (int remaining = reader.readU8(); remaining > 0; remaining--) {
-            int topic = reader.readU8();
+        for (int remaining = Topics.readNumber(reader); remaining > 0; remaining--) {
+            int topic = Topics.readNumber(reader);
             long last = readCounter(reader);
             ranges.put(topic, new VersionRange(last - reader.readVarint(Integer.MAX_VALUE) + 1, last));
         }
@@ -53,9 +53,9 @@ public record Announcement(long keyEpoch, @Nullable SignedRoot root, Map<Integer
         ByteWriter writer = new ByteWriter()
                 .writeU8(FORMAT)
                 .writeLong(keyEpoch)
-                .writeU16Prefixed(root == null ? Bytes.EMPTY : root.getEncoded())
-                .writeU8(ranges.size());
-        ranges.forEach((topic, range) -> writer.writeU8(topic)
+                .writeU16Prefixed(root == null ? Bytes.EMPTY : root.getEncoded());
+        Topics.writeNumber(writer, ranges.size());
+        ranges.forEach((topic, range) -> Topics.writeNumber(writer, topic)
                 .writeLong(range.last())
                 .writeVarint(Math.toIntExact(range.last() - range.first() + 1)));
         return writer.toByteArray();

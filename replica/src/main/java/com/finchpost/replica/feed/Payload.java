@@ -26,7 +26,7 @@ public record Payload(int topic, long version, Bytes content) {
             Comparator.comparingLong(Payload::version).thenComparingInt(Payload::topic);
 
     /** The most bytes that a batch adds to a payload's content. */
-    static final int HEADER_BYTES = 14;
+    static final int HEADER_BYTES = 16;
 
     private static final int BATCH_FORMAT = 1;
 
@@ -54,8 +54,7 @@ public record Payload(int topic, long version, Bytes content) {
         List<byte[]> parts = new ArrayList<>();
         parts.add(new byte[] {BATCH_FORMAT});
         for (Payload payload : payloads) {
-            parts.add(new ByteWriter(HEADER_BYTES)
-                    .writeU8(payload.topic)
+            parts.add(Topics.writeNumber(new ByteWriter(HEADER_BYTES), payload.topic)
                     .writeLong(payload.version)
                     .writeVarint(payload.getLength())
                     .toByteArray());
@@ -72,7 +71,8 @@ public record Payload(int topic, long version, Bytes content) {
             if (!payloads.isEmpty() && encoded.length > MAX_BATCH_BYTES + 1) {
                 throw VerificationException.malformed("batch of several payloads has " + encoded.length + " bytes");
             }
-            payloads.add(new Payload(reader.readU8(), reader.readLong(), reader.readVarintPrefixed(encoded.length)));
+            payloads.add(new Payload(
+                    Topics.readNumber(reader), reader.readLong(), reader.readVarintPrefixed(encoded.length)));
         }
         return payloads;
     }

@@ -1,5 +1,8 @@
 package com.finchpost.replica.feed;
 
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.ByteReader;
+import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.replica.ReadyShards;
@@ -7,6 +10,7 @@ import com.finchpost.server.HttpException;
 import com.finchpost.server.Request;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -17,6 +21,9 @@ import java.util.Map;
 public final class Topics {
     /** Manifests and summaries, which every mirror follows. Each other topic carries the deltas of one shard. */
     public static final int GLOBAL = 0;
+
+    /** Precedes a u16. Up to 128 shards, every number is below it, so release 0.6.0 reads the same bytes. */
+    private static final int WIDE_NUMBER_PREFIX = 0xFF;
 
     private static final Splitter.MapSplitter VERSIONS_SPLITTER =
             Splitter.on(',').limit(TreeLayout.MAX_SHARD_COUNT + 1).withKeyValueSeparator(':');
@@ -35,6 +42,27 @@ public final class Topics {
     public static boolean isAssigned(int topic, int shardCount, DirectoryEntry mirror) {
         return topic == GLOBAL
                 || ReadyShards.coversShard(mirror.shards(), mirror.shardCount(), toShard(topic), shardCount);
+    }
+
+    /** Writes a topic or a count of topics. */
+    @CanIgnoreReturnValue
+    static ByteWriter writeNumber(ByteWriter writer, int number) {
+        return number < WIDE_NUMBER_PREFIX
+                ? writer.writeU8(number)
+                : writer.writeU8(WIDE_NUMBER_PREFIX).writeU16(number);
+    }
+
+    static int readNumber(ByteReader reader) throws VerificationException {
+        int number = reader.readU8();
+        if (number < WIDE_NUMBER_PREFIX) {
+            return number;
+        }
+        number = reader.readU16();
+        if (number < WIDE_NUMBER_PREFIX || number > TreeLayout.MAX_SHARD_COUNT + 1) {
+            throw VerificationException.malformed("a wide topic number is " + number + "; expected "
+                    + WIDE_NUMBER_PREFIX + " to " + (TreeLayout.MAX_SHARD_COUNT + 1));
+        }
+        return number;
     }
 
     /** Returns the query parameter that holds a version for each topic. */

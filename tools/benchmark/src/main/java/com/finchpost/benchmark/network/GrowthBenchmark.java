@@ -8,6 +8,7 @@ import com.finchpost.harness.cluster.ClusterNode;
 import com.finchpost.harness.cluster.ClusterSpec;
 import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.harness.fault.Behavior;
 import com.finchpost.harness.load.Figures;
 import com.finchpost.harness.load.LoadReport;
 import com.finchpost.harness.load.LoadResult;
@@ -28,7 +29,9 @@ import com.finchpost.transport.AddressPolicy;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.EventLoops;
 import com.finchpost.transport.HttpTransport;
+import com.google.common.math.LongMath;
 import java.io.IOException;
+import java.math.RoundingMode;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
@@ -37,23 +40,27 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 
 /**
- * Grows a dataset to four times its records under read load, on loopback. Each mirror starts with one of two shards, and
- * declares a disk quota that holds under a quarter of the final data, so the origin must split to keep the shards covered.
+ * Grows a dataset to ten times the records for which its network was created, under read load and the reference faults, on
+ * loopback. Each mirror starts with one of two shards, and keeps a disk quota of which that shard fills about half, so the
+ * origin must split to keep the shards covered.
  * The quota is not enforced, because a store's fixed overhead would exceed it at this scale.
  */
 public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSecond, int durationSeconds) {
-    private static final int GROWTH_FACTOR = 4;
+    private static final int GROWTH_FACTOR = 10;
     /** 45% of the edits add a review, and up to 8% remove one. */
     private static final double RECORDS_PER_EDIT = 0.37;
     /** Makes the imported shards fill about half of a quota. */
     private static final long QUOTA_BYTES_PER_RECORD = 1_000;
+
+    /** Edits add no company, so the buckets start with the 57 companies that 2^20 buckets have at 600M records. */
+    private static final long RECORDS_PER_BUCKET = 570;
 
     private static final String REPAIR_METRIC = "finchpost_repair_served_bytes_total";
 
     /**
      * The outcome of a run.
      *
-     * @param minCopyCount the fewest mirrors to which a shard was assigned at any time
+     * @param minCopyCount the fewest honest mirrors to which a shard was assigned at any time
      * @param minShardsPerMirror the fewest shards that were assigned to a mirror at any time
      * @param originFeedCopies the origin's feed egress, in copies of the stream
      */
@@ -90,7 +97,10 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
                 .shards(2)
                 .mirrorCoverage(0.5)
                 .dataset(dataset)
-                .expectedRecordCount(GROWTH_FACTOR * dataset.recordCount())
+                .bucketBits(
+                        LongMath.log2(Math.max(2, dataset.recordCount() / RECORDS_PER_BUCKET), RoundingMode.HALF_UP))
+                .referenceFaults()
+                .seed(dataset.seed())
                 .originSettings(new OriginSettings(null, null, 1_000, null, quotaBytes / 2));
         try (LocalCluster cluster = LocalCluster.create(directory, spec);
                 AdminClient admin = new AdminClient(cluster.getAdminConfig());
@@ -103,7 +113,7 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
 
     private Result measureGrowth(LocalCluster cluster, AdminClient admin, EventLoops eventLoops)
             throws IOException, InterruptedException, ExecutionException {
-        var repair = new CounterIncrease(cluster, cluster.getNodes(), REPAIR_METRIC);
+        var repair = new CounterIncrease(cluster, listHonestNodes(cluster.getNodes()), REPAIR_METRIC);
         var originRepair = new CounterIncrease(cluster, cluster.getOrigins(), REPAIR_METRIC);
         var sent =
                 new CounterIncrease(cluster, cluster.getOrigins(), FeedServer.SENT_BYTES_METRIC + "{kind=\"payload\"}");
@@ -129,6 +139,7 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
         while (!writes.isDone() || !reads.isDone()) {
             List<DirectoryEntry> mirrors = admin.fetchOverview().mirrors().stream()
                     .map(MirrorRecord::entry)
+                    .filter(mirror -> cluster.getNode(mirror.id()).behavior() == Behavior.HONEST)
                     .toList();
             minShardsPerMirror =
                     mirrors.stream().mapToInt(mirror -> mirror.shards().size()).reduce(minShardsPerMirror, Math::min);
@@ -149,10 +160,14 @@ public record GrowthBenchmark(Dataset dataset, int mirrorCount, int lookupsPerSe
                 (double) sent.readIncrease() / stream.readIncrease());
     }
 
+    private static List<ClusterNode> listHonestNodes(List<ClusterNode> nodes) {
+        return nodes.stream().filter(node -> node.behavior() == Behavior.HONEST).toList();
+    }
+
     private static void declareQuotas(LocalCluster cluster, long quotaBytes) throws IOException, InterruptedException {
         try (NodeRuntime runtime = NodeRuntime.create(EventLoops.create(1));
                 HttpTransport transport = runtime.createTransport(null, AddressPolicy.ALLOW_PRIVATE)) {
-            for (ClusterNode mirror : cluster.getMirrors()) {
+            for (ClusterNode mirror : listHonestNodes(cluster.getMirrors())) {
                 MirrorConfig config =
                         MirrorConfig.readFile(
                                         cluster.getNodeDirectory(mirror.id()).getMirrorConfigFile())

@@ -250,7 +250,7 @@ class HttpApiContractTest {
         runSuccessfully("audit", config, "a.example");
         runSuccessfully("admin", "shards", "split", config, "16");
         runSuccessfully("admin", "shards", "cancel-split", config);
-        assertThat(runSuccessfully("admin", "shards", "status", config)).startsWith("Shards: 16 (at most 128)");
+        assertThat(runSuccessfully("admin", "shards", "status", config)).startsWith("Shards: 16 (at most 512)");
         runSuccessfully("admin", "purge", config);
         fetchText("origin-0", "/v1/purge");
         sendRequest(HttpRequest.get(cluster.getNode("origin-0").url() + "/v1/admin/log-format")

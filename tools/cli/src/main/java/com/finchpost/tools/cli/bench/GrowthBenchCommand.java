@@ -10,10 +10,12 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "growth", description = "Grow a dataset to four times its size under load, so that its shards split.")
+@Command(
+        name = "growth",
+        description = "Grow a dataset to ten times its size under load and faults, so that its shards split.")
 public final class GrowthBenchCommand extends PrintingCommand implements Callable<Integer> {
     @Option(names = "--records", description = "Imported records.")
-    private long recordCount = 100_000;
+    private long recordCount = 30_000;
 
     @Option(names = "--seed", description = "Seeds the data.")
     private long seed = 1;
@@ -21,7 +23,7 @@ public final class GrowthBenchCommand extends PrintingCommand implements Callabl
     @Option(
             names = "--mirrors",
             description = "Mirrors. With fewer than 3 copies of a shard, the origin also moves shards.")
-    private int mirrorCount = 32;
+    private int mirrorCount = 75;
 
     @Option(names = "--rate", description = "Lookups per second.")
     private int lookupsPerSecond = 200;
