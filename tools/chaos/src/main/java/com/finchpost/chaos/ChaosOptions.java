@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a {@link ChaosRun}.
  *
  * @param duration no scenario starts after it; if null, each of {@code scenarios} runs once
- * @param scenarios if empty, all that are possible and take less than five minutes
+ * @param scenarios if empty, all that are possible and take less than five minutes; with {@code shields}, all of theirs
  * @param webDirectory the checkout's {@code web} directory, or null to run no TypeScript clients
  */
 public record ChaosOptions(
@@ -27,6 +27,7 @@ public record ChaosOptions(
         int mirrorCount,
         double mirrorCoverage,
         boolean archive,
+        boolean shields,
         boolean loopDisks,
         boolean breakpoints,
         boolean bursts,
@@ -40,6 +41,9 @@ public record ChaosOptions(
         Function<Scenario, Optional<String>> findMissingOption = scenario -> {
             if (scenario.hasTrait(Scenario.Trait.ARCHIVE) && !archive) {
                 return Optional.of("--archive");
+            }
+            if (scenario.hasTrait(Scenario.Trait.SHIELDS) && !shields) {
+                return Optional.of("--shields");
             }
             if (scenario.hasTrait(Scenario.Trait.LOOP_DISKS) && !loopDisks) {
                 return Optional.of("--loop-disks");
@@ -63,6 +67,7 @@ public record ChaosOptions(
             scenarios = Stream.of(Scenario.values())
                     .filter(scenario -> findMissingOption.apply(scenario).isEmpty())
                     .filter(scenario -> !scenario.hasTrait(Scenario.Trait.LONG))
+.filter(scenario -> scenario.hasTrait(Scenario.Trait.SHIELDS) == shields)
                     .toList();
         }
     }

@@ -45,6 +45,10 @@ public final class ChaosRun implements Closeable {
 
     private static final int IMPORTED_RANDOM_BYTES = 4_000;
     private static final int BUCKET_BITS = 8;
+
+    /** One can be revoked, and one more faulty. */
+    private static final int SHIELD_COUNT = 3;
+
     private static final int MIRRORS_PER_PROCESS = 10;
     /** Small, so that the log is compacted often and a node that was away needs a checkpoint. */
     private static final int RETAINED_ENTRY_COUNT = 200;
@@ -148,6 +152,7 @@ public final class ChaosRun implements Closeable {
                 .tls(EmulatedNetwork.isActive())
                 .origins(options.originCount())
                 .mirrors(options.mirrorCount())
+.shields(options.shields() ? SHIELD_COUNT : 0)
                 .mirrorsPerProcess(Math.min(MIRRORS_PER_PROCESS, Math.ceilDiv(options.mirrorCount(), 2)))
                 .mirrorCoverage(options.mirrorCoverage())
                 .bucketBits(BUCKET_BITS)

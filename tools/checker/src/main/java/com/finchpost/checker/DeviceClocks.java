@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * What each client could know about the time, and so the only cases in which a wrong clock excuses a result. Each needs
- * that no signer was reachable; docs/time.md states the rest.
+ * that no signer was reachable, or the thief of a shield's key; docs/time.md states the rest.
  */
 final class DeviceClocks {
     /** A device that never had a proof needs a {@code Date} header this close to its clock. */
@@ -21,10 +21,13 @@ final class DeviceClocks {
     /** A time request waits up to 5 s, and the client then remembers for 300 s that no signer was reachable. */
     private static final long MAX_FAILED_REQUEST_AGE_MICROS = 305_000_000;
 
+    private static final long MAX_AGE_MILLIS = 300_000;
+
     private final History history;
     private final RootRegistry roots;
     private final ProbeIndex probes;
     private final Map<String, List<Event.Device>> devicesByClient;
+    private final Map<String, List<Event.Shields>> shieldsByClient;
     private final Map<String, List<Event.TimeRequest>> requestsByClient;
     private final Map<String, List<Event.TimeProof>> proofsByClient;
 
@@ -33,6 +36,7 @@ final class DeviceClocks {
         this.roots = roots;
         this.probes = probes;
         devicesByClient = history.listEvents(Event.Device.class).stream().collect(groupingBy(Event.Device::client));
+        shieldsByClient = history.listEvents(Event.Shields.class).stream().collect(groupingBy(Event.Shields::client));
         requestsByClient =
                 history.listEvents(Event.TimeRequest.class).stream().collect(groupingBy(Event.TimeRequest::client));
         proofsByClient =
@@ -41,6 +45,12 @@ final class DeviceClocks {
 
     Optional<Event.Device> findDevice(String client, long time) {
         return listDevices(client, time).reversed().stream().findFirst();
+    }
+
+    Optional<Event.Shields> findShields(String client, long time) {
+        return shieldsByClient.getOrDefault(client, List.of()).reversed().stream()
+                .filter(shields -> shields.time() <= time)
+                .findFirst();
     }
 
     /** Returns the last conditions of {@code client} up to {@code time}, for a violation's text. */
@@ -56,13 +66,22 @@ final class DeviceClocks {
     boolean excusesStaleAnswer(RootRegistry.Answer answer, long excessMillis) {
         Event.Lookup lookup = answer.lookup();
         Event.Device device = findDevice(lookup.client(), lookup.start()).orElse(null);
+        Optional<Long> proofTime = findProofTime(lookup.client(), lookup.end(), answer.root().epoch());
+        Event.Shields shields = findShields(lookup.client(), lookup.start()).orElse(null);
+        if (device != null && shields != null) {
+            // Such a client has no fallback. Its evidence must be slow, and the thief able to sign a time that agrees.
+            long lagMillis = proofTime
+                    .map(time -> sumUnobservedSetBacks(lookup.client(), time, lookup.start()))
+                    .orElse(-device.clockErrorMillis());
+            return shields.stolenFromMillis() != null
+                    && shields.stolenFromMillis() - answer.root().timestampMicros() / 1000 <= MAX_AGE_MILLIS
+                    && excessMillis <= lagMillis;
+        }
         if (device == null
                 || device.timeSources().stream()
                         .anyMatch(node -> probes.isOrigin(node) && isProvingTime(node, lookup.start(), lookup.end()))) {
             return false;
         }
-        Optional<Long> proofTime =
-                findProofTime(lookup.client(), lookup.end(), answer.root().epoch());
         boolean askedInVain = requestsByClient.getOrDefault(lookup.client(), List.of()).stream()
                 .filter(request -> request.time() > proofTime.orElse(0L) && request.time() <= lookup.end())
                 .anyMatch(request -> history.computeTrueTime(lookup.start()) - history.computeTrueTime(request.time())
@@ -84,17 +103,26 @@ final class DeviceClocks {
         if (device == null || (device.timeSources().contains(witness) && isProvingTime(witness, start, lookup.end()))) {
             return false;
         }
+        Event.Shields shields = findShields(lookup.client(), lookup.start()).orElse(null);
+        if (shields != null && !shields.hasSigner()) {
+            return true;
+        }
         long errorMillis = device.clockErrorMillis();
         Long proofTime = findProofTime(lookup.client(), lookup.end(), epoch).orElse(null);
         if (proofTime == null) {
-            return Math.abs(errorMillis) > DATE_TOLERANCE_MILLIS - DATE_RESOLUTION_MILLIS;
+            return shields != null ? errorMillis >= remainingMillis : Math.abs(errorMillis) > DATE_TOLERANCE_MILLIS - DATE_RESOLUTION_MILLIS;
         }
         long provenErrorMillis = findDevice(lookup.client(), proofTime)
                 .map(Event.Device::clockErrorMillis)
                 .orElse(0L);
         // Freshness forbids following an observed set-back: the step forward before it may have been sleep.
         long ignoredMillis = sumSetBacks(lookup.client(), proofTime, lookup.start(), Event.Device::observed);
-        long leadMillis = Math.max(errorMillis, errorMillis - provenErrorMillis + ignoredMillis);
+        long carriedLeadMillis = errorMillis - provenErrorMillis + ignoredMillis;
+        if (shields != null) {
+            // A shield's proof raises evidence that is slow, but cannot lower it.
+            return carriedLeadMillis >= remainingMillis;
+        }
+        long leadMillis = Math.max(errorMillis, carriedLeadMillis);
         // An authentic root that is later than a slow estimate disproves it.
         return leadMillis >= remainingMillis || leadMillis < 0;
     }

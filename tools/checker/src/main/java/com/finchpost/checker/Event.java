@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.StepTimeout.class, name = "step_timeout"),
     @JsonSubTypes.Type(value = Event.TimeJump.class, name = "time_jump"),
     @JsonSubTypes.Type(value = Event.Device.class, name = "device"),
+    @JsonSubTypes.Type(value = Event.Shields.class, name = "shields"),
     @JsonSubTypes.Type(value = Event.TimeRequest.class, name = "time_request"),
     @JsonSubTypes.Type(value = Event.TimeProof.class, name = "time_proof"),
     @JsonSubTypes.Type(value = Event.Measurement.class, name = "measurement"),
@@ -201,6 +202,15 @@ public sealed interface Event {
      * @param epochSource the honest node that responds for all of them but one, without a fault; null if there is none
      */
     record ConfiguredMirrors(int count, @Nullable String epochSource) {}
+
+    /**
+     * Accompanies each {@link Device} event of a client whose configuration lists shields.
+     *
+     * @param reachable the honest shields that the client can ask directly
+     * @param hasSigner whether those, or its honest mirrors, return a shield's time proof
+     * @param stolenFromMillis the earliest time that its faulty nodes can sign with a shield's key; null if they have none
+     */
+    record Shields(String client, long time, List<String> reachable, boolean hasSigner, @Nullable Long stolenFromMillis) implements Event {}
 
     /** A request for a time proof. Recorded only for a client with {@link Device} events, like {@link TimeProof}. */
     record TimeRequest(String client, long time) implements Event {}

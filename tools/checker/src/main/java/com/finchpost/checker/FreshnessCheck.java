@@ -48,7 +48,7 @@ final class FreshnessCheck {
             long excessMicros = ageMicros - MAX_AGE_MICROS - toleranceMicros;
             if (excessMicros > 0 && clocks.excusesStaleAnswer(answer, excessMicros / 1000)) {
                 findings.addCount(
-                        "stale answers without a signer, on a clock that was set back unobserved or guessed (documented limit)",
+                        "stale answers on a slow clock, without a signer or with a stolen shield key (documented limit)",
                         1);
                 continue;
             }

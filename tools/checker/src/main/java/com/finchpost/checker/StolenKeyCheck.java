@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Judges answers that an attacker signed with a stolen key. A client may accept them until it has seen a later epoch, or
- * has had time to check for one at a reachable origin node or an honest mirror.
+ * has had time to check for one at a reachable shield or, without one, an origin node or an honest mirror.
  */
 record StolenKeyCheck(
         History history, RootRegistry roots, VersionFloors floors, ProbeIndex probes, DeviceClocks clocks) {
@@ -55,6 +55,12 @@ record StolenKeyCheck(
         if (current == null) {
             return false;
         }
+        boolean hasShields = clocks.findShields(client, forged.lookup().start()).isPresent();
+        if (hasShields && hasMissedTimer(forged, clientAnswers, this::listReachableShields, _ -> MIN_INTERVAL_MICROS)) {
+            return true;
+        }
+        // With shields, the other checks start only with a check at those that fails.
+        long delayMicros = hasShields ? MIN_INTERVAL_MICROS : 0;
         List<Event.Lookup> possibleFailures = Stream.concat(roots.getAnswers().stream(), clientAnswers.stream())
                 .map(RootRegistry.Answer::lookup)
                 .filter(lookup -> lookup.client().equals(client) && !canReachOriginMajority(lookup))
@@ -62,17 +68,17 @@ record StolenKeyCheck(
         return hasMissedTimer(
                         forged,
                         clientAnswers,
-                        this::listReachableOrigins,
-                        time -> computeOriginIntervalMicros(
+                        device -> listReachableShields(device).isEmpty() ? listReachableOrigins(device) : List.of(),
+                        time -> delayMicros + computeOriginIntervalMicros(
                                 current,
                                 possibleFailures.stream()
                                         .filter(lookup -> lookup.start() < time)
                                         .count()))
-                || hasMissedTimer(forged, clientAnswers, StolenKeyCheck::listMirrorSources, _ -> MIN_INTERVAL_MICROS);
+                || hasMissedTimer(forged, clientAnswers, device -> listReachableShields(device).isEmpty() ? listMirrorSources(device) : List.of(), _ -> MIN_INTERVAL_MICROS);
     }
 
     /**
-     * Judges one of the client's two timers.
+     * Judges one of the client's timers.
      *
      * @param sources the nodes of which any one reveals the recovery to that timer's check
      * @param intervalMicros the longest interval that the timer can have at a given time
@@ -125,6 +131,10 @@ record StolenKeyCheck(
 
     private List<String> listReachableOrigins(Event.Device device) {
         return device.timeSources().stream().filter(probes::isOrigin).distinct().toList();
+    }
+
+    private List<String> listReachableShields(Event.Device device) {
+        return clocks.findShields(device.client(), device.time()).map(Event.Shields::reachable).orElse(List.of());
     }
 
     private static List<String> listMirrorSources(Event.Device device) {

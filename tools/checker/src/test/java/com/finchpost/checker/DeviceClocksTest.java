@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A client accepts a root at 330 s that expired at 320 s. */
 class DeviceClocksTest {
@@ -25,6 +27,18 @@ class DeviceClocksTest {
 
         history.addDevice(301, -60, false, true);
         assertThat(history.listViolatedPromises()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-60, 320000, false, true", "-60, 321000, false, false", "-60, , false, false", "0, 0, false, false", "-60, 0, true, false"})
+    void clientWithShieldsIsExcusedOnlyByAStolenKeyAndSlowEvidence(int errorSeconds, Long stolenFromMillis, boolean hadProof, boolean isExcused) {
+        history.addDevice(1, errorSeconds, false, true);
+        history.addEvent(new Event.Shields("reader", toMicros(1), List.of(), false, stolenFromMillis));
+        if (hadProof) {
+            history.addTimeProof(25);
+        }
+        history.addTimeRequest(329);
+        assertThat(history.listViolatedPromises().isEmpty()).isEqualTo(isExcused);
     }
 
     @Test

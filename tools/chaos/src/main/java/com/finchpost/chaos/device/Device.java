@@ -70,8 +70,13 @@ public final class Device implements Closeable {
      * @param hasRegion whether the configuration names the region of the first mirror
      * @param hasSessions whether a TypeScript client has a session store, as the extension does; only a device
      *     without one has a boot clock
+     * @param hasShields whether the configuration lists the cluster's shields
      */
-    public record Topology(int mirrorCount, boolean hasRegion, boolean hasSessions) {}
+    public record Topology(int mirrorCount, boolean hasRegion, boolean hasSessions, boolean hasShields) {
+        public Topology(int mirrorCount, boolean hasRegion, boolean hasSessions) {
+            this(mirrorCount, hasRegion, hasSessions, false);
+        }
+    }
 
     /**
      * What the cluster contributes to a step.
@@ -90,6 +95,7 @@ public final class Device implements Closeable {
         ClientConfig config = context.network().config();
         profile = NetworkProfile.of(
                 config.withNodes(config.origins(), VirtualNetwork.createMirrors(topology.mirrorCount()))
+.withShields(topology.hasShields() ? config.shields() : List.of())
                         .withRegion(topology.hasRegion() ? VirtualNetwork.formatRegion(0) : null));
         clock = new SimulatedClock(context.sleepMillis()::get, !hasSessions);
         network = new VirtualNetwork(context, cluster, clock);
@@ -233,9 +239,18 @@ public final class Device implements Closeable {
                 .toList();
         boolean mayReplay =
                 faultyCount > 0 && (step.mirrorFault == NodeFault.REPLAY || step.mirrorFault == NodeFault.STOLEN_KEY);
+        long time = HistoryWriter.readTime();
+        List<String> shields = step.shieldFault == NodeFault.NONE && step.hasHealthyShields
+                    ? profile.config().shields().stream().map(NodeAddress::id).toList()
+                    : List.of();
+        if (!profile.config().shields().isEmpty()) {
+            boolean hasRelay = step.hasHealthyShields && honestCount > 0 && step.honestTime == NodeFault.NONE;
+            Long stolenFromMillis = step.forgery == null ? null : step.forgery.findEarliestSignableMillis();
+            context.history().appendEvent(new Event.Shields(name, time, shields, hasRelay || !shields.isEmpty(), stolenFromMillis));
+        }
         current.recordConditions(new Event.Device(
                 name,
-                HistoryWriter.readTime(),
+                time,
                 clock.getErrorMillis(),
                 observed,
                 faultyCount > 0 && isClockGuessed(step),
@@ -253,10 +268,11 @@ public final class Device implements Closeable {
                                 faultyCount,
                                 faultyCount + honestCount,
                                 step)));
-        if (sources.isEmpty()) {
+        List<String> witnesses = Stream.concat(sources.stream(), shields.stream()).toList();
+        if (witnesses.isEmpty()) {
             current.permitFailures(UNTRUSTED_TIMEOUT);
         } else {
-            current.requireAnswers(sources);
+            current.requireAnswers(witnesses);
         }
     }
 }

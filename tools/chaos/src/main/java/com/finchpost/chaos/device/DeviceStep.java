@@ -51,6 +51,10 @@ public final class DeviceStep {
     /** What replaying mirrors do with time requests. */
     NodeFault faultyTime = NodeFault.BUSY;
 
+    /** What they return instead, whichever proofs the request accepts. */
+    @Nullable
+    DelegatedForgery forgery;
+
     /** The {@code Date} header of faulty mirrors. */
     DateHeader faultyDate = DateHeader.TRUE;
 
@@ -65,6 +69,12 @@ public final class DeviceStep {
 
     /** What origin nodes do. */
     NodeFault originFault = NodeFault.NONE;
+
+    /** What shields do, if the device has any. */
+    NodeFault shieldFault = NodeFault.NONE;
+
+    /** Whether the cluster's shields are honest and sign, as far as the device reaches them. */
+    boolean hasHealthyShields = true;
 
     /** The step ends early at a failed lookup. */
     int lookupCount = 1;
@@ -112,6 +122,21 @@ public final class DeviceStep {
 
     public DeviceStep failOrigins(NodeFault fault) {
         originFault = fault;
+        return this;
+    }
+
+    public DeviceStep failShields(NodeFault fault) {
+        shieldFault = fault;
+        return this;
+    }
+
+    public DeviceStep declareShieldsFaulty() {
+        hasHealthyShields = false;
+        return this;
+    }
+
+    public DeviceStep forgeDelegatedTime(DelegatedForgery newForgery) {
+        forgery = newForgery;
         return this;
     }
 
@@ -169,7 +194,7 @@ public final class DeviceStep {
 
     @Override
     public String toString() {
-        return "restart %s, sleeps %s, faulty mirrors %s (time %s, Date %s), honest mirrors %s for %d ms (time %s), origin %s"
+        return "restart %s, sleeps %s, faulty mirrors %s (time %s, Date %s), honest mirrors %s for %d ms (time %s), origin %s, shields %s"
                 .formatted(
                         restart,
                         sleeps,
@@ -179,6 +204,6 @@ public final class DeviceStep {
                         interruption,
                         interruptionDuration.toMillis(),
                         honestTime,
-                        originFault);
+                        originFault, shieldFault);
     }
 }

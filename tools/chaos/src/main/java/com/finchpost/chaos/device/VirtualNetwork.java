@@ -8,7 +8,10 @@ import com.finchpost.chaos.driver.SimulatedClock;
 import com.finchpost.chaos.response.InterceptingTransport;
 import com.finchpost.chaos.workload.WorkloadContext;
 import com.finchpost.checker.HistoryWriter;
+import com.finchpost.chaos.workload.RecordingClient;
 import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.replica.BinaryParameters;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Answer;
@@ -38,7 +41,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network as one device sees it: any number of mirrors, whose names do not resolve, and the cluster's origin nodes.
+ * The network as one device sees it: any number of mirrors, whose names do not resolve, and the cluster's origin nodes and shields.
  * Each request gets a {@link NodeFault}, and only those that need a real response reach the cluster. Thread-safe.
  */
 final class VirtualNetwork implements HttpTransport {
@@ -150,16 +153,18 @@ final class VirtualNetwork implements HttpTransport {
         String path = URI.create(request.url()).getPath();
         boolean isOrigin = context.network().config().origins().stream()
                 .anyMatch(origin -> origin.url().equals(baseUrl));
-        boolean isFaulty = !isOrigin
+        boolean isShield = context.network().config().shields().stream().anyMatch(shield -> shield.url().equals(baseUrl));
+        boolean isReal = isOrigin || isShield;
+        boolean isFaulty = !isReal
                 && (isVirtual(baseUrl)
                         ? current.faultyUrls().contains(baseUrl)
                         : !current.faultyUrls().isEmpty());
-        NodeFault fault = isOrigin
-                ? step.originFault
+        NodeFault fault = isReal
+                ? isOrigin ? step.originFault : step.shieldFault
                 : isFaulty ? selectMirrorFault(current, path) : selectHonestFault(step, path);
-        String url = (isOrigin ? baseUrl : current.backendUrl()) + request.url().substring(baseUrl.length());
+        String url = (isReal ? baseUrl : current.backendUrl()) + request.url().substring(baseUrl.length());
         NodeFault timeFault = isFaulty ? selectMirrorFault(current, ReadPaths.TIME) : step.honestTime;
-        if (!isOrigin && path.equals(ReadPaths.LOOKUP) && timeFault != NodeFault.NONE) {
+        if (!isReal && path.equals(ReadPaths.LOOKUP) && timeFault != NodeFault.NONE) {
             // A node that fails time requests attaches no proof to an answer either.
             url = url.replaceFirst("&nonce=[^&]*", "");
         }
@@ -196,7 +201,7 @@ final class VirtualNetwork implements HttpTransport {
         if (fault == NodeFault.STOLEN_KEY && current.stolenKey() == null) {
             fault = NodeFault.REPLAY;
         }
-        return fault == NodeFault.REPLAY && path.equals(ReadPaths.TIME) ? current.step().faultyTime : fault;
+        return fault == NodeFault.REPLAY && path.equals(ReadPaths.TIME) && current.step().forgery == null ? current.step().faultyTime : fault;
     }
 
     private NodeFault selectHonestFault(DeviceStep step, String path) {
@@ -225,6 +230,12 @@ final class VirtualNetwork implements HttpTransport {
                         newest == null
                                 ? createBusyResponse(429)
                                 : createResponse(200, newest.root().getEncoded().array());
+                    case ReadPaths.TIME -> {
+                        DelegatedForgery forgery = current.step().forgery;
+                        yield newest == null || forgery == null
+                                ? createBusyResponse(429)
+                                : createResponse(200, forgery.forgeProof(newest.root().header(), parseNonce(request)).encode());
+                    }
                     default -> createBusyResponse(429);
                 };
             case STOLEN_KEY ->
@@ -249,6 +260,10 @@ final class VirtualNetwork implements HttpTransport {
                 yield dropped;
             }
         };
+    }
+
+    private static Hash parseNonce(HttpRequest request) {
+        return Hash.read(BinaryParameters.decode("nonce", RecordingClient.extractNonce(request.url())), 0);
     }
 
     private CompletableFuture<HttpResponse> createBusyResponse(int status) {

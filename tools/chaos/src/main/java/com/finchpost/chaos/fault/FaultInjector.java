@@ -12,7 +12,17 @@ import com.finchpost.origin.setup.NetworkFiles;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.tree.TreeLayout;
 import com.google.common.io.Closer;
+import com.finchpost.protocol.ReadPaths;
+import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.note.SigningKey;
+import com.finchpost.protocol.note.VerifierKey;
+import com.finchpost.protocol.time.AcceptedProofs;
+import com.finchpost.protocol.time.TimeProof;
+import com.finchpost.replica.BinaryParameters;
 import java.io.Closeable;
+import java.util.HashSet;
+import java.util.Set;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -32,6 +42,7 @@ public final class FaultInjector implements Closeable {
     private final int shardsPerMirror;
     private final Map<String, LoopDisk> loopDiskById = new HashMap<>();
     private final Map<Long, Debugger> debuggerByPid = new HashMap<>();
+    private final Set<String> revokedIds = new HashSet<>();
     private Duration timeJump = Duration.ZERO;
     private boolean closed;
 
@@ -89,6 +100,38 @@ public final class FaultInjector implements Closeable {
 
     public List<String> listMirrors() {
         return ClusterNode.listIds(cluster.getMirrors());
+    }
+
+    /** Returns the shields that have not been revoked. */
+    public List<ClusterNode> listShields() {
+        return cluster.getShields().stream().filter(shield -> !isRevoked(shield.id())).toList();
+    }
+
+    public void markRevoked(String id) {
+        revokedIds.add(id);
+    }
+
+    public boolean isRevoked(String id) {
+        return revokedIds.contains(id);
+    }
+
+    public SigningKey readShieldKey(ClusterNode shield) throws IOException {
+        return SigningKey.parsePrivate(Files.readString(cluster.getNodeDirectory(shield.id()).getDataDirectory().resolve("mirror.key")));
+    }
+
+    /** Returns a proof that {@code shield} has signed itself, unverified. */
+    public Optional<TimeProof> fetchOwnProof(ClusterNode shield) throws IOException {
+        String target = ReadPaths.TIME + "?nonce=" + BinaryParameters.encode(new byte[Hash.BYTES]) + AcceptedProofs.ORIGIN_OR_DELEGATED.formatQuerySuffix();
+        byte[] body = cluster.getProbe().fetchPath(shield, target).join().orElse(null);
+        if (body == null) {
+            return Optional.empty();
+        }
+        try {
+            VerifierKey key = readShieldKey(shield).getVerifierKey();
+            return Optional.of(TimeProof.decode(body)).filter(proof -> proof.delegation() != null && proof.delegation().key().equals(key));
+        } catch (VerificationException _) {
+            return Optional.empty();
+        }
     }
 
     public Optional<OriginStatus> fetchStatus(String originId) {

@@ -53,6 +53,9 @@ final class ClockFaults {
                                 ? null
                                 : origin + " is behind");
             }
+            if (run.injector.listOrigins().stream().noneMatch(run::isFaulty)) {
+                run.waiter.awaitSigningShields();
+            }
         }
     }
 

@@ -136,7 +136,7 @@ final class DeviceScenarios {
         });
     }
 
-    private static DeviceStep createStolenKeyStep() {
+    static DeviceStep createStolenKeyStep() {
         return new DeviceStep()
                 .restart(DeviceStep.Restart.WORKER)
                 .failMirrors(DeviceStep.ALL, NodeFault.STOLEN_KEY, DeviceStep.DateHeader.TRUE)
@@ -144,7 +144,7 @@ final class DeviceScenarios {
     }
 
     /** Runs the second step of each of {@code lives} one {@code jump} after the recovery from a stolen key. */
-    private static void recoverDuringLives(ScenarioRun run, Duration jump, List<Life> lives)
+    static void recoverDuringLives(ScenarioRun run, Duration jump, List<Life> lives)
             throws IOException, InterruptedException {
         KeyScenarios.leakKey(run);
         runLives(
@@ -263,29 +263,29 @@ final class DeviceScenarios {
                         }));
     }
 
-    private record Life(Device.Topology topology, DeviceStep before, DeviceStep after) {}
+    record Life(Device.Topology topology, DeviceStep before, DeviceStep after) {}
 
-    private static DeviceStep createReplayStep() {
+    static DeviceStep createReplayStep() {
         return new DeviceStep().failMirrors(DeviceStep.ALL, NodeFault.REPLAY, DeviceStep.DateHeader.TRUE);
     }
 
-    private static DeviceStep createOfflineStep() {
+    static DeviceStep createOfflineStep() {
         return new DeviceStep()
                 .failMirrors(DeviceStep.ALL, NodeFault.REFUSE, DeviceStep.DateHeader.TRUE)
                 .failOrigins(NodeFault.REFUSE);
     }
 
-    private static Device.Surroundings createSurroundings(ScenarioRun run) {
+    static Device.Surroundings createSurroundings(ScenarioRun run) {
         return run.devices.createSurroundings(run.selectOne(run.listBackends()));
     }
 
-    private static void runLives(ScenarioRun run, Duration jump, List<Life> lives)
+    static void runLives(ScenarioRun run, Duration jump, List<Life> lives)
             throws IOException, InterruptedException {
         runLives(run, ClockFaults.jumpTime(jump), lives);
     }
 
     /** Runs each of {@code lives} in each language, with its second step inside {@code fault}. */
-    private static void runLives(ScenarioRun run, Fault fault, List<Life> lives)
+    static void runLives(ScenarioRun run, Fault fault, List<Life> lives)
             throws IOException, InterruptedException {
         Device.Surroundings surroundings = createSurroundings(run);
         Map<Device, Life> lifeByDevice = new LinkedHashMap<>();

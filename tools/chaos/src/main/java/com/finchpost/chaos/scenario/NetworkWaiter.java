@@ -106,6 +106,18 @@ final class NetworkWaiter {
                 node -> cluster.getProbe().fetchPath(node, "/readyz").join().isPresent());
     }
 
+    void awaitSigningShields() throws IOException, InterruptedException {
+        if (injector.listShields().isEmpty()) {
+            return;
+        }
+        awaitNodes("every shield signs the true time", injector.listShields(), shield -> {
+            long startMillis = System.currentTimeMillis() + injector.getTimeJump().toMillis();
+            return injector.fetchOwnProof(shield)
+                    .filter(proof -> Math.abs(proof.time().timestampMillis() - startMillis) < 10_000)
+                    .isPresent();
+        });
+    }
+
     void awaitCondition(String name, Expectations.Check check) throws IOException, InterruptedException {
         boolean met = expectations.awaitCondition(name, () -> {
             for (String id : supervisedIds) {
@@ -136,7 +148,8 @@ final class NetworkWaiter {
     void awaitRecovery() throws IOException, InterruptedException {
         awaitReadyOrigins();
         long version = awaitWrite();
-        awaitVersion("every node serves the new write", cluster.getNodes(), version);
+        awaitVersion("every node serves the new write", cluster.getNodes().stream().filter(node -> !injector.isRevoked(node.id())).toList(), version);
+        awaitSigningShields();
         // A mirror whose store never recovers would still answer, by forwarding.
         awaitNodes(
                 "every mirror has its shards again",

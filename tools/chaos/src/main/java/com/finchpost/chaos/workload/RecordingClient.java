@@ -60,7 +60,7 @@ public final class RecordingClient implements Closeable {
         name = spec.name();
         clock = spec.clock();
         ClientConfig config = spec.network().config();
-        sources = Stream.concat(config.origins().stream(), config.mirrors().stream())
+        sources = Stream.concat(config.origins().stream(), config.listMirrorsAndShields().stream())
                 .map(NodeAddress::id)
                 .toList();
         client = factory.openClient(new ClientDriver.Setup(
@@ -71,6 +71,10 @@ public final class RecordingClient implements Closeable {
                 clock,
                 spec.session(),
                 this::countEvent));
+    }
+
+    public static String extractNonce(String url) {
+        return url.replaceFirst(".*[?&]nonce=([^&]*).*", "$1");
     }
 
     /** Makes later lookups violate availability if they fail while one of {@code nodeIds} serves. */
@@ -175,12 +179,12 @@ public final class RecordingClient implements Closeable {
                 }
             }
             if (recordsTime && request.url().contains(NONCE_PREFIX) && response.status() == 200) {
-                recordProof(request.url().split("[=&]", -1)[1], response.body());
+                recordProof(extractNonce(request.url()), response.body());
             }
             String attachedProof = response.getHeader(TimeProof.HEADER_NAME);
             if (recordsTime && attachedProof != null && response.status() == 200) {
                 recordProof(
-                        request.url().split("&nonce=", -1)[1],
+                        extractNonce(request.url()),
                         BinaryParameters.decode(TimeProof.HEADER_NAME, attachedProof));
             }
         }

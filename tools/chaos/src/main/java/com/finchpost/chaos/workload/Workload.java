@@ -236,6 +236,9 @@ public final class Workload implements Closeable {
                 prober.recordLoad(origin);
             });
         }
+        for (NodeAddress shield : config.shields()) {
+            startProbe(Duration.ofSeconds(1), () -> prober.recordRoot(shield));
+        }
         for (NodeAddress mirror : Iterables.limit(config.mirrors(), CONTINUOUSLY_PROBED_MIRROR_COUNT)) {
             startProbe(Duration.ofSeconds(1), () -> prober.recordRoot(mirror));
         }

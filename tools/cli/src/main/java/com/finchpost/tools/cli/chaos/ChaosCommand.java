@@ -78,6 +78,9 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
     @Option(names = "--archive", description = "Run an archiver, and add the scenarios that restore from its archive.")
     private boolean archive;
 
+    @Option(names = "--shields", description = "Run three shields, and by default the scenarios that need them.")
+    private boolean shields;
+
     @Option(
             names = "--loop-disks",
             description =
@@ -111,6 +114,7 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
                 mirrorCount,
                 mirrorCoverage,
                 archive,
+ shields,
                 loopDisks,
                 breakpoints,
                 bursts,
