@@ -3,11 +3,10 @@ import assert from 'node:assert/strict';
 import { spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { existsSync } from 'node:fs';
-import { mkdir, readFile, rename, utimes, writeFile } from 'node:fs/promises';
+import { mkdir, readFile, utimes, writeFile } from 'node:fs/promises';
 import { join } from 'node:path';
 import { it } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
-import { openDB } from 'idb';
 import { IndexedDbStateStore, MemoryStateStore, WorkerStateStore } from '../src/index.js';
 import { FileStateStore } from '../src/node.js';
 import { FakeFleet } from './support/fake-fleet.js';
@@ -77,22 +76,6 @@ it('FileStateStore keeps an update made while another process was stopped before
   assert.deepEqual([await new FileStateStore(path).readValue('floor'), exitCode], ['10', 0]);
 });
 
-for (const completedStepCount of [0, 1]) {
-  it(`FileStateStore keeps an update made while release 0.4.0 was paused, completedStepCount=${completedStepCount}`, async () => {
-    const path = join(createTemporaryDirectory(), 'state.json');
-    const oldText = JSON.stringify({ format: 1, values: { floor: '3' } });
-    await writeFile(path, oldText);
-    const legacySteps = [
-      () => writeFile(`${path}.tmp`, oldText),
-      () => rename(`${path}.tmp`, path),
-    ];
-    for (const runStep of legacySteps.splice(0, completedStepCount)) await runStep();
-    await new FileStateStore(path).updateValue('floor', () => '10');
-    for (const runStep of legacySteps) await runStep().catch(() => undefined);
-    assert.equal(await new FileStateStore(path).readValue('floor'), '10');
-  });
-}
-
 for (const Store of [IndexedDbStateStore, WorkerStateStore]) {
   it(`${Store.name} updates with strict durability`, async (context) => {
     const { mock } = context.mock.method(IDBObjectStore.prototype, 'put');
@@ -154,18 +137,6 @@ it('IndexedDbStateStore loses no concurrent update from other tabs', async () =>
     ),
   );
   assert.equal(await stores[0]?.readValue('count'), '12');
-});
-
-it('IndexedDbStateStore keeps an update by release 0.5.0 between its read and its write', async () => {
-  const store = new IndexedDbStateStore('mixed');
-  await store.updateValue('floor', () => '3');
-  const database = await openDB('mixed');
-  let callCount = 0;
-  await store.updateValue('floor', (floor) => {
-    if (++callCount === 2) void database.put('state', '10', 'floor');
-    return Number(floor) < 4 ? '4' : undefined;
-  });
-  assert.equal(await store.readValue('floor'), '10');
 });
 
 it('IndexedDbStateStore leaves no transaction open while its page can pause', async (context) => {

@@ -46,7 +46,7 @@ class Device {
     };
   }
 
-  /** Without a `bootId`, the client writes only what release 0.5.0 writes. */
+  /** Without a `bootId`, the client stores no reading of a boot clock. */
   lookupInBoot(bootId: string | undefined) {
     return this.lookupShop({
       bootClock: () =>
@@ -129,7 +129,7 @@ describe('without a signer, an expired root is rejected', { concurrency: true },
     await assert.rejects(device.lookupShop({ bootClock }), /stale/);
   });
 
-  it('after a clock step, if release 0.5.0 has replaced the stored proof', async () => {
+  it('after a clock step, if a process without a boot clock has replaced the stored proof', async () => {
     const device = new Device();
     const { fleet } = device;
     const bootClock = () => ({ bootId: 'first', uptimeMs: performance.now() + fleet.timeOffsetMs });

@@ -8,7 +8,6 @@ import {
   realpath,
   rename,
   rm,
-  unlink,
 } from 'node:fs/promises';
 import { basename, dirname, isAbsolute, join, sep } from 'node:path';
 import { acquireAdvisoryLock } from './advisory-lock.js';
@@ -80,7 +79,6 @@ export class FileStateStore implements StateStore {
     const path = await this.#resolvePath();
     const directory = `${path}.pending`;
     await mkdir(directory, { recursive: true });
-    await fenceLegacyWriters(path);
     const ownName = randomUUID();
     const pendingPath = join(directory, ownName);
     // Written only through this handle, so that a deleted file does not come back.
@@ -131,23 +129,12 @@ export class FileStateStore implements StateStore {
     if (format !== FILE_FORMAT || !values) {
       throw new Error(`${this.name} is not a state file of format ${FILE_FORMAT}`);
     }
-    // Release 0.5.0 writes no checksum, and drops one that it finds.
+    // Files of releases before 0.6.0 have no checksum.
     if (checksum !== undefined && checksum !== computeChecksum(values)) {
       throw new Error(`${this.name} is corrupt: its checksum does not match its values`);
     }
     return values;
   }
-}
-
-/**
- * Release 0.4.0 writes `FILE.tmp` and renames it over `FILE` without comparing, so a paused process
- * would undo later updates. A directory of that name makes both of its steps fail.
- */
-async function fenceLegacyWriters(path: string): Promise<void> {
-  const temporaryPath = `${path}.tmp`;
-  // Fails if the path is missing or already a directory. `mkdir` reports any other cause.
-  await unlink(temporaryPath).catch(() => undefined);
-  await mkdir(temporaryPath, { recursive: true });
 }
 
 function computeChecksum(values: Record<string, string>): string {

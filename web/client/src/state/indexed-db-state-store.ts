@@ -65,14 +65,11 @@ export class IndexedDbStateStore implements StateStore {
     const revoked: MarkerKey = [key, 'revoked', writerId];
     const deleteMarkers = (store: Store<'readwrite'>) =>
       Promise.all([store.delete(pending), store.delete(revoked)]);
-    let current, value: string | undefined, replaced: string | undefined;
     try {
-      current = await this.#registerWriter(pending);
-      value = update(current);
+      const value = update(await this.#registerWriter(pending));
       // Strict durability, because the default reports a commit before fsync.
-      [replaced] = await this.#database.runTransaction('readwrite', 'strict', (store) =>
+      await this.#database.runTransaction('readwrite', 'strict', (store) =>
         Promise.all([
-          store.get(key),
           value === undefined ? undefined : store.put(value, key),
           store.delete(pending),
           // Firefox aborts a committing transaction only if its last request fails.
@@ -88,11 +85,6 @@ export class IndexedDbStateStore implements StateStore {
       await new Promise((resolve) => setTimeout(resolve, Math.random() * MAX_RETRY_DELAY_MS));
       return this.#replaceValue(key, update);
     }
-    if (value === undefined || replaced === current) return;
-    // A tab of release 0.5.0 revokes no writer, so its update is restored.
-    await this.#replaceValue(key, (latest) =>
-      latest === value ? (update(replaced) ?? replaced) : update(latest),
-    );
   }
 
   /** Returns the value, which no earlier writer can change any more. */

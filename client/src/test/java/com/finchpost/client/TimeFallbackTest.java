@@ -235,7 +235,7 @@ class TimeFallbackTest {
         assertThat(lookupInBoot("current").timeSource()).isEqualTo(TimeSource.STORED_PROOF);
     }
 
-    /** Without a {@code bootId}, the client writes only what release 0.5.0 writes. */
+    /** Without a {@code bootId}, the client stores no reading of a boot clock. */
     private CompanyPage lookupInBoot(String bootId) throws IOException {
         clock.bootId = bootId;
         return lookupOnce(configureClient());

@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /**
  * Detects damage to a floor from before a key rotation, whose signature the stored trust root cannot verify. It has a file
- * of its own, because release 0.5.0 refuses a state file with another member.
+ * of its own, because release 0.6.0 refuses a state file with another member.
  */
 record FloorCopy(String text, String signatureLines) {
     private static final String SUFFIX = ".floor-copy";

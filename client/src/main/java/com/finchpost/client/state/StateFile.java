@@ -100,7 +100,7 @@ public final class StateFile {
     Closeable acquireLock() throws IOException {
         Semaphore processLock = PROCESS_LOCKS.computeIfAbsent(path, _ -> new Semaphore(1, true));
         if (!Uninterruptibles.tryAcquireUninterruptibly(processLock, PROCESS_LOCK_TIMEOUT)) {
-            throw createLockedException("another thread", PROCESS_LOCK_TIMEOUT);
+            throw new IOException("state file %s is still locked by another thread after %s s".formatted(path, PROCESS_LOCK_TIMEOUT.toSeconds()));
         }
         Closer lock = Closer.create();
         lock.register(processLock::release);
@@ -118,11 +118,7 @@ public final class StateFile {
         Stopwatch stopwatch = Stopwatch.createStarted();
         while (channel.tryLock(0, 1, false) == null) {
             if (holderIsPaused || stopwatch.elapsed().compareTo(FILE_LOCK_TIMEOUT) > 0) {
-                // Release 0.4.0 locks every byte and relies on that lock, so it is neither overtaken nor let in.
-                holderIsPaused = channel.tryLock(1, 1, true) != null;
-                if (!holderIsPaused) {
-                    throw createLockedException("a process of release 0.4.0", FILE_LOCK_TIMEOUT);
-                }
+                holderIsPaused = true;
                 return;
             }
             Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
@@ -179,11 +175,6 @@ public final class StateFile {
         } finally {
             Files.deleteIfExists(pendingFile);
         }
-    }
-
-    private IOException createLockedException(String holder, Duration timeout) {
-        return new IOException(
-                "state file %s is still locked by %s after %s s".formatted(path, holder, timeout.toSeconds()));
     }
 
     IOException createInvalidException(String cause) {

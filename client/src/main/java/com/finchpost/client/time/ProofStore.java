@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 record ProofStore(DeviceClock clock, HintStore hints) {
     private static final String KEY = "time";
 
-    /** A file of its own, because release 0.5.0 discards a {@link StoredProof} with another member. */
+    /** A file of its own, because release 0.6.0 discards a {@link StoredProof} with another member. */
     private static final String BOOT_KEY = "boot-time";
 
     private static final int FORMAT = 1;

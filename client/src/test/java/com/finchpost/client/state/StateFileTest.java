@@ -24,13 +24,6 @@ class StateFileTest {
         private PausingWriter() {}
 
         public static void main(String[] arguments) throws IOException {
-            if (arguments[1].equals("0.4.0")) {
-                try (FileChannel channel = FileChannel.open(Path.of(arguments[0] + ".lock"), CREATE, WRITE);
-                        var _ = channel.lock()) {
-                    pauseProcess();
-                }
-                return;
-            }
             StateFile file = StateFile.open(Path.of(arguments[0]));
             try (var _ = file.acquireLock()) {
                 file.updateValue(() -> {
@@ -47,14 +40,13 @@ class StateFileTest {
         }
     }
 
-    private Process startPausedWriter(String release) throws IOException {
+    private Process startPausedWriter() throws IOException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-cp",
                         System.getProperty("java.class.path"),
                         PausingWriter.class.getName(),
-                        directory.resolve("state").toString(),
-                        release)
+                        directory.resolve("state").toString())
                 .redirectError(ProcessBuilder.Redirect.INHERIT)
                 .start();
         assertThat(process.getInputStream().read()).isNotEqualTo(-1);
@@ -63,7 +55,7 @@ class StateFileTest {
 
     @Test
     void pausedProcessNeitherBlocksNorUndoesAnUpdate() throws Exception {
-        Process paused = startPausedWriter("current");
+        Process paused = startPausedWriter();
         StateFile file = StateFile.open(directory.resolve("state"));
         try (var _ = paused.getOutputStream();
                 var _ = file.acquireLock()) {
@@ -71,16 +63,6 @@ class StateFileTest {
         }
         assertThat(paused.waitFor()).isZero();
         assertThat(file.readValue(Integer.class)).contains(10);
-    }
-
-    @Test
-    void pausedProcessOfRelease040CausesAnErrorAfterATimeout() throws Exception {
-        Process paused = startPausedWriter("0.4.0");
-        try (var _ = paused.getOutputStream()) {
-            assertThatThrownBy(StateFile.open(directory.resolve("state"))::acquireLock)
-                    .hasMessageContaining("still locked by a process of release 0.4.0");
-        }
-        assertThat(paused.waitFor()).isZero();
     }
 
     @Test
