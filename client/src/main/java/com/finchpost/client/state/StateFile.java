@@ -100,7 +100,8 @@ public final class StateFile {
     Closeable acquireLock() throws IOException {
         Semaphore processLock = PROCESS_LOCKS.computeIfAbsent(path, _ -> new Semaphore(1, true));
         if (!Uninterruptibles.tryAcquireUninterruptibly(processLock, PROCESS_LOCK_TIMEOUT)) {
-            throw new IOException("state file %s is still locked by another thread after %s s".formatted(path, PROCESS_LOCK_TIMEOUT.toSeconds()));
+            throw new IOException("state file %s is still locked by another thread after %s s"
+                    .formatted(path, PROCESS_LOCK_TIMEOUT.toSeconds()));
         }
         Closer lock = Closer.create();
         lock.register(processLock::release);

@@ -67,7 +67,7 @@ public record ChaosOptions(
             scenarios = Stream.of(Scenario.values())
                     .filter(scenario -> findMissingOption.apply(scenario).isEmpty())
                     .filter(scenario -> !scenario.hasTrait(Scenario.Trait.LONG))
-.filter(scenario -> scenario.hasTrait(Scenario.Trait.SHIELDS) == shields)
+                    .filter(scenario -> scenario.hasTrait(Scenario.Trait.SHIELDS) == shields)
                     .toList();
         }
     }

@@ -152,7 +152,7 @@ public final class ChaosRun implements Closeable {
                 .tls(EmulatedNetwork.isActive())
                 .origins(options.originCount())
                 .mirrors(options.mirrorCount())
-.shields(options.shields() ? SHIELD_COUNT : 0)
+                .shields(options.shields() ? SHIELD_COUNT : 0)
                 .mirrorsPerProcess(Math.min(MIRRORS_PER_PROCESS, Math.ceilDiv(options.mirrorCount(), 2)))
                 .mirrorCoverage(options.mirrorCoverage())
                 .bucketBits(BUCKET_BITS)

@@ -66,7 +66,8 @@ final class DeviceClocks {
     boolean excusesStaleAnswer(RootRegistry.Answer answer, long excessMillis) {
         Event.Lookup lookup = answer.lookup();
         Event.Device device = findDevice(lookup.client(), lookup.start()).orElse(null);
-        Optional<Long> proofTime = findProofTime(lookup.client(), lookup.end(), answer.root().epoch());
+        Optional<Long> proofTime =
+                findProofTime(lookup.client(), lookup.end(), answer.root().epoch());
         Event.Shields shields = findShields(lookup.client(), lookup.start()).orElse(null);
         if (device != null && shields != null) {
             // Such a client has no fallback. Its evidence must be slow, and the thief able to sign a time that agrees.
@@ -110,7 +111,9 @@ final class DeviceClocks {
         long errorMillis = device.clockErrorMillis();
         Long proofTime = findProofTime(lookup.client(), lookup.end(), epoch).orElse(null);
         if (proofTime == null) {
-            return shields != null ? errorMillis >= remainingMillis : Math.abs(errorMillis) > DATE_TOLERANCE_MILLIS - DATE_RESOLUTION_MILLIS;
+            return shields != null
+                    ? errorMillis >= remainingMillis
+                    : Math.abs(errorMillis) > DATE_TOLERANCE_MILLIS - DATE_RESOLUTION_MILLIS;
         }
         long provenErrorMillis = findDevice(lookup.client(), proofTime)
                 .map(Event.Device::clockErrorMillis)

@@ -210,7 +210,12 @@ public sealed interface Event {
      * @param hasSigner whether those, or its honest mirrors, return a shield's time proof
      * @param stolenFromMillis the earliest time that its faulty nodes can sign with a shield's key; null if they have none
      */
-    record Shields(String client, long time, List<String> reachable, boolean hasSigner, @Nullable Long stolenFromMillis) implements Event {}
+    record Shields(
+            String client,
+            long time,
+            List<String> reachable,
+            boolean hasSigner,
+            @Nullable Long stolenFromMillis) implements Event {}
 
     /** A request for a time proof. Recorded only for a client with {@link Device} events, like {@link TimeProof}. */
     record TimeRequest(String client, long time) implements Event {}

@@ -69,12 +69,17 @@ record StolenKeyCheck(
                         forged,
                         clientAnswers,
                         device -> listReachableShields(device).isEmpty() ? listReachableOrigins(device) : List.of(),
-                        time -> delayMicros + computeOriginIntervalMicros(
-                                current,
-                                possibleFailures.stream()
-                                        .filter(lookup -> lookup.start() < time)
-                                        .count()))
-                || hasMissedTimer(forged, clientAnswers, device -> listReachableShields(device).isEmpty() ? listMirrorSources(device) : List.of(), _ -> MIN_INTERVAL_MICROS);
+                        time -> delayMicros
+                                + computeOriginIntervalMicros(
+                                        current,
+                                        possibleFailures.stream()
+                                                .filter(lookup -> lookup.start() < time)
+                                                .count()))
+                || hasMissedTimer(
+                        forged,
+                        clientAnswers,
+                        device -> listReachableShields(device).isEmpty() ? listMirrorSources(device) : List.of(),
+                        _ -> MIN_INTERVAL_MICROS);
     }
 
     /**
@@ -134,7 +139,9 @@ record StolenKeyCheck(
     }
 
     private List<String> listReachableShields(Event.Device device) {
-        return clocks.findShields(device.client(), device.time()).map(Event.Shields::reachable).orElse(List.of());
+        return clocks.findShields(device.client(), device.time())
+                .map(Event.Shields::reachable)
+                .orElse(List.of());
     }
 
     private static List<String> listMirrorSources(Event.Device device) {

@@ -30,8 +30,15 @@ class DeviceClocksTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-60, 320000, false, true", "-60, 321000, false, false", "-60, , false, false", "0, 0, false, false", "-60, 0, true, false"})
-    void clientWithShieldsIsExcusedOnlyByAStolenKeyAndSlowEvidence(int errorSeconds, Long stolenFromMillis, boolean hadProof, boolean isExcused) {
+    @CsvSource({
+        "-60, 320000, false, true",
+        "-60, 321000, false, false",
+        "-60, , false, false",
+        "0, 0, false, false",
+        "-60, 0, true, false"
+    })
+    void clientWithShieldsIsExcusedOnlyByAStolenKeyAndSlowEvidence(
+            int errorSeconds, Long stolenFromMillis, boolean hadProof, boolean isExcused) {
         history.addDevice(1, errorSeconds, false, true);
         history.addEvent(new Event.Shields("reader", toMicros(1), List.of(), false, stolenFromMillis));
         if (hadProof) {

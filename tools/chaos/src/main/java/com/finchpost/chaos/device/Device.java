@@ -95,7 +95,7 @@ public final class Device implements Closeable {
         ClientConfig config = context.network().config();
         profile = NetworkProfile.of(
                 config.withNodes(config.origins(), VirtualNetwork.createMirrors(topology.mirrorCount()))
-.withShields(topology.hasShields() ? config.shields() : List.of())
+                        .withShields(topology.hasShields() ? config.shields() : List.of())
                         .withRegion(topology.hasRegion() ? VirtualNetwork.formatRegion(0) : null));
         clock = new SimulatedClock(context.sleepMillis()::get, !hasSessions);
         network = new VirtualNetwork(context, cluster, clock);
@@ -241,12 +241,14 @@ public final class Device implements Closeable {
                 faultyCount > 0 && (step.mirrorFault == NodeFault.REPLAY || step.mirrorFault == NodeFault.STOLEN_KEY);
         long time = HistoryWriter.readTime();
         List<String> shields = step.shieldFault == NodeFault.NONE && step.hasHealthyShields
-                    ? profile.config().shields().stream().map(NodeAddress::id).toList()
-                    : List.of();
+                ? profile.config().shields().stream().map(NodeAddress::id).toList()
+                : List.of();
         if (!profile.config().shields().isEmpty()) {
             boolean hasRelay = step.hasHealthyShields && honestCount > 0 && step.honestTime == NodeFault.NONE;
             Long stolenFromMillis = step.forgery == null ? null : step.forgery.findEarliestSignableMillis();
-            context.history().appendEvent(new Event.Shields(name, time, shields, hasRelay || !shields.isEmpty(), stolenFromMillis));
+            context.history()
+                    .appendEvent(
+                            new Event.Shields(name, time, shields, hasRelay || !shields.isEmpty(), stolenFromMillis));
         }
         current.recordConditions(new Event.Device(
                 name,
@@ -268,7 +270,8 @@ public final class Device implements Closeable {
                                 faultyCount,
                                 faultyCount + honestCount,
                                 step)));
-        List<String> witnesses = Stream.concat(sources.stream(), shields.stream()).toList();
+        List<String> witnesses =
+                Stream.concat(sources.stream(), shields.stream()).toList();
         if (witnesses.isEmpty()) {
             current.permitFailures(UNTRUSTED_TIMEOUT);
         } else {

@@ -204,6 +204,7 @@ public final class DeviceStep {
                         interruption,
                         interruptionDuration.toMillis(),
                         honestTime,
-                        originFault, shieldFault);
+                        originFault,
+                        shieldFault);
     }
 }

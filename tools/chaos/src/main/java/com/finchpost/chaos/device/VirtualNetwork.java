@@ -6,16 +6,16 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.finchpost.chaos.driver.SimulatedClock;
 import com.finchpost.chaos.response.InterceptingTransport;
+import com.finchpost.chaos.workload.RecordingClient;
 import com.finchpost.chaos.workload.WorkloadContext;
 import com.finchpost.checker.HistoryWriter;
-import com.finchpost.chaos.workload.RecordingClient;
 import com.finchpost.protocol.ReadPaths;
-import com.finchpost.protocol.codec.Hash;
-import com.finchpost.replica.BinaryParameters;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.directory.NodeAddress;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.version.SignedRoot;
+import com.finchpost.replica.BinaryParameters;
 import com.finchpost.transport.HttpRequest;
 import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
@@ -153,7 +153,8 @@ final class VirtualNetwork implements HttpTransport {
         String path = URI.create(request.url()).getPath();
         boolean isOrigin = context.network().config().origins().stream()
                 .anyMatch(origin -> origin.url().equals(baseUrl));
-        boolean isShield = context.network().config().shields().stream().anyMatch(shield -> shield.url().equals(baseUrl));
+        boolean isShield = context.network().config().shields().stream()
+                .anyMatch(shield -> shield.url().equals(baseUrl));
         boolean isReal = isOrigin || isShield;
         boolean isFaulty = !isReal
                 && (isVirtual(baseUrl)
@@ -201,7 +202,9 @@ final class VirtualNetwork implements HttpTransport {
         if (fault == NodeFault.STOLEN_KEY && current.stolenKey() == null) {
             fault = NodeFault.REPLAY;
         }
-        return fault == NodeFault.REPLAY && path.equals(ReadPaths.TIME) && current.step().forgery == null ? current.step().faultyTime : fault;
+        return fault == NodeFault.REPLAY && path.equals(ReadPaths.TIME) && current.step().forgery == null
+                ? current.step().faultyTime
+                : fault;
     }
 
     private NodeFault selectHonestFault(DeviceStep step, String path) {
@@ -234,7 +237,10 @@ final class VirtualNetwork implements HttpTransport {
                         DelegatedForgery forgery = current.step().forgery;
                         yield newest == null || forgery == null
                                 ? createBusyResponse(429)
-                                : createResponse(200, forgery.forgeProof(newest.root().header(), parseNonce(request)).encode());
+                                : createResponse(
+                                        200,
+                                        forgery.forgeProof(newest.root().header(), parseNonce(request))
+                                                .encode());
                     }
                     default -> createBusyResponse(429);
                 };

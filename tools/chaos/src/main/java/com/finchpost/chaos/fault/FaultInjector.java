@@ -9,20 +9,18 @@ import com.finchpost.harness.cluster.LocalCluster;
 import com.finchpost.origin.OriginStatus;
 import com.finchpost.origin.config.OriginConfig;
 import com.finchpost.origin.setup.NetworkFiles;
-import com.finchpost.protocol.codec.Json;
-import com.finchpost.protocol.tree.TreeLayout;
-import com.google.common.io.Closer;
 import com.finchpost.protocol.ReadPaths;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.note.SigningKey;
 import com.finchpost.protocol.note.VerifierKey;
 import com.finchpost.protocol.time.AcceptedProofs;
 import com.finchpost.protocol.time.TimeProof;
+import com.finchpost.protocol.tree.TreeLayout;
 import com.finchpost.replica.BinaryParameters;
+import com.google.common.io.Closer;
 import java.io.Closeable;
-import java.util.HashSet;
-import java.util.Set;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,9 +28,11 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Owns a local cluster, and injects single faults into it. One thread uses it; another may close it. */
 public final class FaultInjector implements Closeable {
@@ -104,7 +104,9 @@ public final class FaultInjector implements Closeable {
 
     /** Returns the shields that have not been revoked. */
     public List<ClusterNode> listShields() {
-        return cluster.getShields().stream().filter(shield -> !isRevoked(shield.id())).toList();
+        return cluster.getShields().stream()
+                .filter(shield -> !isRevoked(shield.id()))
+                .toList();
     }
 
     public void markRevoked(String id) {
@@ -116,19 +118,23 @@ public final class FaultInjector implements Closeable {
     }
 
     public SigningKey readShieldKey(ClusterNode shield) throws IOException {
-        return SigningKey.parsePrivate(Files.readString(cluster.getNodeDirectory(shield.id()).getDataDirectory().resolve("mirror.key")));
+        return SigningKey.parsePrivate(Files.readString(
+                cluster.getNodeDirectory(shield.id()).getDataDirectory().resolve("mirror.key")));
     }
 
     /** Returns a proof that {@code shield} has signed itself, unverified. */
     public Optional<TimeProof> fetchOwnProof(ClusterNode shield) throws IOException {
-        String target = ReadPaths.TIME + "?nonce=" + BinaryParameters.encode(new byte[Hash.BYTES]) + AcceptedProofs.ORIGIN_OR_DELEGATED.formatQuerySuffix();
+        String target = ReadPaths.TIME + "?nonce=" + BinaryParameters.encode(new byte[Hash.BYTES])
+                + AcceptedProofs.ORIGIN_OR_DELEGATED.formatQuerySuffix();
         byte[] body = cluster.getProbe().fetchPath(shield, target).join().orElse(null);
         if (body == null) {
             return Optional.empty();
         }
         try {
             VerifierKey key = readShieldKey(shield).getVerifierKey();
-            return Optional.of(TimeProof.decode(body)).filter(proof -> proof.delegation() != null && proof.delegation().key().equals(key));
+            return Optional.of(TimeProof.decode(body))
+                    .filter(proof -> proof.delegation() != null
+                            && proof.delegation().key().equals(key));
         } catch (VerificationException _) {
             return Optional.empty();
         }

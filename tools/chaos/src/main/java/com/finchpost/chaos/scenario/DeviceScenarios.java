@@ -279,14 +279,12 @@ final class DeviceScenarios {
         return run.devices.createSurroundings(run.selectOne(run.listBackends()));
     }
 
-    static void runLives(ScenarioRun run, Duration jump, List<Life> lives)
-            throws IOException, InterruptedException {
+    static void runLives(ScenarioRun run, Duration jump, List<Life> lives) throws IOException, InterruptedException {
         runLives(run, ClockFaults.jumpTime(jump), lives);
     }
 
     /** Runs each of {@code lives} in each language, with its second step inside {@code fault}. */
-    static void runLives(ScenarioRun run, Fault fault, List<Life> lives)
-            throws IOException, InterruptedException {
+    static void runLives(ScenarioRun run, Fault fault, List<Life> lives) throws IOException, InterruptedException {
         Device.Surroundings surroundings = createSurroundings(run);
         Map<Device, Life> lifeByDevice = new LinkedHashMap<>();
         try (Closer closer = Closer.create()) {

@@ -111,7 +111,8 @@ final class NetworkWaiter {
             return;
         }
         awaitNodes("every shield signs the true time", injector.listShields(), shield -> {
-            long startMillis = System.currentTimeMillis() + injector.getTimeJump().toMillis();
+            long startMillis =
+                    System.currentTimeMillis() + injector.getTimeJump().toMillis();
             return injector.fetchOwnProof(shield)
                     .filter(proof -> Math.abs(proof.time().timestampMillis() - startMillis) < 10_000)
                     .isPresent();
@@ -148,7 +149,12 @@ final class NetworkWaiter {
     void awaitRecovery() throws IOException, InterruptedException {
         awaitReadyOrigins();
         long version = awaitWrite();
-        awaitVersion("every node serves the new write", cluster.getNodes().stream().filter(node -> !injector.isRevoked(node.id())).toList(), version);
+        awaitVersion(
+                "every node serves the new write",
+                cluster.getNodes().stream()
+                        .filter(node -> !injector.isRevoked(node.id()))
+                        .toList(),
+                version);
         awaitSigningShields();
         // A mirror whose store never recovers would still answer, by forwarding.
         awaitNodes(

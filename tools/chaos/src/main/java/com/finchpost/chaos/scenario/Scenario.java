@@ -116,7 +116,8 @@ public enum Scenario {
     STOLEN_SHIELD_KEY(ShieldScenarios::stealShieldKey, Trait.CONTROLS_MIRRORS, Trait.SHIELDS),
     OUTAGE_WITH_SHIELDS(ShieldScenarios::startDuringOutage, Trait.CONTROLS_MIRRORS, Trait.SHIELDS),
     RECOVERY_WITH_SHIELDS(ShieldScenarios::missRecovery, Trait.CONTROLS_MIRRORS, Trait.SHIELDS),
-    RECOVERY_WITH_UNREACHABLE_SHIELDS(ShieldScenarios::missRecoveryWithoutResponse, Trait.CONTROLS_MIRRORS, Trait.SHIELDS),
+    RECOVERY_WITH_UNREACHABLE_SHIELDS(
+            ShieldScenarios::missRecoveryWithoutResponse, Trait.CONTROLS_MIRRORS, Trait.SHIELDS),
     KILL(OriginScenarios::killMinority),
     ONE_WAY_PARTITION(OriginScenarios::partitionOneWay),
     MAJORITY_LOSS(OriginScenarios::loseMajorityBriefly),

@@ -108,8 +108,8 @@ final class ScenarioRun {
     }
 
     boolean isFaulty(String id) {
- return faultyIds.contains(id);
- }
+        return faultyIds.contains(id);
+    }
 
     /** Returns whether the origin may have seen {@code mirrorId} misbehave. */
     boolean hasMisbehaved(String mirrorId) {

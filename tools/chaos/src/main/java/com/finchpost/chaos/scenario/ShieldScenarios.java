@@ -48,7 +48,8 @@ final class ShieldScenarios {
                 run,
                 (_, inner) -> ClockFaults.jumpTime(ClockFaults.PAST_EXPIRY)
                         .injectAround(run, () -> runWithClockError(run, Duration.ofMinutes(-10), inner)),
-                List.of(new Life(BROWSER, createSlowOfflineStep(), createReplayStep().failOrigins(NodeFault.REFUSE))));
+                List.of(new Life(
+                        BROWSER, createSlowOfflineStep(), createReplayStep().failOrigins(NodeFault.REFUSE))));
         runLives(
                 run,
                 (_, inner) -> runWithClockError(run, Duration.ofMinutes(10), inner),
@@ -67,7 +68,8 @@ final class ShieldScenarios {
             }
             run.injector.markRevoked(shield.id());
             run.recordDirectoryChange("mirror", shield.toAddress(), false, startTime);
-            run.waiter.awaitVersion("origin nodes serve a new write", run.cluster.getOrigins(), run.waiter.awaitWrite());
+            run.waiter.awaitVersion(
+                    "origin nodes serve a new write", run.cluster.getOrigins(), run.waiter.awaitWrite());
             run.injector.setClockError(shield.id(), Duration.ofMinutes(1));
             run.waiter.awaitCondition(
                     "a revoked shield stops signing",
@@ -99,16 +101,26 @@ final class ShieldScenarios {
                 early.networkId(), early.keyEpoch(), 0, Long.MAX_VALUE, otherKey.getVerifierKey(), otherKey);
         var stolen = new DelegatedForgery(() -> early, key, true);
         List<Life> provenOrCorrect = List.of(
-                new Life(BROWSER, createOfflineStep().failShields(NodeFault.REFUSE), createIsolatedStep().forgeDelegatedTime(stolen)),
-                new Life(BROWSER, new DeviceStep().setClockError(SLOW), createIsolatedStep().forgeDelegatedTime(stolen)),
+                new Life(
+                        BROWSER,
+                        createOfflineStep().failShields(NodeFault.REFUSE),
+                        createIsolatedStep().forgeDelegatedTime(stolen)),
+                new Life(
+                        BROWSER,
+                        new DeviceStep().setClockError(SLOW),
+                        createIsolatedStep().forgeDelegatedTime(stolen)),
                 new Life(BROWSER, new DeviceStep(), createIsolatedStep().rewindClock()),
-                new Life(WITHOUT_SHIELDS, createSlowOfflineStep(), createIsolatedStep().forgeDelegatedTime(stolen)));
+                new Life(
+                        WITHOUT_SHIELDS,
+                        createSlowOfflineStep(),
+                        createIsolatedStep().forgeDelegatedTime(stolen)));
         Stream<Life> slowAndUnproven = Stream.of(
                         new DelegatedForgery(() -> selfSigned, otherKey, false),
                         new DelegatedForgery(() -> early, otherKey, false),
                         new DelegatedForgery(() -> requireNonNull(late.get()), key, true),
                         stolen)
-                .map(forgery -> new Life(BROWSER, createSlowOfflineStep(), createIsolatedStep().forgeDelegatedTime(forgery)));
+                .map(forgery -> new Life(
+                        BROWSER, createSlowOfflineStep(), createIsolatedStep().forgeDelegatedTime(forgery)));
         runLives(
                 run,
                 (_, inner) -> ClockFaults.jumpTime(ClockFaults.PAST_EXPIRY).injectAround(run, () -> {
@@ -123,7 +135,8 @@ final class ShieldScenarios {
         run.waiter.awaitSigningShields();
         List<Life> lives = Stream.of(Duration.ZERO, SLOW)
                 .flatMap(error -> Stream.of(BROWSER, new Device.Topology(40, true, false, true))
-                        .map(topology -> new Life(topology, new DeviceStep().setClockError(error), createRestartStep())))
+                        .map(topology ->
+                                new Life(topology, new DeviceStep().setClockError(error), createRestartStep())))
                 .toList();
         OriginFaults.killNodes(run.injector.listOrigins()).injectAround(run, () -> runLives(run, Fault.NONE, lives));
     }
@@ -133,7 +146,10 @@ final class ShieldScenarios {
         DeviceScenarios.recoverDuringLives(
                 run,
                 ClockFaults.PAST_EXPIRY,
-                List.of(new Life(new Device.Topology(1_400, true, true, true), createStolenKeyStep(), createStolenKeyStep().failOrigins(NodeFault.REFUSE))));
+                List.of(new Life(
+                        new Device.Topology(1_400, true, true, true),
+                        createStolenKeyStep(),
+                        createStolenKeyStep().failOrigins(NodeFault.REFUSE))));
     }
 
     /** The origin must reveal it, since no shield responds. */
@@ -150,7 +166,10 @@ final class ShieldScenarios {
         DeviceStep withoutMirrors = createRestartStep()
                 .declareShieldsFaulty()
                 .failMirrors(DeviceStep.ALL, NodeFault.BUSY, DeviceStep.DateHeader.TRUE);
-        runLives(run, Fault.NONE, List.of(new Life(BROWSER, step, withoutMirrors), new Life(BROWSER, withoutMirrors, step)));
+        runLives(
+                run,
+                Fault.NONE,
+                List.of(new Life(BROWSER, step, withoutMirrors), new Life(BROWSER, withoutMirrors, step)));
         run.waiter.awaitVersion("honest mirrors serve a new write", run.listHonestMirrors(), run.waiter.awaitWrite());
         run.waiter.awaitLookup();
         run.cluster.setBehavior(shields, Behavior.HONEST);

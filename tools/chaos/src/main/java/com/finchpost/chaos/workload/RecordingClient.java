@@ -183,9 +183,7 @@ public final class RecordingClient implements Closeable {
             }
             String attachedProof = response.getHeader(TimeProof.HEADER_NAME);
             if (recordsTime && attachedProof != null && response.status() == 200) {
-                recordProof(
-                        extractNonce(request.url()),
-                        BinaryParameters.decode(TimeProof.HEADER_NAME, attachedProof));
+                recordProof(extractNonce(request.url()), BinaryParameters.decode(TimeProof.HEADER_NAME, attachedProof));
             }
         }
 

@@ -114,7 +114,7 @@ public final class ChaosCommand extends PrintingCommand implements Callable<Inte
                 mirrorCount,
                 mirrorCoverage,
                 archive,
- shields,
+                shields,
                 loopDisks,
                 breakpoints,
                 bursts,
