@@ -150,7 +150,9 @@ public final class LocalCluster implements Closeable {
     /** Starts every node and waits until all are ready. On failure, stops them again. */
     public void startAll() throws IOException {
         try {
-            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), getShields(), getMirrors())) {
+            List<ClusterNode> mirrorsAndShields =
+                    getNodes().stream().filter(ClusterNode::runsMirrorProgram).toList();
+            for (List<ClusterNode> nodes : List.of(getOrigins(), getArchivers(), mirrorsAndShields)) {
                 startNodes(ClusterNode.listIds(nodes));
                 awaitReady(ClusterNode.listIds(nodes));
             }
