@@ -98,10 +98,8 @@ class ShardSourcesTest {
             fleet.scheduler.advanceTime(Duration.ofSeconds(1));
         }
 
-        assertThat(createSources(false)
-                        .acquireSource(SHARD, /* nearlyComplete= */ true)
-                        .url())
-                .isEqualTo(shieldUrl);
+        assertThat(runStepsUntilSelected(createSources(false), shieldUrl, Duration.ZERO, _ -> PeerOutcome.UNAVAILABLE))
+                .doesNotContain(ORIGIN_URL);
         assertThat(shared.acquireFallbackOrigin().url()).isEqualTo(shieldUrl);
     }
 
