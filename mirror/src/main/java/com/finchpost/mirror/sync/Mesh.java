@@ -7,7 +7,6 @@ import com.finchpost.mirror.peer.PeerTable;
 import com.finchpost.mirror.peer.Service;
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.protocol.tree.ShardSet;
-import com.finchpost.replica.feed.SubscriberTable;
 import com.finchpost.replica.feed.Topics;
 import com.finchpost.server.Metrics;
 import java.util.Collection;
@@ -75,6 +74,7 @@ final class Mesh {
     private final PeerTable peers;
     private final Function<DirectoryEntry, Upstream> subscriber;
     private final Metrics metrics;
+    private final MeshCandidates candidates;
     private final Map<Upstream, Role> roles = new LinkedHashMap<>();
     private final Set<String> upstreamIds = new HashSet<>();
 
@@ -91,6 +91,7 @@ final class Mesh {
         this.peers = peers;
         this.subscriber = subscriber;
         this.metrics = metrics;
+        candidates = new MeshCandidates(peers);
     }
 
     Collection<Upstream> getUpstreams() {
@@ -223,19 +224,27 @@ final class Mesh {
         return Math.min(REMOTE_DEGREE, (degree + 1) / 3);
     }
 
-    /** Prefers untried peers to silent ones, whose retries would otherwise use the whole subscription budget. Shields prefer each other. */
+    /** Prefers untried peers to silent ones, whose retries would otherwise use the whole subscription budget. */
     private @Nullable DirectoryEntry selectCandidate(int topic, boolean remote) {
-        return streamCandidates(topic)
-                .filter(entry -> entry.status() == DirectoryEntry.Status.ONLINE && isRemote(entry) == remote)
-                .min(Comparator.<DirectoryEntry>comparingInt(this::countFailures)
-                        .thenComparing(entry -> peers.hasShieldRole() && !entry.isShield())
-                        .thenComparingDouble(entry -> SubscriberTable.computeLinkRank(peers.getOwnId(), entry.id())))
-                .orElse(null);
+        DirectoryEntry selected = null;
+        int minFailureCount = Integer.MAX_VALUE;
+        for (DirectoryEntry entry : candidates.listRanking(topic, shardCount, remote)) {
+            if (countFailures(entry) < minFailureCount && isAvailable(entry)) {
+                selected = entry;
+                minFailureCount = countFailures(entry);
+                if (minFailureCount == 0) {
+                    break;
+                }
+            }
+        }
+        return selected;
     }
 
     /** Ignores directory status, because the directory is old while versions are overdue. */
     private void widenSearch(int topic) {
-        DirectoryEntry candidate = selectRandom(streamCandidates(topic).toList());
+        DirectoryEntry candidate = selectRandom(candidates.listFollowers(topic, shardCount).stream()
+                .filter(this::isAvailable)
+                .toList());
         if (candidate == null) {
             return;
         }
@@ -274,16 +283,9 @@ final class Mesh {
         roles.put(subscriber.apply(entry), role);
     }
 
-    private Stream<DirectoryEntry> streamCandidates(int topic) {
-        return peers.getMirrors().stream()
-                .filter(entry -> Topics.isAssigned(topic, shardCount, entry)
-                        && !upstreamIds.contains(entry.id())
-                        && acceptsSubscription(entry));
-    }
-
-    private boolean acceptsSubscription(DirectoryEntry entry) {
+    private boolean isAvailable(DirectoryEntry entry) {
         Peer peer = peers.findPeer(entry);
-        return peer == null || peer.acceptsRequests(Service.FEED);
+        return !upstreamIds.contains(entry.id()) && (peer == null || peer.acceptsRequests(Service.FEED));
     }
 
     private int countFailures(DirectoryEntry entry) {
