@@ -1,5 +1,7 @@
 package com.finchpost.mirror.repair;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.mirror.peer.OriginFallback;
 import com.finchpost.mirror.peer.Peer;
@@ -7,9 +9,12 @@ import com.finchpost.mirror.peer.Service;
 import com.finchpost.replica.PeerOutcome;
 import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.replica.repair.RepairSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -23,7 +28,14 @@ final class RepairSources {
     /** The verified bytes that count as progress. Small steps also succeed while a large bucket is unavailable. */
     private static final int MIN_PROGRESS_BYTES = 256 * 1024;
 
+    // A step that takes longer than this latency plus its bytes at this rate marks its holder as slow, for that
+    // duration.
+    private static final Duration MAX_STEP_LATENCY = Duration.ofSeconds(3);
+    private static final int MIN_BYTES_PER_SECOND = 256 * 1024;
+    private static final Duration SLOW_HOLDER_DURATION = Duration.ofMinutes(1);
+
     private final HolderTable holders;
+    private final Map<String, Long> slowExpiryNanosByUrl = new ConcurrentHashMap<>();
     private final OriginFallback fallback;
     private final AtomicLong bytesSinceProgress = new AtomicLong();
     private final AtomicInteger originStepCount = new AtomicInteger();
@@ -46,15 +58,35 @@ final class RepairSources {
         return ready;
     }
 
-    /** Reserves a holder of {@code ready} or, if all of them are busy, one of as many more. */
+    /** Reserves a holder of {@code ready} or, if all of them are busy, one of the next that have not been slow. */
     @Nullable
     RepairSource acquireReadyHolder(int shard, HolderTable.Selection ready) {
+        long startNanos = holders.getScheduler().getNowNanos();
         RepairSource source = acquireRandom(ready.usable());
         if (source == null && ready.usable().size() == PREFERRED_HOLDER_COUNT) {
-            source = acquireRandom(holders.selectHolders(shard, 2 * PREFERRED_HOLDER_COUNT, Peer::isHealthy)
+            slowExpiryNanosByUrl.values().removeIf(expiryNanos -> expiryNanos - startNanos <= 0);
+            source = acquireRandom(holders.selectHolders(
+                            shard,
+                            2 * PREFERRED_HOLDER_COUNT,
+                            holder -> holder.isHealthy() && !slowExpiryNanosByUrl.containsKey(holder.getUrl()))
                     .usable());
         }
-        return addListener(source, this::recordProgress);
+        if (source == null) {
+            return null;
+        }
+        String url = source.url();
+        return addListener(source, result -> {
+            recordSpeed(url, startNanos, result);
+            recordProgress(result);
+        });
+    }
+
+    private void recordSpeed(String url, long startNanos, RepairSource.StepResult result) {
+        long nowNanos = holders.getScheduler().getNowNanos();
+        long expectedNanos = MAX_STEP_LATENCY.toNanos() + SECONDS.toNanos(result.byteCount()) / MIN_BYTES_PER_SECOND;
+        if (nowNanos - startNanos > expectedNanos) {
+            slowExpiryNanosByUrl.put(url, nowNanos + SLOW_HOLDER_DURATION.toNanos());
+        }
     }
 
     /** Reserves a holder that may lack many buckets. Its steps count as progress only if {@code listener} reports them. */

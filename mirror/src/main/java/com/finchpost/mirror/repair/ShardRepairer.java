@@ -8,19 +8,16 @@ import com.finchpost.replica.repair.BucketJob;
 import com.finchpost.replica.repair.KeyInterval;
 import com.finchpost.replica.repair.RepairRunner;
 import com.finchpost.replica.repair.RepairSource;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds and repairs the differing buckets of one shard, or of the directory. One thread repairs; any may read. */
 final class ShardRepairer {
-
-    /** Bounds how long other shards and corruption reports wait. Each slice ends with a wait for its slowest step. */
-    private static final Duration TIME_SLICE = Duration.ofSeconds(8);
 
     /** A repair is nearly complete when at most one bucket in this many remains. */
     private static final int NEARLY_COMPLETE_RATIO = 1024;
@@ -39,12 +36,7 @@ final class ShardRepairer {
     private volatile int remainingBucketCount;
 
     /** What all repairers of a mirror share. */
-    record Context(
-            RepairedStore store,
-            HolderTable holders,
-            RepairRunner runner,
-            RepairSources sources,
-            BooleanSupplier hasOwnershipChanged) {}
+    record Context(RepairedStore store, HolderTable holders, RepairSources sources, Semaphore decodePermits) {}
 
     /** Creates a repairer. {@code wasReady} says that the shard is a part of one that was ready before a split. */
     ShardRepairer(TreeId tree, int shard, int shardCount, boolean wasReady, Context context) {
@@ -83,21 +75,22 @@ final class ShardRepairer {
         return context.store().getStoredTree(tree).getBucketCount() / shardCount;
     }
 
-    /** Repairs for at most one time slice, and returns whether it used all of it and should continue at once. */
-    boolean repairBuckets() throws InterruptedException {
+    /** Returns the repair that is due, or null. {@code endListener} runs when it has ended, complete or not. */
+    RepairRunner.@Nullable Task createTask(Runnable endListener) {
         RepairedStore.Difference difference = compareShard();
         int[] differing = difference.buckets();
         if (differing.length == 0) {
             markComplete();
-            return false;
+            return null;
         }
         // Repair would fetch the records of the late delta a second time.
         if (ready && difference.awaitsDelta()) {
-            return false;
+            return null;
         }
         recordDifference(differing.length);
         HolderTable holders = context.holders();
-        BucketJob job = new BucketJob(tree, differing, context.store()::pinVersion, remainingIntervals);
+        BucketJob job = new BucketJob(
+                tree, differing, context.store()::pinVersion, remainingIntervals, context.decodePermits());
         int bucketCount = getBucketCount();
         RepairSource.Selector selector = () -> {
             holders.updateRanking();
@@ -106,18 +99,16 @@ final class ShardRepairer {
                     tree == TreeId.DATA ? holders.getShard(shard, shardCount) : HolderTable.ANY_SHARD,
                     remainingBucketCount <= bucketCount / NEARLY_COMPLETE_RATIO);
         };
-        long startNanos = holders.getScheduler().getNowNanos();
-        BooleanSupplier hasSliceEnded = () -> holders.getScheduler().getNowNanos() - startNanos >= TIME_SLICE.toNanos()
-                || context.hasOwnershipChanged().getAsBoolean();
-        if (context.runner().runJob(job, selector, hasSliceEnded)) {
-            // A step may have pinned a version before the shard's first delta.
-            RepairedStore.Difference remaining = compareShard();
-            if (remaining.buckets().length == 0 || remaining.awaitsDelta()) {
-                markComplete();
+        return new RepairRunner.Task(job, selector, () -> {
+            if (job.isComplete()) {
+                // A step may have pinned a version before the shard's first delta.
+                RepairedStore.Difference remaining = compareShard();
+                if (remaining.buckets().length == 0 || remaining.awaitsDelta()) {
+                    markComplete();
+                }
             }
-            return false;
-        }
-        return hasSliceEnded.getAsBoolean();
+            endListener.run();
+        });
     }
 
     void updateReadiness() {

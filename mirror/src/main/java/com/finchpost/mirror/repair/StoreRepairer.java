@@ -2,22 +2,31 @@ package com.finchpost.mirror.repair;
 
 import com.finchpost.mirror.peer.HolderTable;
 import com.finchpost.protocol.tree.TreeId;
+import com.finchpost.replica.repair.BucketJob;
 import com.finchpost.replica.repair.RepairRunner;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repairs every owned bucket whose stored hash differs from the top tree's, whatever the cause. One thread calls {@link
  * #runPass}; the other methods are thread-safe.
  */
 public final class StoreRepairer {
+    /** Bounds how long other shards and corruption reports wait. Each slice ends with a wait for its slowest step. */
+    private static final Duration TIME_SLICE = Duration.ofSeconds(8);
+
+    private final RepairRunner runner;
+    private final BooleanSupplier isPassObsolete;
     private final ShardRepairer.Context context;
     private final ShardRepairer directoryRepairer;
     private volatile List<ShardRepairer> shardRepairers = List.of();
@@ -33,7 +42,10 @@ public final class StoreRepairer {
      */
     public StoreRepairer(
             RepairedStore store, HolderTable holders, RepairRunner runner, BooleanSupplier isPassObsolete) {
-        context = new ShardRepairer.Context(store, holders, runner, new RepairSources(holders), isPassObsolete);
+        this.runner = runner;
+        this.isPassObsolete = isPassObsolete;
+        context =
+                new ShardRepairer.Context(store, holders, new RepairSources(holders), BucketJob.createDecodePermits());
         directoryRepairer = new ShardRepairer(TreeId.DIRECTORY, 0, 1, false, context);
     }
 
@@ -65,7 +77,7 @@ public final class StoreRepairer {
                 repairers.stream()
                         .mapToInt(ShardRepairer::getRemainingBucketCount)
                         .sum(),
-                context.runner().getTransferredBytes());
+                runner.getTransferredBytes());
     }
 
     private static Set<Integer> findReadyShards(List<ShardRepairer> repairers, int targetCount) {
@@ -82,26 +94,62 @@ public final class StoreRepairer {
 
     /** Repairs for at most one time slice, and returns whether it used all of it and should continue at once. */
     public boolean runPass() throws InterruptedException {
-        if (directoryRepairer.repairBuckets()) {
+        List<ShardRepairer> repairers = shardRepairers;
+        var pass = new Pass(
+                Stream.concat(Stream.of(directoryRepairer), repairers.stream()).iterator());
+        runner.runTasks(pass::takeTask, pass::hasSliceEnded);
+        if (pass.wasStopped) {
             return true;
         }
-        // Only the first unready shard makes the others wait; otherwise their timeouts would add up.
-        boolean awaitingSource = false;
-        boolean earlierAreReady = true;
-        int remainingCount = directoryRepairer.getRemainingBucketCount();
-        for (ShardRepairer repairer : shardRepairers) {
-            if (repairer.isReady() || !awaitingSource) {
-                if (repairer.repairBuckets()) {
-                    return true;
-                }
-                awaitingSource |= earlierAreReady && repairer.isSourceImminent();
-                earlierAreReady &= repairer.isReady();
-            }
-            remainingCount += repairer.getRemainingBucketCount();
-        }
-        if (earlierAreReady && remainingCount == 0) {
+        if (directoryRepairer.getRemainingBucketCount() == 0
+                && repairers.stream()
+                        .allMatch(repairer -> repairer.isReady() && repairer.getRemainingBucketCount() == 0)) {
             context.sources().getFallback().resetWait();
         }
         return false;
+    }
+
+    /** Visits the repairers in order. Each starts a new time slice. */
+    private final class Pass {
+        private final Iterator<ShardRepairer> repairers;
+        private long sliceStartNanos = context.holders().getScheduler().getNowNanos();
+        private boolean hasTask;
+        private boolean earlierAreReady = true;
+        private boolean awaitingSource;
+        boolean wasStopped;
+
+        Pass(Iterator<ShardRepairer> repairers) {
+            this.repairers = repairers;
+        }
+
+        RepairRunner.@Nullable Task takeTask() {
+            while (repairers.hasNext()) {
+                ShardRepairer repairer = repairers.next();
+                RepairRunner.Task task =
+                        repairer.isReady() || !awaitingSource ? repairer.createTask(() -> recordEnd(repairer)) : null;
+                if (task != null) {
+                    hasTask = true;
+                    sliceStartNanos = context.holders().getScheduler().getNowNanos();
+                    return task;
+                }
+            }
+            return null;
+        }
+
+        /** Also holds once the pass is obsolete. */
+        boolean hasSliceEnded() {
+            long nowNanos = context.holders().getScheduler().getNowNanos();
+            wasStopped |=
+                    hasTask && (nowNanos - sliceStartNanos >= TIME_SLICE.toNanos() || isPassObsolete.getAsBoolean());
+            return wasStopped;
+        }
+
+        /** Only the first unready shard makes the others wait; otherwise their timeouts would add up. */
+        private void recordEnd(ShardRepairer repairer) {
+            if (!repairer.equals(directoryRepairer)) {
+                awaitingSource |= earlierAreReady && repairer.isSourceImminent();
+                earlierAreReady &= repairer.isReady();
+            }
+        }
     }
 }

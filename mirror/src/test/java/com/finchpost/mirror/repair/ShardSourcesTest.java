@@ -2,7 +2,6 @@ package com.finchpost.mirror.repair;
 
 import static com.finchpost.mirror.peer.SimulatedFleet.ORIGIN_URL;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.finchpost.mirror.peer.SimulatedFleet;
 import com.finchpost.replica.PeerOutcome;
@@ -171,13 +170,9 @@ class ShardSourcesTest {
         assertThat(selectSlowHolders(5)).hasSizeGreaterThan(4);
     }
 
-    /** An expected failure for docs/known-issues.md: it passes only while its last assertion fails. */
     @Test
     void anotherSourceIsTriedWhileEightHoldersAreSlow() {
-        Set<String> selectedUrls = selectSlowHolders(9);
-
-        assertThat(selectedUrls).hasSizeGreaterThanOrEqualTo(8);
-        assertThrows(AssertionError.class, () -> assertThat(selectedUrls).hasSizeGreaterThan(8));
+        assertThat(selectSlowHolders(9)).hasSizeGreaterThan(8);
     }
 
     /** Returns the sources that are used in 700 s, while each step takes 7 s for 64 KiB. */

@@ -52,7 +52,7 @@ public final class BucketJob implements RepairJob {
     /** A decoded response takes about 3 MiB. The other steps wait for the network, or hold only the compressed bytes. */
     private static final int MAX_DECODED_RESPONSES = 4;
 
-    private final Semaphore decodePermits = new Semaphore(MAX_DECODED_RESPONSES, true);
+    private final Semaphore decodePermits;
     private final TreeId tree;
     private final int fromBucket;
     private final int toBucket;
@@ -85,6 +85,17 @@ public final class BucketJob implements RepairJob {
             int[] bucketIndexes,
             Supplier<@Nullable RepairTarget> targets,
             Map<Integer, List<KeyInterval>> remainingIntervals) {
+        this(tree, bucketIndexes, targets, remainingIntervals, createDecodePermits());
+    }
+
+    /** Creates a job that runs beside others, with which it shares the {@link #createDecodePermits permits}. */
+    public BucketJob(
+            TreeId tree,
+            int[] bucketIndexes,
+            Supplier<@Nullable RepairTarget> targets,
+            Map<Integer, List<KeyInterval>> remainingIntervals,
+            Semaphore decodePermits) {
+        this.decodePermits = decodePermits;
         this.tree = tree;
         this.targets = targets;
         this.remainingIntervals = remainingIntervals;
@@ -94,6 +105,10 @@ public final class BucketJob implements RepairJob {
         remainingCount = bucketIndexes.length;
         fromBucket = Math.max(0, pending.nextSetBit(0));
         toBucket = pending.length();
+    }
+
+    public static Semaphore createDecodePermits() {
+        return new Semaphore(MAX_DECODED_RESPONSES, true);
     }
 
     public synchronized int getRemainingCount() {

@@ -8,7 +8,13 @@ import com.finchpost.replica.PeerOutcome;
 import com.finchpost.server.Metrics;
 import com.finchpost.transport.HttpTransport;
 import com.google.common.base.Throwables;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -17,6 +23,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the steps of a {@link RepairJob} in parallel, each against the source that a selector chooses. Thread-safe. */
 public final class RepairRunner {
@@ -29,6 +37,11 @@ public final class RepairRunner {
     private final HttpTransport transport;
     private final Metrics metrics;
     private final LongAdder transferredBytes;
+
+    /** A job with its sources. {@code endListener} runs once the job has no running step and gets no further one. */
+    public record Task(RepairJob job, RepairSource.Selector sources, Runnable endListener) {}
+
+    private record FinishedStep(Task task, PeerOutcome outcome) {}
 
     public RepairRunner(HttpTransport transport, Metrics metrics) {
         this.transport = transport;
@@ -57,31 +70,54 @@ public final class RepairRunner {
      */
     public boolean runJob(RepairJob job, RepairSource.Selector sources, BooleanSupplier stopCondition)
             throws InterruptedException {
+        Queue<Task> tasks = new ArrayDeque<>(List.of(new Task(job, sources, () -> {})));
+        runTasks(tasks::poll, stopCondition);
+        return job.isComplete();
+    }
+
+    /**
+     * Runs each task as {@link #runJob} does, until {@code tasks} returns null. The next one starts as soon as every step of
+     * the earlier ones has, so that small jobs keep a long link full.
+     */
+    public void runTasks(Supplier<@Nullable Task> tasks, BooleanSupplier stopCondition) throws InterruptedException {
         // Steps write to the store, whose native calls would pin the carrier of a virtual thread.
         ExecutorService workers = Executors.newThreadPerTaskExecutor(
                 Thread.ofPlatform().daemon().name("repair-step").factory());
-        CompletionService<PeerOutcome> completions = new ExecutorCompletionService<>(workers);
+        CompletionService<FinishedStep> completions = new ExecutorCompletionService<>(workers);
+        List<Task> activeTasks = new ArrayList<>();
+        Multiset<Task> runningSteps = HashMultiset.create();
         try {
-            int runningCount = 0;
             while (true) {
-                boolean mayStart =
-                        runningCount < MAX_PARALLEL_STEPS && !stopCondition.getAsBoolean() && job.hasPendingStep();
-                RepairSource source = mayStart ? sources.acquireSource() : null;
-                if (source != null) {
-                    RepairJob.Step step = takeStep(job, source);
-                    var _ = completions.submit(() -> runStep(step, source));
-                    runningCount++;
-                } else if (runningCount == 0) {
-                    return job.isComplete();
+                boolean mayStart = runningSteps.size() < MAX_PARALLEL_STEPS && !stopCondition.getAsBoolean();
+                Task waiting = activeTasks.stream()
+                        .filter(task -> task.job().hasPendingStep())
+                        .findFirst()
+                        .orElse(null);
+                RepairSource source =
+                        mayStart && waiting != null ? waiting.sources().acquireSource() : null;
+                if (waiting != null && source != null) {
+                    RepairJob.Step step = takeStep(waiting.job(), source);
+                    var _ = completions.submit(() -> new FinishedStep(waiting, runStep(step, source)));
+                    runningSteps.add(waiting);
+                    continue;
+                }
+                if (endIdleTask(activeTasks, runningSteps, waiting)) {
+                    continue;
+                }
+                Task next = mayStart && waiting == null ? tasks.get() : null;
+                if (next != null) {
+                    activeTasks.add(next);
+                } else if (runningSteps.isEmpty()) {
+                    return;
                 } else {
-                    Future<PeerOutcome> finished = completions.poll(POLL_INTERVAL_MILLIS, MILLISECONDS);
+                    Future<FinishedStep> finished = completions.poll(POLL_INTERVAL_MILLIS, MILLISECONDS);
                     if (finished != null) {
-                        runningCount--;
+                        runningSteps.remove(finished.get().task());
                         metrics.registerCounter(
                                         "finchpost_repair_steps_total",
                                         "Repair steps, by outcome.",
                                         "outcome",
-                                        finished.get().getLabel())
+                                        finished.get().outcome().getLabel())
                                 .increment();
                     }
                 }
@@ -93,6 +129,21 @@ public final class RepairRunner {
             workers.shutdownNow();
             workers.close();
         }
+    }
+
+    /** Ends the first task without a running step that has no more steps, or that is {@code waiting} while no step can release a source. */
+    private static boolean endIdleTask(List<Task> activeTasks, Multiset<Task> runningSteps, @Nullable Task waiting) {
+        for (Task task : activeTasks) {
+            if (!runningSteps.contains(task)
+                    && (task.equals(waiting)
+                            ? runningSteps.isEmpty()
+                            : !task.job().hasPendingStep())) {
+                activeTasks.remove(task);
+                task.endListener().run();
+                return true;
+            }
+        }
+        return false;
     }
 
     private static RepairJob.Step takeStep(RepairJob job, RepairSource source) {
