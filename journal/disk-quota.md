@@ -73,3 +73,21 @@ dropped five shards within 10 s and a sixth later, and held six ready shards fro
 Release 0.4.0 logged 54 stack traces in 74 s. The store's writers now report to one `DiskMonitor`. In one run, a mirror's tmpfs was full for
 74 s under 100 edits/s. The monitor logged one line, and the monthly traffic count another. All 1,229 lookups were right. The mirror was in
 sync within 10 s of space returning, and its status was clear within 30 s.
+
+## One controller
+
+The origin assigned shards by the configured quota, and the mirror dropped and restored them by its own measurements. The origin did not know the mirror's other files, and the mirror
+did not know the size of a shard that it lacked. Six bugs came from that, and two stayed open: the mirror took back shards that could not fit, and could not tell a repair that would end from one that would not.
+
+| Option | Result |
+|---|---|
+| Publish shard sizes in the directory | Not built: both sides would still select |
+| The mirror only reports, and never drops | Not built: a mirror without a URL sends no statement, and other files would exceed the quota until the origin had scanned |
+| Lower the report step by step until writes succeed | Not built: the origin takes minutes to scan, so the report would overshoot |
+| **Report usable bytes; drop as a last resort, until the origin answers or the report rises** | Chosen |
+
+The report is the quota of an ordinary statement, so origins of 0.6.0 act on it. The mirror no longer remembers the sizes and hashes of dropped shards, or downloads one to measure it.
+A purge now postpones a drop for as long as each one leaves fewer buckets to repair.
+
+**Costs.** The origin cannot know which shard the mirror dropped, and may remove another, which the mirror then exchanges by a download. After a drop it refills the quota to 60%, not to the earlier level.
+The evidence is `QuotaPolicyTest`, with a model of the origin, and `VolunteerTest`; no mirror was run near its quota under load.

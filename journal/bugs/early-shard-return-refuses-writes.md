@@ -5,7 +5,5 @@
 - **Cause.** Shards that were dropped before their download count as nearly empty, so all returned. The first drop still deferred the next one by 10 minutes.
 - **Fix.** Restoring a shard sets the drop timer to 30 s. A drop defers the next return again, so there is one early attempt per reassignment.
   In two runs, the mirror dropped three shards 91 s after the refusals began, and reported no refusal 29 s later.
-- **Still open.** Those 120 s. With the 25 s before the return, the runs had 142 and 145 s, and the tester's script, which allows 100 s, still fails.
-  By reading, the drop waits for [two purges](repeated-purges-prevent-shard-drop.md), and the erasure takes 30 s.
-- **Rejected.** Shortening the timer at the reassignment itself, because a further shard could then be dropped although none had returned.
-- **Tests.** `QuotaPolicyTest.shardThatReturnsEarlyAndDoesNotFitIsDroppedAfterThirtySeconds`, and the expected failure `knownIssuePurgeDoesNotPostponeTheDropOfAShardThatReturnedEarly`.
+- **Later.** That left 120 s of refusals. A mirror now takes no shard back by itself, and the origin knows each shard's whole size: [one controller](../disk-quota.md#one-controller).
+- **Tests.** `QuotaPolicyTest.selectionOfTheOriginThatDoesNotFitIsDroppedAfterThirtySeconds` and `shardThatIsLargerThanItsPartialDownloadDoesNotReturn`.

@@ -9,4 +9,4 @@
 - **Rejected.** Waiting for a reassignment during every first download, because a store that other files fill would then refuse writes for 10 minutes.
 - **Cost.** A shard that returns early and does not fit causes refused writes until it is [dropped again](early-shard-return-refuses-writes.md).
 - **Limit.** Until the origin reassigns, the mirror still downloads a shard that it must then erase, which takes about 30 s.
-- **Tests.** `QuotaPolicyTest.droppedShardReturnsOnceAnUnassignedOneIsErased`, `refusalsBeforeAReassignmentDropNoRemainingShard` and `splitDoesNotShortenTheWaitOfADroppedShard`.
+- **Tests.** `QuotaPolicyTest.droppedShardReturnsOnceTheOriginHasRemovedAnother`, `refusalsBeforeAReassignmentDropNoRemainingShard` and `splitDoesNotShortenTheWaitOfADroppedShard`.

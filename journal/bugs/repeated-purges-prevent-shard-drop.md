@@ -7,4 +7,5 @@
 - **Rejected.** A timeout, because a purge's duration grows with the store. A limit for unchanged shards too, because after a burst a mirror at 73% of its quota needed over 5 minutes of purges and repair, and then held every shard.
 - **Failed attempt.** With a limit of three purges, the mirror recovered after about 240 s, against 180 s with two. With a limit that also applied without refusals, it later dropped one more shard.
 - **Cost.** A necessary drop still waits for two purges. If writes continue after a burst whose repair needs more, the mirror can drop shards whose live data fits.
-- **Tests.** `QuotaPolicyTest.repeatedPurgesOfChangingShardsStopPostponingADrop`, `repeatedPurgesOfUnchangedShardsDropNone`, `repeatedPurgesWithoutRefusedWritesDropNoShard` and the `purgeLimitRestarts` cases. The expected failure `knownIssueBurstWhoseRepairNeedsThreePurgesDropsNoShard` shows the cost: the policy cannot tell a repair that will end from one that will not.
+- **Later.** Only purges that leave no fewer buckets to repair now count, which removes that cost: [one controller](../disk-quota.md#one-controller).
+- **Tests.** `QuotaPolicyTest.purgesThatDoNotAdvanceTheRepairStopPostponingADrop`, `burstWhoseRepairAdvancesWithEachPurgeDropsNoShard` and the `purgeLimitRestarts` cases.

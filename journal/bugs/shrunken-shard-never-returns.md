@@ -5,4 +5,4 @@
 - **Cause.** `QuotaPolicy` kept the size that the shard had when it was dropped.
 - **Fix.** The directory has no shard sizes, so a mirror with free space downloads one dropped shard again if its hash has changed. That download displaces no other shard. The interval between retries doubles from 20 minutes to a day.
 - **Cost.** A retry of a shard that still does not fit downloads up to the free space in vain, shrinks the disk cache meanwhile, and can cause refused writes. A shard that shrinks after many retries waits up to a day per dropped shard, or until a restart.
-- **Tests.** `QuotaPolicyTest.droppedShardReturnsAfterItHasShrunk` and `changedShardThatStillDoesNotFitDisplacesNoOtherAndBacksOff`.
+- **Tests.** `QuotaPolicyTest.droppedShardReturnsAfterItHasShrunk` and `changedShardThatStillDoesNotFitIsNeverDownloaded`. The retries were later replaced by [the origin's assignment](../disk-quota.md#one-controller).

@@ -170,7 +170,8 @@ public final class MirrorNode implements AutoCloseable {
             resources.register(Thread.ofVirtual()
                     .start(() -> enroller.updateEntry(
                             peers,
-                            () -> replica.getTrustChain().roots().getLast().getKeyEpoch()))::interrupt);
+                            () -> replica.getTrustChain().roots().getLast().getKeyEpoch(),
+                            ownership::getUsableBytes))::interrupt);
         }
     }
 

@@ -58,12 +58,14 @@ public final class Enroller {
     private final Path file;
     private volatile @Nullable String lastFailure;
     private long keyEpoch = 1;
+    private long usableBytes;
 
     public Enroller(MirrorConfig config, SigningKey key, HttpTransport transport, Clock clock) {
         this.config = config;
         this.key = key;
         this.transport = transport;
         this.clock = clock;
+        usableBytes = requireNonNullElse(config.diskQuotaBytes(), Long.MAX_VALUE);
         this.file = config.resolvePath("enrolment.json");
     }
 
@@ -98,19 +100,20 @@ public final class Enroller {
     }
 
     /**
-     * Sends a statement until it is accepted, if the configuration has changed, and at each new key epoch, because a
+     * Sends a statement until it is accepted, if the configuration or the usable disk space has changed, and at each new key epoch, because a
      * restored origin has the statements of its backup. Runs until the thread is interrupted.
      */
-    public void updateEntry(PeerTable peers, LongSupplier keyEpochSupplier) {
+    public void updateEntry(PeerTable peers, LongSupplier keyEpochSupplier, LongSupplier usableBytesSupplier) {
         try {
             while (true) {
                 keyEpoch = keyEpochSupplier.getAsLong();
+                usableBytes = usableBytesSupplier.getAsLong();
                 for (long delayMillis = MIN_RETRY_DELAY_MILLIS;
                         !tryUpdateEntry(peers);
                         delayMillis = Math.min(2 * delayMillis, MAX_RETRY_DELAY_MILLIS)) {
                     Thread.sleep(delayMillis);
                 }
-                while (keyEpoch == keyEpochSupplier.getAsLong()) {
+                while (keyEpoch == keyEpochSupplier.getAsLong() && usableBytes == usableBytesSupplier.getAsLong()) {
                     Thread.sleep(MIN_RETRY_DELAY_MILLIS);
                 }
             }
@@ -149,7 +152,7 @@ public final class Enroller {
                 key.getVerifierKey().toString(),
                 requireNonNull(config.url()),
                 config.region(),
-                requireNonNullElse(config.diskQuotaBytes(), Long.MAX_VALUE),
+                usableBytes,
                 config.computeUplinkMbps(),
                 sequence,
                 config.contact());

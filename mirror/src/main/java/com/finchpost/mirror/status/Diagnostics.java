@@ -148,7 +148,7 @@ final class Diagnostics {
                     "disk_quota",
                     "The origin assigns no shard to a disk quota of " + quotaBytes
                             + " bytes, so every lookup is forwarded.",
-                    "Raise disk_quota_bytes and restart.");
+                    "Raise disk_quota_bytes and restart, or remove other files from the data directory.");
         }
         int heldCount = status.storage().heldShards().size();
         if (heldCount < entry.shards().size()) {

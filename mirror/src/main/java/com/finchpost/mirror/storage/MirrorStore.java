@@ -284,13 +284,6 @@ public final class MirrorStore implements AutoCloseable {
         return diskMonitor.pollRequiredQuotaBytes();
     }
 
-    /** Returns the hash of {@code shard}, owned or not, in the latest version, or null before the first version. */
-    @Nullable
-    Hash getShardHash(int shardCount, int shard) {
-        PublishedVersion latest = replica.getLatest();
-        return latest == null ? null : latest.topTree().getNodeHash(Integer.numberOfTrailingZeros(shardCount), shard);
-    }
-
     /** Estimates the disk bytes of one shard, or returns 0 before the store is open. */
     public long estimateShardBytes(int shardCount, int shard) {
         StoreWriter opened = writer;

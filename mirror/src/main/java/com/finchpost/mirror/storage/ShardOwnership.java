@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.finchpost.files.DiskUsage;
 import com.finchpost.mirror.repair.RepairProgress;
 import com.finchpost.protocol.directory.DirectoryEntry;
+import com.finchpost.protocol.tree.ShardSet;
 import com.finchpost.replica.NodeCache;
 import com.finchpost.store.StoreException;
 import com.google.common.collect.Maps;
@@ -37,7 +38,7 @@ public final class ShardOwnership {
                 ? null
                 : new QuotaPolicy(
                         quotaBytes,
-                        shard -> store.getShardHash(shardCount, shard),
+                        measureOtherBytes(),
                         store::tryReclaimSpace,
                         store::getFinishedPurgeCount,
                         System.nanoTime());
@@ -68,11 +69,16 @@ public final class ShardOwnership {
         return DiskUsage.measureBytes(dataDirectory);
     }
 
+    /** Returns the disk quota to declare to the origin, or {@link Long#MAX_VALUE} for none. Thread-safe. */
+    public long getUsableBytes() {
+        return quotaPolicy == null ? Long.MAX_VALUE : quotaPolicy.getUsableBytes();
+    }
+
     public Set<Integer> getOwnedShards() {
         return ownedShards;
     }
 
-    /** Called by one thread, after each version. Over the quota, the shards with the least stored data go first. */
+    /** Called by one thread, after each version. */
     public void updateShards(int newShardCount, @Nullable DirectoryEntry ownEntry) {
         List<Integer> assignedShards = ownEntry == null ? List.of() : ownEntry.shards();
         long now = System.nanoTime();
@@ -84,23 +90,25 @@ public final class ShardOwnership {
             nextQuotaCheckNanos = now + QUOTA_CHECK_INTERVAL_NANOS;
             try {
                 long reservedBytes = store.getReservedBytes() - PageFileBudget.measureFileBytes(dataDirectory);
-                quotaPolicy.updateDroppedShards(
-                        Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard)),
-                        getProgress().readyShards(),
-                        measureOtherBytes(),
-                        reservedBytes,
-                        store.pollRequiredQuotaBytes(),
+                RepairProgress progress = getProgress();
+                quotaPolicy.checkUsage(
+                        new QuotaPolicy.Usage(
+                                Maps.toMap(ownedShards, shard -> store.estimateShardBytes(shardCount, shard)),
+                                progress.readyShards(),
+                                progress.remainingBucketCount(),
+                                measureOtherBytes(),
+                                reservedBytes,
+                                store.pollRequiredQuotaBytes() > 0),
                         now);
             } catch (StoreException _) {
                 // A closed store does not grow, so the last selection remains valid.
             }
         }
-        if (quotaPolicy != null && isAssigned() && newShardCount != shardCount) {
-            quotaPolicy.splitDroppedShards(shardCount, newShardCount);
-        }
         Set<Integer> validShards =
                 assignedShards.stream().filter(shard -> shard < newShardCount).collect(toUnmodifiableSet());
-        Set<Integer> selected = quotaPolicy == null ? validShards : quotaPolicy.selectShards(validShards);
+        Set<Integer> selected = quotaPolicy == null
+                ? validShards
+                : quotaPolicy.selectShards(new ShardSet(newShardCount, validShards), now);
         if (newShardCount != shardCount || !selected.equals(ownedShards)) {
             BitSet shardBits = new BitSet();
             selected.forEach(shardBits::set);

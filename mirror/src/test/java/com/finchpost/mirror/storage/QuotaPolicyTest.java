@@ -4,31 +4,32 @@ import static java.util.Collections.nCopies;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.finchpost.protocol.codec.Hash;
-import com.finchpost.store.TopTree;
+import com.finchpost.protocol.tree.ShardSet;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** The quota is 1,000 bytes. The origin acts only where a test calls {@link #runOrigin} or shortens the list of sizes. */
 class QuotaPolicyTest {
-    private static final Hash CHANGED_HASH = TopTree.createEmpty(5).getRootHash();
 
-    private Hash shardHash = TopTree.createEmpty(4).getRootHash();
     private boolean isPurging;
     private long purgeCount;
-    private final QuotaPolicy policy = new QuotaPolicy(1_000, _ -> shardHash, () -> isPurging, () -> purgeCount, 0);
-
-    private long requiredBytes;
-
+    private final QuotaPolicy policy = new QuotaPolicy(1_000, 0, () -> isPurging, () -> purgeCount, 0);
+    private final Set<Integer> unassignedShards = new HashSet<>();
+    private int shardCount = 16;
+    private boolean hasRefusedWrite;
+    private int remainingBucketCount = 100;
     private Set<Integer> readyShards = Set.of(0, 1, 2, 3, 4, 5, 6);
 
     @Test
@@ -45,9 +46,34 @@ class QuotaPolicyTest {
 
     @Test
     void shardThatDoesNotFitDisplacesNoSmallerOne() {
-        assertThat(updateShards(List.of(900, 10, 10), 0, 1_000, 0)).containsOnly(1, 2);
-        assertThat(updateShards(List.of(900, 10, 10), 0, 120, MINUTES.toNanos(11)))
-                .containsOnly(1, 2);
+        List<Integer> sizes = List.of(900, 10, 10);
+        assertThat(updateShards(sizes, 0, 1_000, 0)).containsOnly(1, 2);
+
+        assertThat(runWithOrigin(sizes, 0, 1, 120)).containsOnly(Set.of(1, 2));
+    }
+
+    @Test
+    void otherFilesAreReportedUnlessTheyAreSmallOrFluctuate() {
+        assertThat(new QuotaPolicy(1_000, 170, () -> false, () -> 0, 0).getUsableBytes())
+                .isEqualTo(800);
+        List<Long> reportedBytes = new ArrayList<>();
+        for (int otherBytes : List.of(40, 85, 60, 120, 170, 10)) {
+            updateShards(List.of(100), otherBytes, 400, 0);
+            reportedBytes.add(policy.getUsableBytes());
+        }
+
+        assertThat(reportedBytes).containsExactly(1_000L, 900L, 900L, 900L, 800L, 1_000L);
+    }
+
+    @Test
+    void dropMakesTheOriginRemoveAsMuchAndTheMirrorThenHoldsExactlyItsAssignment() {
+        List<Integer> sizes = nCopies(6, 100);
+        updateShards(sizes, 0, 990, 0);
+        Set<Integer> keptShards = updateShards(sizes, 0, 990, SECONDS.toNanos(30));
+        assertThat(keptShards).hasSize(5).contains(5);
+
+        assertThat(runWithOrigin(sizes, 0, 1, 9)).containsOnly(Set.of(0, 1, 2, 3, 4));
+        assertThat(runWithOrigin(sizes, 0, 10, 12).getLast()).hasSize(6);
     }
 
     @Test
@@ -110,8 +136,10 @@ class QuotaPolicyTest {
     @Test
     void shardReturnsOnlyWithAmpleSpace() {
         assertThat(updateShards(List.of(100), 800, 990, 0)).isEmpty();
-        assertThat(updateShards(List.of(100), 660, 760, MINUTES.toNanos(11))).isEmpty();
-        assertThat(updateShards(List.of(100), 0, 100, MINUTES.toNanos(12))).hasSize(1);
+
+        assertThat(runWithOrigin(List.of(100), 800, 1, 10)).containsOnly(Set.of());
+        assertThat(runWithOrigin(List.of(100), 720, 11, 11)).containsOnly(Set.of());
+        assertThat(runWithOrigin(List.of(100), 0, 12, 12)).containsOnly(Set.of(0));
     }
 
     @Test
@@ -127,9 +155,7 @@ class QuotaPolicyTest {
     void partsOfADroppedShardStayDroppedAfterASplit() {
         assertThat(updateShards(List.of(400, 500), 0, 1_000, 0)).containsOnly(1);
 
-        policy.splitDroppedShards(2, 4);
-
-        assertThat(policy.selectShards(Set.of(0, 1, 2, 3))).containsOnly(2, 3);
+        assertThat(policy.selectShards(new ShardSet(32, Set.of(0, 1, 2, 3)), 0)).containsOnly(2, 3);
     }
 
     @Test
@@ -139,7 +165,7 @@ class QuotaPolicyTest {
 
         assertThat(refuseWrites(sizes, 0, 29)).hasSize(4);
         assertThat(refuseWrites(sizes, 30, 30)).containsOnly(0, 1);
-        assertThat(updateShards(sizes, 500, 590, MINUTES.toNanos(11))).containsOnly(0, 1, 3);
+        assertThat(runWithOrigin(sizes, 500, 1, 11).getLast()).containsOnly(0, 1, 3);
     }
 
     @Test
@@ -162,24 +188,32 @@ class QuotaPolicyTest {
     @Test
     void droppedShardReturnsAfterItHasShrunk() {
         assertThat(updateShards(List.of(440, 10), 500, 990, 0)).containsOnly(1);
-        shardHash = CHANGED_HASH;
+        assertThat(runWithOrigin(List.of(440, 10), 500, 1, 9)).containsOnly(Set.of(1));
 
-        assertThat(updateShards(List.of(2, 10), 500, 540, MINUTES.toNanos(10))).hasSize(2);
-        assertThat(updateShards(List.of(2, 10), 500, 540, MINUTES.toNanos(11))).hasSize(2);
+        assertThat(runWithOrigin(List.of(2, 10), 500, 10, 11)).containsOnly(Set.of(0, 1));
     }
 
     @Test
-    void changedShardThatStillDoesNotFitDisplacesNoOtherAndBacksOff() {
-        readyShards = Set.of(1);
+    void changedShardThatStillDoesNotFitIsNeverDownloaded() {
         assertThat(updateShards(List.of(440, 10), 500, 990, 0)).containsOnly(1);
-        shardHash = CHANGED_HASH;
-        List<Integer> sizes = List.of(345, 10);
 
-        assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(10))).hasSize(2);
-        assertThat(updateShards(sizes, 500, 950, MINUTES.toNanos(11))).containsOnly(1);
-        shardHash = TopTree.createEmpty(6).getRootHash();
-        assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(29))).containsOnly(1);
-        assertThat(updateShards(sizes, 500, 540, MINUTES.toNanos(30))).hasSize(2);
+        assertThat(runWithOrigin(List.of(345, 10), 500, 1, 3_000)).containsOnly(Set.of(1));
+    }
+
+    @Test
+    void shardThatTheOriginKeepsAssignedDisplacesNoOtherAndBacksOff() {
+        readyShards = Set.of(1);
+        List<Integer> sizes = List.of(900, 10);
+        List<Integer> returnMinutes = new ArrayList<>();
+        for (int minute = 0; minute < 100; minute++) {
+            Set<Integer> heldShards = updateShards(sizes, 0, 540, MINUTES.toNanos(minute));
+            assertThat(heldShards).contains(1);
+            if (heldShards.contains(0)) {
+                returnMinutes.add(minute);
+            }
+        }
+
+        assertThat(returnMinutes).containsExactly(10, 31, 72);
     }
 
     @Test
@@ -209,21 +243,19 @@ class QuotaPolicyTest {
     }
 
     @Test
-    void droppedShardReturnsOnceAnUnassignedOneIsErased() {
+    void droppedShardReturnsOnceTheOriginHasRemovedAnother() {
         readyShards = Set.of(1);
         policy.expectReassignment(0);
         assertThat(refuseWrites(List.of(100, 200), 0, 30)).containsOnly(1);
 
-        assertThat(updateShards(List.of(100), 500, 900, SECONDS.toNanos(40))).isEmpty();
+        assertThat(updateShards(List.of(100), 500, 900, SECONDS.toNanos(40))).containsOnly(0);
         assertThat(updateShards(List.of(100), 500, 520, SECONDS.toNanos(70))).containsOnly(0);
     }
 
     @Test
-    void shardThatReturnsEarlyAndDoesNotFitIsDroppedAfterThirtySeconds() {
+    void selectionOfTheOriginThatDoesNotFitIsDroppedAfterThirtySeconds() {
         readyShards = Set.of(1, 2);
         assertThat(refuseWrites(List.of(50, 100, 100), 0, 30)).containsOnly(1, 2);
-        assertThat(updateShards(List.of(50, 100), 500, 900, SECONDS.toNanos(40)))
-                .containsOnly(1);
         assertThat(updateShards(List.of(50, 100), 500, 620, SECONDS.toNanos(70)))
                 .containsOnly(0, 1);
 
@@ -233,19 +265,12 @@ class QuotaPolicyTest {
                 .containsOnly(1);
     }
 
-    /** An expected failure: no purge can make the restored shard fit, and writes are refused until its drop. */
     @Test
-    void knownIssuePurgeDoesNotPostponeTheDropOfAShardThatReturnedEarly() {
+    void shardThatIsLargerThanItsPartialDownloadDoesNotReturn() {
         readyShards = Set.of(1, 2);
         assertThat(refuseWrites(List.of(50, 100, 100), 0, 30)).containsOnly(1, 2);
-        assertThat(updateShards(List.of(50, 100), 500, 620, SECONDS.toNanos(70)))
-                .containsOnly(0, 1);
-        isPurging = true;
 
-        Set<Integer> heldShards = refuseWrites(List.of(300, 100), 71, 110);
-
-        assertThat(heldShards).contains(1);
-        assertThatThrownBy(() -> assertThat(heldShards).containsOnly(1)).isInstanceOf(AssertionError.class);
+        assertThat(runWithOrigin(List.of(300, 100, 100), 500, 1, 120)).containsOnly(Set.of(1, 2));
     }
 
     @Test
@@ -260,7 +285,7 @@ class QuotaPolicyTest {
     @Test
     void splitDoesNotShortenTheWaitOfADroppedShard() {
         assertThat(updateShards(List.of(400, 500), 0, 1_000, 0)).containsOnly(1);
-        policy.splitDroppedShards(2, 4);
+        shardCount = 32;
 
         assertThat(updateShards(List.of(200, 200, 10, 10), 0, 100, MINUTES.toNanos(9)))
                 .containsOnly(2, 3);
@@ -293,43 +318,32 @@ class QuotaPolicyTest {
     }
 
     @Test
-    void repeatedPurgesOfChangingShardsStopPostponingADrop() {
+    void purgesThatDoNotAdvanceTheRepairStopPostponingADrop() {
         refuseWritesDuringPurges(2);
-        shardHash = CHANGED_HASH;
 
-        assertThat(refuseWrites(nCopies(4, 80), 121, 149)).hasSize(4);
-        assertThat(refuseWrites(nCopies(4, 80), 150, 150)).hasSize(3);
+        assertThat(refuseWrites(nCopies(4, 80), 121, 139)).hasSize(4);
+        assertThat(refuseWrites(nCopies(4, 80), 140, 140)).hasSize(3);
     }
 
-    /** An expected failure: the live data fits, and a third purge would end the refusals. */
     @Test
-    void knownIssueBurstWhoseRepairNeedsThreePurgesDropsNoShard() {
-        refuseWritesDuringPurges(2);
-        shardHash = CHANGED_HASH;
-        refuseWrites(nCopies(4, 80), 121, 180);
-        purgeCount = 3;
+    void burstWhoseRepairAdvancesWithEachPurgeDropsNoShard() {
+        refuseWritesDuringPurges(1);
+
+        for (int minute = 1; minute <= 20; minute++) {
+            assertThat(refuseWrites(nCopies(4, 80), 60 * minute + 1, 60 * minute + 60))
+                    .hasSize(4);
+            remainingBucketCount--;
+            purgeCount++;
+        }
         isPurging = false;
 
-        Set<Integer> heldShards = updateShards(nCopies(4, 60), 500, 800, SECONDS.toNanos(181));
-
-        assertThat(heldShards).isNotEmpty();
-        assertThatThrownBy(() -> assertThat(heldShards).hasSize(4)).isInstanceOf(AssertionError.class);
-    }
-
-    @Test
-    void repeatedPurgesOfUnchangedShardsDropNone() {
-        refuseWritesDuringPurges(1);
-        shardHash = CHANGED_HASH;
-        assertThat(refuseWrites(nCopies(4, 80), 61, 120)).hasSize(4);
-        purgeCount = 20;
-
-        assertThat(refuseWrites(nCopies(4, 80), 121, 1_200)).hasSize(4);
+        assertThat(updateShards(nCopies(4, 60), 500, 800, SECONDS.toNanos(1_261)))
+                .hasSize(4);
     }
 
     @Test
     void purgeLimitRestartsAfterADrop() {
         refuseWritesDuringPurges(2);
-        shardHash = CHANGED_HASH;
 
         assertThat(updateShards(nCopies(4, 90), 500, 990, SECONDS.toNanos(121))).hasSize(3);
         assertThat(updateShards(nCopies(4, 120), 500, 990, SECONDS.toNanos(122)))
@@ -339,7 +353,6 @@ class QuotaPolicyTest {
     @Test
     void purgeLimitRestartsAfterTenMinutesWithoutAPurge() {
         refuseWritesDuringPurges(2);
-        shardHash = CHANGED_HASH;
 
         assertThat(refuseWrites(nCopies(4, 80), 720, 900)).hasSize(4);
     }
@@ -350,7 +363,6 @@ class QuotaPolicyTest {
         purgeCount = 100;
         refuseWrites(nCopies(4, 80), 0, 0);
         refuseWritesDuringPurges(2);
-        shardHash = CHANGED_HASH;
 
         assertThat(refuseWrites(nCopies(4, 80), 121, 150)).hasSize(3);
     }
@@ -358,7 +370,6 @@ class QuotaPolicyTest {
     @Test
     void repeatedPurgesWithoutRefusedWritesDropNoShard() {
         refuseWritesDuringPurges(2);
-        shardHash = CHANGED_HASH;
 
         assertThat(updateShards(nCopies(4, 90), 500, 990, SECONDS.toNanos(150))).hasSize(4);
     }
@@ -377,23 +388,68 @@ class QuotaPolicyTest {
     private Set<Integer> refuseWrites(List<Integer> sizes, int firstSecond, int lastSecond) {
         Set<Integer> heldShards = Set.of();
         for (int second = firstSecond; second <= lastSecond; second++) {
-            requiredBytes = second % 10 == 0 ? 1_050 : 0;
+            hasRefusedWrite = second % 10 == 0;
             heldShards = updateShards(sizes, 500, 900, SECONDS.toNanos(second));
         }
-        requiredBytes = 0;
+        hasRefusedWrite = false;
         return heldShards;
     }
 
-    /** Assigns one shard per element of {@code sizes}, and returns those that are held after one check. */
+    /** Checks once a minute, each time followed by a round of the origin, and returns the held shards after each. */
+    private List<Set<Integer>> runWithOrigin(List<Integer> sizes, long otherBytes, int firstMinute, int lastMinute) {
+        List<Set<Integer>> history = new ArrayList<>();
+        for (int minute = firstMinute; minute <= lastMinute; minute++) {
+            long nowNanos = MINUTES.toNanos(minute);
+            long storedBytes =
+                    selectShards(sizes, nowNanos).stream().mapToLong(sizes::get).sum();
+            updateShards(sizes, otherBytes, storedBytes + otherBytes + 100, nowNanos);
+            runOrigin(sizes);
+            history.add(selectShards(sizes, nowNanos));
+        }
+        return history;
+    }
+
+    /** Removes the largest shards above 75% of the reported bytes, and adds shards up to 60%, as ShardBudget does. */
+    private void runOrigin(List<Integer> sizes) {
+        List<Integer> shardsBySize = IntStream.range(0, sizes.size())
+                .boxed()
+                .sorted(Comparator.comparing(sizes::get))
+                .toList();
+        long assignedBytes = shardsBySize.stream()
+                .filter(shard -> !unassignedShards.contains(shard))
+                .mapToLong(sizes::get)
+                .sum();
+        for (int shard : shardsBySize.reversed()) {
+            if (assignedBytes > 0.75 * policy.getUsableBytes() && unassignedShards.add(shard)) {
+                assignedBytes -= sizes.get(shard);
+            }
+        }
+        for (int shard : shardsBySize) {
+            if (assignedBytes + sizes.get(shard) <= 0.6 * policy.getUsableBytes() && unassignedShards.remove(shard)) {
+                assignedBytes += sizes.get(shard);
+            }
+        }
+    }
+
+    /** Returns the shards that are held after one check. */
+    @CanIgnoreReturnValue
     private Set<Integer> updateShards(List<Integer> sizes, long otherBytes, long reservedBytes, long nowNanos) {
-        Set<Integer> assignedShards = ContiguousSet.closedOpen(0, sizes.size());
-        policy.updateDroppedShards(
-                Maps.toMap(policy.selectShards(assignedShards), shard -> (long) sizes.get(shard)),
-                readyShards,
-                otherBytes,
-                reservedBytes,
-                requiredBytes,
+        policy.checkUsage(
+                new QuotaPolicy.Usage(
+                        Maps.toMap(selectShards(sizes, nowNanos), shard -> (long) sizes.get(shard)),
+                        readyShards,
+                        remainingBucketCount,
+                        otherBytes,
+                        reservedBytes,
+                        hasRefusedWrite),
                 nowNanos);
-        return policy.selectShards(assignedShards);
+        return selectShards(sizes, nowNanos);
+    }
+
+    /** Assigns one shard per element of {@code sizes}, except those that the origin has removed. */
+    private Set<Integer> selectShards(List<Integer> sizes, long nowNanos) {
+        return policy.selectShards(
+                new ShardSet(shardCount, Sets.difference(ContiguousSet.closedOpen(0, sizes.size()), unassignedShards)),
+                nowNanos);
     }
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What a mirror declares about itself.
  *
  * @param key the mirror's verifier key
+ * @param diskQuotaBytes the configured quota, less what other files take or a full store has shown to be unusable
  * @param sequence grows with each statement, so that a replayed one changes nothing; wall-clock milliseconds will do
  * @param contact how the network's operator reaches the volunteer; it is not published
  */

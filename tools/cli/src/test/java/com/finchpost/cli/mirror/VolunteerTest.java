@@ -170,6 +170,7 @@ class VolunteerTest {
 
             awaitProblem(node, "disk_quota");
             assertThat(node.getStatus().storage().heldShards()).hasSizeLessThan(16);
+            await().until(() -> node.getStatus().directoryEntry().shards().size() < 16);
         }
     }
 
