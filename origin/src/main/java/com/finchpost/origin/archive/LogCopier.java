@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.transport.HttpResponse;
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -32,6 +34,9 @@ final class LogCopier {
 
     /** A source whose request failed is tried last for this long. */
     private static final Duration FAILURE_PENALTY = Duration.ofSeconds(10);
+
+    /** The newest versions are then also requested from a second node, because a lost packet can stall a response. */
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(600);
 
     private static final int MAX_RANGES_IN_FLIGHT = 3;
     private static final int MAX_RANGE_ENTRIES = 50_000;
@@ -138,7 +143,8 @@ final class LogCopier {
                             link, requestedIndex + 1, Math.min(endIndex, requestedIndex + rangeEntryCount)));
                     requestedIndex = ranges.getLast().lastIndex();
                 }
-                LogBatch batch = receiveBatch(link, ranges.getFirst()).orElse(null);
+                LogBatch batch = receiveBatch(link, ranges.getFirst(), ranges.size() == 1)
+                        .orElse(null);
                 if (batch == null) {
                     return;
                 }
@@ -171,9 +177,10 @@ final class LogCopier {
     }
 
     /** Returns empty if the node cannot continue the timeline. */
-    private Optional<LogBatch> receiveBatch(OriginLink link, Range range) throws IOException, InterruptedException {
+    private Optional<LogBatch> receiveBatch(OriginLink link, Range range, boolean isLast)
+            throws IOException, InterruptedException {
         try {
-            LogBatch batch = link.decodeBatch(awaitResponse(link, range));
+            LogBatch batch = awaitBatch(link, range, isLast);
             Timeline timeline = getTimeline();
             if (batch.getFirstIndex() != timeline.getLastIndex() + 1 || batch.getLastIndex() > range.lastIndex()) {
                 throw new IOException("received entries %d to %d, expected %d to at most %d"
@@ -183,9 +190,7 @@ final class LogCopier {
                                 timeline.getLastIndex() + 1,
                                 range.lastIndex()));
             }
-            if (timeline.lastEntryDigest() == null
-                    || batch.previousDigest() == null
-                    || batch.previousDigest().equals(timeline.lastEntryDigest())) {
+            if (matchesLastEntry(batch)) {
                 return Optional.of(batch);
             }
             LOGGER.warn("Log entry {} of {} differs from the archived one", timeline.getLastIndex(), link.getUrl());
@@ -199,20 +204,66 @@ final class LogCopier {
         return Optional.empty();
     }
 
-    private HttpResponse awaitResponse(OriginLink link, Range range) throws IOException, InterruptedException {
-        while (true) {
-            try {
-                return range.response().get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-            } catch (ExecutionException e) {
-                throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
-            } catch (TimeoutException e) {
-                if (!isResponsive(link)
-                        && selectSource()
-                                .filter(other -> isHealthy(other.link()))
-                                .isPresent()) {
-                    throw new IOException("no heartbeat for " + SILENCE_TIMEOUT.toMillis() + " ms", e);
+    private boolean matchesLastEntry(LogBatch batch) {
+        String digest = getTimeline().lastEntryDigest();
+        return digest == null || batch.previousDigest() == null || digest.equals(batch.previousDigest());
+    }
+
+    private LogBatch awaitBatch(OriginLink link, Range range, boolean isHedged)
+            throws IOException, InterruptedException {
+        Stopwatch waitTime = Stopwatch.createStarted();
+        Range hedge = null;
+        try {
+            while (true) {
+                try {
+                    return OriginLink.decodeBatch(
+                            range.response().get(POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+                } catch (ExecutionException e) {
+                    throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+                } catch (TimeoutException _) {
+                    // Still in flight.
+                }
+                Optional<LogBatch> hedgedBatch = hedge == null ? Optional.empty() : findUsableBatch(hedge);
+                if (hedgedBatch.isPresent()) {
+                    range.response().cancel(false);
+                    return hedgedBatch.get();
+                }
+                OriginLink other = findOtherSource(link, range.lastIndex()).orElse(null);
+                if (other != null
+                        && isHedged
+                        && hedge == null
+                        && waitTime.elapsed().compareTo(HEDGE_DELAY) > 0) {
+                    hedge = requestRange(other, getTimeline().getLastIndex() + 1, range.lastIndex());
+                } else if (other != null
+                        && !isResponsive(link)
+                        && (hedge == null || hedge.response().isDone())) {
+                    throw new IOException("no heartbeat for " + SILENCE_TIMEOUT.toMillis() + " ms");
                 }
             }
+        } finally {
+            if (hedge != null) {
+                hedge.response().cancel(false);
+            }
+        }
+    }
+
+    private Optional<OriginLink> findOtherSource(OriginLink link, long lastIndex) {
+        return group.listObservations(getTimeline().historyId()).stream()
+                .filter(observation -> observation.state().position().index() >= lastIndex)
+                .map(OriginLink.Observation::link)
+                .filter(other -> !other.equals(link) && isHealthy(other) && !refusingUrls.contains(other.getUrl()))
+                .findFirst();
+    }
+
+    /** Ignores a hedge's failure or refusal, which must not count against the first node. */
+    private Optional<LogBatch> findUsableBatch(Range hedge) {
+        try {
+            return hedge.response().state() == Future.State.SUCCESS
+                    ? Optional.of(OriginLink.decodeBatch(hedge.response().resultNow()))
+                            .filter(this::matchesLastEntry)
+                    : Optional.empty();
+        } catch (IOException _) {
+            return Optional.empty();
         }
     }
 }

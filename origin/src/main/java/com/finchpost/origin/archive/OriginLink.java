@@ -84,7 +84,7 @@ final class OriginLink implements AutoCloseable {
                         .withMaxResponseBytes(LogBatch.MAX_CONTENT_BYTES));
     }
 
-    LogBatch decodeBatch(HttpResponse response) throws IOException {
+    static LogBatch decodeBatch(HttpResponse response) throws IOException {
         if (response.status() == ArchiveApi.STATUS_COMPACTED) {
             throw new CompactedException(response.getBodyText().strip());
         }
