@@ -38,8 +38,8 @@ alternating pairs of 30 s, on four cores of a busy shared machine. Bases bypasse
 
 The median visibility grew by at most 50 ms in the first run, and by 120 to 250 ms in the second. No root bypassed the archive in either. The second run
 misses the target of 1 s at the p99. Its cause is not established: the emulator delivered 8% of its packets late instead of 2%, and the code differed
-by the change below and by unrelated ones. The likely one is that a stalled response also delays the versions behind it. A hedged request to a second node is in
-`experiments/archive-hedging/hedged-log-requests.patch`.
+by the change below and by unrelated ones. The likely one is that a stalled response also delays the versions behind it. So a request for the newest versions
+is hedged to a second node after 600 ms.
 
 On an otherwise idle machine, three runs of one pair each on six cores, at `2fa48ca9`:
 
@@ -50,7 +50,9 @@ On an otherwise idle machine, three runs of one pair each on six cores, at `2fa4
 | [Other probe schedule](bulk-transfers.md#on-an-idle-machine), no hedging | **1182**, 1, **1920** | 1 | 22.1, 24.8, 28.2 |
 
 So the stall does not come from a busy machine. No run added to the acknowledgement's p99. Three of six runs without hedging missed the target, and none of three with it.
-That favours hedging, but one in eight such samples would look so by chance. It was not adopted: it needs more rounds, and the archive's tests have not run with it.
+That favours hedging, but one in eight such samples would look so by chance.
+Six more alternating runs of each, two at a time on seven cores each, settled it. Unhedged: **1926, 1935**, 12, **1860**, 445 and 3 ms, with a bypass in three.
+Hedged: 1, -94, 149, -84, 379 and **1529** ms, with no bypass. Hedging was adopted. Its one miss was not traced; a hedge can lose a packet too.
 
 ## What went wrong
 

@@ -58,5 +58,9 @@ without load, as on a very slow disk, a node commits only 64 KiB per round.
 The miss is the step from no load to 3,000 edits/s on cold nodes; later their 18 cores are under 25% busy. Whether JIT compilation, the window's growth or the opening of
 connections dominates was not separated. On ten shared cores the same step took 30 s to drain, for a p99 of 22 s, which points to processor time.
 
+Two parts of that were then separated, in three alternating runs of 10 s each. The same step on nodes that had already served it once left no edit over 3 s (once 300),
+against 900 to 3,900 edits on cold ones; a p99 of 3 s over 90 s allows 2,700. Sixteen spare connections and twice the initial `TransferWindow` changed nothing:
+3,900, 900 and 2,100 edits, against 2,700, 2,400 and 1,800. So the miss is compilation in six new JVMs, the writer's included.
+
 The peak rate was 31,350, 35,310 and 31,110 edits/s, against 41,700 to 49,700 at `cdf5c168`, and the CPU per edit 415 µs against 312. The two were not measured alternately, and
 backpressure, pipelined replication and write guards all lie between them, so the cause is not established.

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import org.apache.ratis.thirdparty.io.grpc.ForwardingServerCall.SimpleForwardingServerCall;
 import org.apache.ratis.thirdparty.io.grpc.Metadata;
@@ -103,6 +104,14 @@ public final class PeerServer implements AutoCloseable {
     }
 
     private static void respond(StreamObserver<byte[]> response, Callable<byte[]> handler) {
+        try {
+            sendReply(response, handler);
+        } catch (RejectedExecutionException _) {
+            // The handler outlasted close(), which ended the call and its event loop.
+        }
+    }
+
+    private static void sendReply(StreamObserver<byte[]> response, Callable<byte[]> handler) {
         byte[] reply;
         try {
             reply = handler.call();
