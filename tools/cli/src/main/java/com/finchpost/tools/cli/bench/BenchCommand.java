@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ArchiveBenchCommand.class,
             DisseminationBenchCommand.class,
+            FloodBenchCommand.class,
             NetworkBenchCommand.class,
             BrowserBenchCommand.class,
             MirrorBenchCommand.class,
