@@ -103,6 +103,7 @@ paths:
       operationId: getConfirmedRoot
       tags: [mirror]
       summary: The signed root of a shield whose key epoch the origin has confirmed; other mirrors refuse (shields.md)
+      description: A query that ends with close=1 closes a connection that has carried no lookup (serving.md).
       responses:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}

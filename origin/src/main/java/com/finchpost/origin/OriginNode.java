@@ -107,7 +107,7 @@ public final class OriginNode implements AutoCloseable {
                 runtime.getClock(), () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), RawClock::readMillis);
         server = HttpServer.create(config.server(), files.directory(), runtime, clock::readCorrectedWallClock);
         server.setNodeId(config.id());
-        server.getTrafficMeter().useLastResortHandshakeShare();
+        server.useLastResortHandshakeShare();
         replica = new Replica(List.of(trustRoot), () -> Instant.ofEpochMilli(clock.estimateMillis()));
         OriginFeed feed = new OriginFeed(trustRoot.policy().networkId(), config.id(), runtime, server.getMetrics());
         feed.register(server.getRouter());

@@ -7,6 +7,7 @@ import com.finchpost.protocol.Release;
 import com.finchpost.server.admission.AdmissionController;
 import com.finchpost.server.admission.MemoryBudget;
 import com.finchpost.server.admission.MonthlyTraffic;
+import com.finchpost.server.admission.ServiceClass;
 import com.finchpost.server.admission.TrafficMeter;
 import com.finchpost.server.connection.Dispatcher;
 import com.finchpost.server.connection.Listener;
@@ -78,7 +79,7 @@ public final class HttpServer implements AutoCloseable {
         this.config = config;
         this.runtime = runtime;
         router = new Router(runtime.getHandlerDecorator());
-        trafficMeter = new TrafficMeter(config.uplinkMbps(), metrics, System::nanoTime);
+        trafficMeter = new TrafficMeter(config.uplinkMbps(), metrics, runtime.getScheduler());
         monthlyTraffic = MonthlyTraffic.open(
                 stateDirectory.resolve("monthly-traffic"),
                 config.monthlyTrafficGb(),
@@ -96,12 +97,8 @@ public final class HttpServer implements AutoCloseable {
                         runtime.getClock(),
                         (path, content) -> serveChallenge(acmeConfig.challengeListen(), path, content));
         tls = createTls(config.tls(), acme, stateDirectory, metrics);
-        admission = new AdmissionController(
-                DescriptorLimit.restrictConnections(config.limits()),
-                trafficMeter,
-                monthlyTraffic,
-                metrics,
-                System::nanoTime);
+        admission =
+                new AdmissionController(DescriptorLimit.restrictConnections(config.limits()), monthlyTraffic, metrics);
         dispatcher = new Dispatcher(router, admission, trafficMeter, config, dateClock, metrics);
         listener = new Listener(runtime.getEventLoops(), runtime.getServerCustomizer(), tls, dispatcher);
         router.get("/healthz", TrafficClass.OPERATIONS, Handler.ofImmediate(request -> Response.ofText(200, "ok\n")));
@@ -182,6 +179,11 @@ public final class HttpServer implements AutoCloseable {
         return trafficMeter;
     }
 
+    /** Call it on a node whose clients have no alternative; see {@link ServiceClass#LAST_RESORT_HANDSHAKE}. */
+    public void useLastResortHandshakeShare() {
+        admission.useLastResortHandshakeShare();
+    }
+
     public MemoryBudget getMemoryBudget() {
         return admission.getMemoryBudget();
     }
@@ -207,8 +209,14 @@ public final class HttpServer implements AutoCloseable {
 
     /** Creates a transport whose bytes count against this node's caps. It closes with the server. */
     public HttpTransport createTransport(@Nullable String caCertificatePem, AddressPolicy addressPolicy) {
+        ChannelCustomizer customizer = trafficMeter.andThen((_, peer) -> {
+            // Through a forward proxy, the name is not resolved.
+            if (!peer.isUnresolved()) {
+                admission.addKnownClient(admission.computeClientKey(peer.getAddress()));
+            }
+        });
         HttpTransport transport = new CappedTransport(
-                runtime.createTransport(caCertificatePem, addressPolicy, trafficMeter), monthlyTraffic);
+                runtime.createTransport(caCertificatePem, addressPolicy, customizer), monthlyTraffic);
         transports.add(transport);
         return transport;
     }

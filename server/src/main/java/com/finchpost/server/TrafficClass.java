@@ -2,7 +2,7 @@ package com.finchpost.server;
 
 import java.util.Locale;
 
-/** The admission priority of a route, highest first. See docs/serving.md. */
+/** The share of a busy node that a route belongs to. See docs/serving.md. */
 public enum TrafficClass {
     /** Health, metrics, status and administration. Served even when the monthly traffic cap is exhausted. */
     OPERATIONS,
@@ -18,7 +18,7 @@ public enum TrafficClass {
     CLIENT,
     /** Batches of differences, for which no client waits yet. */
     REFRESH,
-    /** Bulk transfers to a node that catches up. They use a reserved share and whatever the other classes leave. */
+    /** Bulk transfers to a node that catches up. */
     REPAIR;
 
     /** Returns whether browsers send requests of this class. */

@@ -1,5 +1,6 @@
 package com.finchpost.server;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -16,6 +17,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.traffic.ChannelTrafficShapingHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
@@ -119,6 +121,27 @@ class BulkTransferTest extends ServerFixture {
         assertThat(fetchPart(kept.id(), PART_BYTES, 600_000).body())
                 .isEqualTo(Arrays.copyOfRange(body, PART_BYTES, PART_BYTES + 600_000));
         assertThat(fetchPart(kept.id(), PART_BYTES, 600_000).status()).isEqualTo(404);
+    }
+
+    @Test
+    void abandonedResponsesLeaveMemoryForLargePages() throws IOException {
+        server = startServer(ServerConfig.ofLoopback(0));
+        server.getMemoryBudget().setLimit(16 << 20);
+        server.getRouter()
+                .get("/bulk", TrafficClass.REPAIR, _ -> Response.ofBinary(body).toFuture());
+        server.getRouter()
+                .get(
+                        "/page",
+                        TrafficClass.CLIENT,
+                        _ -> Response.ofBinary(new byte[4 << 20]).toFuture());
+        for (int index = 1; index <= 20; index++) {
+            Socket socket = openSocket(server, "127.0.1." + index);
+            String request = "GET /bulk HTTP/1.0\r\n" + SplitHeader.PART_BYTES_NAME + ": " + PART_BYTES + "\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(US_ASCII));
+            assertThat(socket.getInputStream().readAllBytes()).isNotEmpty();
+        }
+        assertThat(exchangeRawText(server, "GET /page HTTP/1.0\r\n\r\n").substring(0, 12))
+                .isEqualTo("HTTP/1.1 200");
     }
 
     @Test

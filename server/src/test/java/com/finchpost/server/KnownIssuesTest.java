@@ -4,50 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.finchpost.transport.HttpRequest;
-import com.finchpost.transport.TransportException;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http3.DefaultHttp3HeadersFrame;
 import io.netty.handler.codec.http3.Http3;
 import io.netty.handler.codec.http3.Http3HeadersFrame;
 import io.netty.handler.codec.quic.QuicStreamChannel;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Expected failures for docs/known-issues.md. Each test passes only while its last assertion fails. */
 class KnownIssuesTest extends ServerFixture {
-    @Test
-    void saturatedEventLoopAnswersOrRefusesAtOnce() throws Exception {
-        // Stands for the cost of reading and decrypting a request, which a refusal does not save.
-        HttpServer server = startServer(
-                ServerConfig.ofLoopback(0),
-                runtime.withServerCustomizer((channel, _) -> channel.pipeline()
-                        .addLast(new ChannelInboundHandlerAdapter() {
-                            @Override
-                            public void channelRead(ChannelHandlerContext context, Object message)
-                                    throws InterruptedException {
-                                Thread.sleep(30);
-                                context.fireChannelRead(message);
-                            }
-                        })));
-
-        var responses = Stream.generate(this::createTransport).limit(200).toList().stream()
-                .map(transport -> transport
-                        .send(HttpRequest.get(server.getLocalUrl() + "/hello").withTimeout(Duration.ofSeconds(1)))
-                        .handle((_, failure) -> failure instanceof TransportException e
-                                ? e.getReason().name()
-                                : "ANSWERED"))
-                .toList();
-
-        assertThatThrownBy(() -> assertThat(responses)
-                        .extracting(CompletableFuture::join)
-                        .doesNotContain("TIMEOUT"))
-                .isInstanceOf(AssertionError.class);
-    }
-
     @Test
     void http3RequestThatIsAssignedJustBeforeGoAwayIsSent() throws Exception {
         HttpServer server =

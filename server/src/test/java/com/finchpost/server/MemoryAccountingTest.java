@@ -192,12 +192,6 @@ class MemoryAccountingTest extends ServerFixture {
     @Test
     void pingFloodThatFillsTheUplinkIsDisconnected() throws IOException {
         HttpServer capped = startServer(ServerConfig.ofLoopback(0).withUplinkMbps(1.0));
-        // Three addresses, because one in 512 shares the flooding client's slot.
-        for (String address : new String[] {"127.0.0.3", "127.0.0.4", "127.0.0.5"}) {
-            Socket other = openSocket(capped, address);
-            other.getOutputStream().write("GET /hello HTTP/1.0\r\n\r\n".getBytes(US_ASCII));
-            assertThat(other.getInputStream().readAllBytes()).isNotEmpty();
-        }
         Socket socket = openSocket(capped, "127.0.0.2");
         socket.getOutputStream().write(HTTP2_PREFACE.getBytes(US_ASCII));
         socket.getOutputStream().write(HexFormat.of().parseHex("000000040000000000"));

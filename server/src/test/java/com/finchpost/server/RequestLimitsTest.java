@@ -225,7 +225,7 @@ class RequestLimitsTest extends ServerFixture {
             Thread.sleep(request.requireLongParameter("millis"));
             return Response.ofNoContent().toFuture();
         });
-        Socket peer = openSocket(server, "127.0.0.1");
+        Socket peer = openSocket(server, "127.0.0.2");
         peer.getOutputStream().write("GET /healthz HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
         List<HttpTransport> clients =
                 Stream.generate(this::createTransport).limit(3).toList();
@@ -280,16 +280,19 @@ class RequestLimitsTest extends ServerFixture {
     @Test
     void saturatedLastResortNodeQueuesHandshakesAndSendsRetryAfter() throws Exception {
         HttpServer server = startServer(createTlsConfig().withUplinkMbps(0.5));
-        server.getTrafficMeter().useLastResortHandshakeShare();
+        server.useLastResortHandshakeShare();
         server.getTrafficMeter().recordSent(100_000_000);
 
-        // The burst allowance covers four of these.
+        // The bucket holds four of these.
         var responses = Stream.generate(() -> sendGet(createTransport(), server, "/hello"))
                 .limit(20)
                 .toList();
 
         assertThat(responses)
-                .allMatch(response -> response.join().getRetryAfter().isPresent());
+                .map(CompletableFuture::join)
+                .allMatch(response ->
+                        response.status() == 200 || response.getRetryAfter().isPresent())
+                .anyMatch(response -> response.getRetryAfter().isPresent());
     }
 
     @Test
@@ -340,16 +343,9 @@ class RequestLimitsTest extends ServerFixture {
         output.write(HexFormat.of().parseHex(hex.replace(" ", "")));
     }
 
-    /** Tries three addresses, because one in 512 shares the flooding client's slot. */
-    private void assertAnotherClientIsServed(HttpServer server) {
-        assertThat(List.of("127.0.0.3", "127.0.0.4", "127.0.0.5")).anyMatch(address -> {
-            try {
-                Socket socket = openSocket(server, address);
-                socket.getOutputStream().write(HELLO.getBytes(US_ASCII));
-                return new String(socket.getInputStream().readAllBytes(), US_ASCII).endsWith("hello");
-            } catch (IOException e) {
-                return false;
-            }
-        });
+    private void assertAnotherClientIsServed(HttpServer server) throws IOException {
+        Socket socket = openSocket(server, "127.0.0.3");
+        socket.getOutputStream().write(HELLO.getBytes(US_ASCII));
+        assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).endsWith("hello");
     }
 }

@@ -27,7 +27,7 @@ final class LoadQuota {
     private static final Response OVERLOADED = Response.ofRetryAfter(503, 1, "node has too many pending section loads");
 
     private final FairQuota quota = new FairQuota(CAPACITY);
-    private final ClientKey clientKey = new ClientKey();
+    private final ClientKey clientKeys = new ClientKey();
     private volatile long backlogEndNanos = System.nanoTime();
 
     /** Runs {@code responder}, which loads {@code sectionCount} sections, or refuses the request with status 503. */
@@ -35,13 +35,13 @@ final class LoadQuota {
             InetAddress client, int sectionCount, Supplier<CompletableFuture<Response>> responder) {
         boolean backlogged = System.nanoTime() - backlogEndNanos < 0;
         int cost = Math.min(sectionCount * (backlogged ? BACKLOG_COST_FACTOR : 1), Limits.MAX_QUERY_RANGES);
-        int clientSlot = clientKey.computeSlot(client);
-        if (!quota.tryAcquire(clientSlot, cost)) {
+        int clientKey = clientKeys.computeKey(client);
+        if (!quota.tryAcquire(clientKey, cost)) {
             return OVERLOADED.toFuture();
         }
         return CompletableFuture.completedFuture(responder)
                 .thenCompose(Supplier::get)
-                .whenComplete((_, _) -> quota.release(clientSlot, cost));
+                .whenComplete((_, _) -> quota.release(clientKey, cost));
     }
 
     /** Records that a store read which was queued at {@code queuedNanos} starts now. */

@@ -37,7 +37,7 @@ public final class RepairEndpoints {
 
     private final Replica replica;
     private final RepairScheduler scheduler;
-    private final ClientKey clientKey = new ClientKey();
+    private final ClientKey clientKeys = new ClientKey();
     private final LongAdder sentBytes;
 
     /** {@code executor} must use platform threads: a virtual thread would keep its carrier for a whole request. */
@@ -86,7 +86,7 @@ public final class RepairEndpoints {
     }
 
     private CompletableFuture<Response> respondWithPermit(Request request, Callable<byte[]> encoder) {
-        return scheduler.submitRequest(clientKey.computeSlot(request.clientAddress()), () -> {
+        return scheduler.submitRequest(clientKeys.computeKey(request.clientAddress()), () -> {
             request.memory().charge(WORKING_BYTES);
             try {
                 byte[] body = encoder.call();

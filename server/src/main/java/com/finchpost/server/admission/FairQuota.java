@@ -1,17 +1,24 @@
 package com.finchpost.server.admission;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * A bounded resource that no client can exhaust: a client may hold at most four times the amount that remains free. One
  * client thus gets 80% of the capacity, and n greedy clients get equal parts of 4n/(4n+1). Thread-safe.
+ *
+ * <p>The amounts held are a count-min sketch, which has a constant size: a client is taken for another only if they share
+ * a counter in every row.
  */
 public final class FairQuota {
     private static final int MAX_HELD_TO_FREE_RATIO = 4;
 
+    private static final int ROW_COUNT = 3;
+    private static final int COLUMN_BITS = 10;
+
     private final AtomicLong total = new AtomicLong();
-    private final AtomicLongArray heldBySlot = new AtomicLongArray(ClientKey.SLOT_COUNT);
+    private final AtomicLongArray heldAmounts = new AtomicLongArray(ROW_COUNT << COLUMN_BITS);
     private volatile long capacity;
 
     public FairQuota(long capacity) {
@@ -19,23 +26,23 @@ public final class FairQuota {
     }
 
     /** Acquires {@code amount} if the last unit of it satisfies the rule. */
-    public boolean tryAcquire(int clientSlot, long amount) {
+    public boolean tryAcquire(int clientKey, long amount) {
         long freeBeforeLastUnit = capacity - total.addAndGet(amount) + 1;
-        if (heldBySlot.addAndGet(clientSlot, amount) - 1 < MAX_HELD_TO_FREE_RATIO * freeBeforeLastUnit) {
+        if (addHeldAmount(clientKey, amount) - 1 < MAX_HELD_TO_FREE_RATIO * freeBeforeLastUnit) {
             return true;
         }
-        release(clientSlot, amount);
+        release(clientKey, amount);
         return false;
     }
 
     /** Acquires {@code amount} even if that violates the rule. */
-    void forceAcquire(int clientSlot, long amount) {
+    void forceAcquire(int clientKey, long amount) {
         total.addAndGet(amount);
-        heldBySlot.addAndGet(clientSlot, amount);
+        addHeldAmount(clientKey, amount);
     }
 
-    public void release(int clientSlot, long amount) {
-        heldBySlot.addAndGet(clientSlot, -amount);
+    public void release(int clientKey, long amount) {
+        addHeldAmount(clientKey, -amount);
         total.addAndGet(-amount);
     }
 
@@ -44,8 +51,8 @@ public final class FairQuota {
     }
 
     /** Returns false somewhat before {@link #tryAcquire} fails: at two thirds of the capacity for one client. */
-    boolean hasHeadroom(int clientSlot) {
-        return heldBySlot.get(clientSlot) < MAX_HELD_TO_FREE_RATIO / 2 * getFree();
+    boolean hasHeadroom(int clientKey) {
+        return addHeldAmount(clientKey, 0) < MAX_HELD_TO_FREE_RATIO / 2 * getFree();
     }
 
     void setCapacity(long capacity) {
@@ -62,5 +69,16 @@ public final class FairQuota {
 
     long getTotal() {
         return total.get();
+    }
+
+    /** Returns the amount that the client holds afterwards. */
+    @CanIgnoreReturnValue
+    private long addHeldAmount(int clientKey, long amount) {
+        long heldAmount = Long.MAX_VALUE;
+        for (int row = 0; row < ROW_COUNT; row++) {
+            int column = (clientKey >>> (row * COLUMN_BITS)) & ((1 << COLUMN_BITS) - 1);
+            heldAmount = Math.min(heldAmount, heldAmounts.addAndGet((row << COLUMN_BITS) + column, amount));
+        }
+        return heldAmount;
     }
 }

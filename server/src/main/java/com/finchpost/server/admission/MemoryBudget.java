@@ -1,8 +1,9 @@
 package com.finchpost.server.admission;
 
 import com.finchpost.transport.MemoryAccount;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,15 +15,20 @@ public final class MemoryBudget {
     /** Above the ratio of {@link FairQuota}, so that one client cannot exhaust a pool. */
     private static final int MAX_POOL_TO_FREE_RATIO = 16;
 
-    private final FairQuota quota;
+    /** Split responses whose parts nobody fetches must leave the other three quarters to requests. */
+    private static final int LIMIT_TO_SPLIT_RATIO = 4;
 
-    /** The number of open accounts on which {@link Account#overdraw} was called. */
-    private final AtomicIntegerArray overdraftCountsBySlot = new AtomicIntegerArray(ClientKey.SLOT_COUNT);
+    private final FairQuota quota;
+    private final FairQuota splitQuota;
+
+    /** The client keys of the open accounts on which {@link Account#overdraw} was called. */
+    private final Multiset<Integer> overdrawnClients = ConcurrentHashMultiset.create();
 
     private final AtomicInteger overdraftCount = new AtomicInteger();
 
     MemoryBudget(long limitBytes) {
         quota = new FairQuota(limitBytes);
+        splitQuota = new FairQuota(limitBytes / LIMIT_TO_SPLIT_RATIO);
     }
 
     /** Returns half of the heap that a cache of {@code cacheBytes} leaves. The node's own work has the other half. */
@@ -33,6 +39,12 @@ public final class MemoryBudget {
 
     public void setLimit(long limitBytes) {
         quota.setCapacity(limitBytes);
+        splitQuota.setCapacity(limitBytes / LIMIT_TO_SPLIT_RATIO);
+    }
+
+    /** Returns the quota of the split responses that are kept. They are also charged to their clients' accounts. */
+    public FairQuota getSplitQuota() {
+        return splitQuota;
     }
 
     public double getUtilization() {
@@ -51,36 +63,36 @@ public final class MemoryBudget {
     public final class Pool {
         private final AtomicLong poolBytes = new AtomicLong();
 
-        public Account openAccount(int clientSlot) {
-            return new Account(this, clientSlot);
+        public Account openAccount(int clientKey) {
+            return new Account(this, clientKey);
         }
 
-        private boolean tryAcquire(int clientSlot, long byteCount) {
+        private boolean tryAcquire(int clientKey, long byteCount) {
             if (poolBytes.get() + byteCount > MAX_POOL_TO_FREE_RATIO * (quota.getFree() - byteCount)
-                    || !quota.tryAcquire(clientSlot, byteCount)) {
+                    || !quota.tryAcquire(clientKey, byteCount)) {
                 return false;
             }
             poolBytes.addAndGet(byteCount);
             return true;
         }
 
-        private void release(int clientSlot, long byteCount) {
+        private void release(int clientKey, long byteCount) {
             poolBytes.addAndGet(-byteCount);
-            quota.release(clientSlot, byteCount);
+            quota.release(clientKey, byteCount);
         }
     }
 
     /** The charges of one connection, request or load. */
     public final class Account implements MemoryAccount {
         private final Pool pool;
-        private final int clientSlot;
+        private final int clientKey;
         private long chargedBytes;
         private boolean closed;
         private boolean overdrawn;
 
-        private Account(Pool pool, int clientSlot) {
+        private Account(Pool pool, int clientKey) {
             this.pool = pool;
-            this.clientSlot = clientSlot;
+            this.clientKey = clientKey;
         }
 
         @Override
@@ -90,11 +102,11 @@ public final class MemoryBudget {
 
         /** Replaces all charges by {@code byteCount}. A decrease always succeeds while the account is open. */
         public synchronized boolean tryResize(long byteCount) {
-            if (closed || (byteCount > chargedBytes && !pool.tryAcquire(clientSlot, byteCount - chargedBytes))) {
+            if (closed || (byteCount > chargedBytes && !pool.tryAcquire(clientKey, byteCount - chargedBytes))) {
                 return false;
             }
             if (byteCount < chargedBytes) {
-                pool.release(clientSlot, chargedBytes - byteCount);
+                pool.release(clientKey, chargedBytes - byteCount);
             }
             chargedBytes = byteCount;
             return true;
@@ -105,29 +117,29 @@ public final class MemoryBudget {
             if (closed || byteCount <= chargedBytes) {
                 return;
             }
-            quota.forceAcquire(clientSlot, byteCount - chargedBytes);
+            quota.forceAcquire(clientKey, byteCount - chargedBytes);
             pool.poolBytes.addAndGet(byteCount - chargedBytes);
             chargedBytes = byteCount;
             if (!overdrawn) {
                 overdrawn = true;
-                overdraftCountsBySlot.incrementAndGet(clientSlot);
+                overdrawnClients.add(clientKey);
                 overdraftCount.incrementAndGet();
             }
         }
 
         /** Returns whether an open account of this client, or the whole budget, is overdrawn. */
         public boolean isClientOverdrawn() {
-            return overdraftCount.get() > 0 && (overdraftCountsBySlot.get(clientSlot) > 0 || quota.getFree() < 0);
+            return overdraftCount.get() > 0 && (overdrawnClients.contains(clientKey) || quota.getFree() < 0);
         }
 
         /** Returns whether the client is well below its share. */
         public boolean hasHeadroom() {
-            return quota.hasHeadroom(clientSlot);
+            return quota.hasHeadroom(clientKey);
         }
 
         @Override
         public MemoryAccount fork() {
-            return pool.openAccount(clientSlot);
+            return pool.openAccount(clientKey);
         }
 
         @Override
@@ -136,7 +148,7 @@ public final class MemoryBudget {
             closed = true;
             if (overdrawn) {
                 overdrawn = false;
-                overdraftCountsBySlot.decrementAndGet(clientSlot);
+                overdrawnClients.remove(clientKey);
                 overdraftCount.decrementAndGet();
             }
         }

@@ -1,8 +1,10 @@
 package com.finchpost.server.connection;
 
-import com.finchpost.server.admission.ConnectionDemand;
-import com.finchpost.server.admission.EventLoopDelay;
+import com.finchpost.server.TrafficClass;
 import com.finchpost.server.admission.MemoryBudget;
+import com.finchpost.server.admission.ProcessorScheduler;
+import com.finchpost.server.admission.ServiceClass;
+import com.finchpost.server.admission.Ticket;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,6 +13,7 @@ import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** The protocol-independent state of an admitted connection: its exchanges, timeouts and shutdown. */
@@ -19,7 +22,10 @@ final class Connection {
     /** Long, because a lookup on a new connection takes three round trips instead of one. */
     static final long IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-    /** Above this use of max_connections, idle connections close after the request timeout, to admit new clients. */
+    /**
+     * Above this use of max_connections, new connections evict those that carried no lookup, and idle ones close after the
+     * request timeout.
+     */
     private static final double HIGH_UTILIZATION = 0.9;
 
     /** The same for the memory budget. Lower, because requests need the rest. */
@@ -27,6 +33,8 @@ final class Connection {
 
     /** The heap of an idle connection with TLS and HTTP/2, measured in journal/admission-control.md. */
     static final int BASE_BYTES = 8 * 1024;
+
+    private static final AtomicInteger NEXT_ID = new AtomicInteger();
 
     /** The part of a connection that depends on the HTTP version. */
     interface Protocol {
@@ -40,13 +48,16 @@ final class Connection {
     final Channel channel;
     final Dispatcher dispatcher;
     final InetAddress peerAddress;
-    final int peerSlot;
+    final int peerKey;
     final boolean isReverseProxy;
-    final EventLoopDelay eventLoopDelay;
+    final int id = NEXT_ID.getAndIncrement();
+    final ProcessorScheduler processor;
     final ConnectionShedder shedder;
     final ConnectionMeter meter;
     final QueueTimeHeader queueTimeHeader = new QueueTimeHeader();
-    final ConnectionDemand demand = new ConnectionDemand(System.nanoTime());
+
+    /** Of the latest request, or else of the handshake. The connection's overhead is charged to it. */
+    Ticket latestTicket;
 
     /** The shed requests whose refusal is not written yet. Maintained by {@link Exchange}. */
     int shedExchangeCount;
@@ -64,27 +75,36 @@ final class Connection {
     private long lastActiveNanos = System.nanoTime();
     private boolean headIncomplete = true;
     private boolean draining;
+    private boolean knownClient;
+    private boolean evictable = true;
 
     /** The pipeline, and each handler that outlives its exchange. All of them keep the decoder's state reachable. */
     private int referenceCount = 1;
 
-    Connection(Channel channel, Dispatcher dispatcher, InetAddress peerAddress, int peerSlot) {
+    Connection(Channel channel, Dispatcher dispatcher, InetAddress peerAddress, int peerKey) {
         this.channel = channel;
         this.dispatcher = dispatcher;
         this.peerAddress = peerAddress;
         this.advertisesHttp3 = dispatcher.servesHttp3;
-        this.peerSlot = peerSlot;
+        this.peerKey = peerKey;
         this.isReverseProxy = dispatcher.forwardedHeader != null && peerAddress.isLoopbackAddress();
-        this.eventLoopDelay = EventLoopDelay.of(channel.eventLoop());
-        this.memory = dispatcher.admission.getConnectionMemory().openAccount(peerSlot);
-        this.meter = new ConnectionMeter(dispatcher, peerSlot);
+        this.processor = ProcessorScheduler.of(channel.eventLoop());
+        this.knownClient = isReverseProxy || dispatcher.admission.isKnownClient(peerKey);
+        this.latestTicket = new Ticket(dispatcher.admission.getHandshakeClass(knownClient), peerKey, id, knownClient);
+        this.memory = dispatcher.admission.getConnectionMemory().openAccount(peerKey);
+        this.meter = new ConnectionMeter(dispatcher, () -> latestTicket);
         this.shedder = new ConnectionShedder(this);
         long interval = dispatcher.requestTimeoutNanos / 2;
         timeoutCheck = channel.eventLoop()
                 .scheduleWithFixedDelay(this::checkTimeouts, interval, interval, TimeUnit.NANOSECONDS);
+        if (areConnectionsScarce()) {
+            dispatcher.evictionQueue.evictOldest();
+        }
+        dispatcher.evictionQueue.addConnection(this);
         channel.closeFuture().addListener(ignored -> {
+            endEvictability();
             timeoutCheck.cancel(false);
-            dispatcher.admission.getConnectionQuota().release(peerSlot, 1);
+            dispatcher.admission.getConnectionQuota().release(peerKey, 1);
             List.copyOf(exchanges).forEach(Exchange::finish);
         });
         // The event loop removes a closed channel's handlers only after it has read all other ready channels.
@@ -110,6 +130,26 @@ final class Connection {
     void setProtocol(Protocol protocol) {
         this.protocol = protocol;
         headIncomplete = false;
+        meter.refundPrepaidBytes();
+    }
+
+    /** Returns the ticket of a new request. {@code clientKey} differs from the peer's behind a reverse proxy. */
+    Ticket createTicket(TrafficClass trafficClass, int clientKey) {
+        boolean known = clientKey == peerKey ? knownClient : dispatcher.admission.isKnownClient(clientKey);
+        if (!known && !trafficClass.isUsedByBrowsers()) {
+            dispatcher.admission.addKnownClient(clientKey);
+            knownClient = true;
+        }
+        latestTicket = new Ticket(ServiceClass.of(trafficClass), clientKey, id, known);
+        return latestTicket;
+    }
+
+    boolean isKnownClient() {
+        return knownClient;
+    }
+
+    boolean causesExcessOverhead(Ticket ticket) {
+        return processor.causesExcessOverhead(ticket) || dispatcher.uplink.causesExcessOverhead(ticket);
     }
 
     /** Starts the request timeout for a request whose head has begun to arrive. Further bytes do not extend it. */
@@ -147,6 +187,11 @@ final class Connection {
         if (retainedBytes > 0) {
             memory.overdraw(byteCount);
         }
+        shed();
+    }
+
+    /** Closes the connection because of an overload. */
+    void shed() {
         if (channel.isActive()) {
             dispatcher.shedConnectionCount.increment();
             abort();
@@ -184,9 +229,28 @@ final class Connection {
         }
     }
 
+    /** Closes the connection after its exchanges in progress, unless it has carried a lookup or belongs to a proxy. */
+    void drainIfEvictable() {
+        if (evictable && !isReverseProxy) {
+            channel.eventLoop().execute(this::startDrain);
+        }
+    }
+
+    /** Takes the connection out of the {@link EvictionQueue}. */
+    void endEvictability() {
+        if (evictable) {
+            evictable = false;
+            dispatcher.evictionQueue.removeConnection(this);
+        }
+    }
+
+    private boolean areConnectionsScarce() {
+        return dispatcher.admission.getConnectionQuota().getUtilization() > HIGH_UTILIZATION
+                || dispatcher.admission.getMemoryBudget().getUtilization() > HIGH_MEMORY_UTILIZATION;
+    }
+
     private void checkTimeouts() {
         long now = System.nanoTime();
-        shedder.startInterval();
         updateMemoryCharge();
         long idleNanos = now - lastActiveNanos;
         if (!dispatcher.admission.mayStayConnected(peerAddress)) {
@@ -197,9 +261,7 @@ final class Connection {
         } else if (idleNanos > dispatcher.requestTimeoutNanos) {
             if (headIncomplete || draining) {
                 abort();
-            } else if (idleNanos > IDLE_TIMEOUT_NANOS
-                    || dispatcher.admission.getConnectionQuota().getUtilization() > HIGH_UTILIZATION
-                    || dispatcher.admission.getMemoryBudget().getUtilization() > HIGH_MEMORY_UTILIZATION) {
+            } else if (idleNanos > IDLE_TIMEOUT_NANOS || areConnectionsScarce()) {
                 startDrain();
             }
         }

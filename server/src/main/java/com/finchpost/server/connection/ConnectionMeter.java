@@ -1,26 +1,35 @@
 package com.finchpost.server.connection;
 
+import com.finchpost.server.admission.Ticket;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
+import java.util.function.Supplier;
 
 /**
- * Counts a connection's bytes below TLS. Response bodies are charged to the uplink before they are written, so whatever
+ * Counts a connection's bytes below TLS. Handshakes and response bodies are charged to the uplink before they are written, so whatever
  * is written beyond them is the client's overhead.
  */
 final class ConnectionMeter extends ChannelDuplexHandler {
     private final Dispatcher dispatcher;
-    private final int peerSlot;
+    private final Supplier<Ticket> ticket;
     private long prepaidBytes;
 
-    ConnectionMeter(Dispatcher dispatcher, int peerSlot) {
+    /** {@code ticket} returns the request or handshake to which overhead is charged. */
+    ConnectionMeter(Dispatcher dispatcher, Supplier<Ticket> ticket) {
         this.dispatcher = dispatcher;
-        this.peerSlot = peerSlot;
+        this.ticket = ticket;
     }
 
-    void addPrepaidBytes(int byteCount) {
+    void addPrepaidBytes(long byteCount) {
         prepaidBytes += byteCount;
+    }
+
+    /** Called after the handshake, which is shorter than its estimate if it resumes a session. */
+    void refundPrepaidBytes() {
+        dispatcher.uplink.chargeBytes(ticket.get(), -prepaidBytes);
+        prepaidBytes = 0;
     }
 
     /** Called when no response is in progress. Cancelled responses must not become credit for a later burst. */
@@ -46,7 +55,7 @@ final class ConnectionMeter extends ChannelDuplexHandler {
         prepaidBytes -= coveredBytes;
         dispatcher.trafficMeter.recordChargedSent(byteCount);
         if (byteCount > coveredBytes) {
-            dispatcher.admission.chargeOverhead(peerSlot, byteCount - coveredBytes, System.nanoTime());
+            dispatcher.uplink.chargeOverhead(ticket.get(), byteCount - coveredBytes);
         }
     }
 }

@@ -12,6 +12,7 @@ import com.finchpost.server.TrafficClass;
 import com.finchpost.server.admission.AdmissionController;
 import com.finchpost.server.admission.Rejection;
 import com.finchpost.server.admission.TrafficMeter;
+import com.finchpost.server.admission.UplinkScheduler;
 import com.finchpost.transport.MemoryAccount;
 import java.time.InstantSource;
 import java.util.EnumMap;
@@ -47,9 +48,11 @@ public final class Dispatcher {
     final long requestTimeoutNanos;
     final boolean servesHttp3;
     final TrafficMeter trafficMeter;
+    final UplinkScheduler uplink;
     final DateHeader dateHeader;
     final LongAdder shedConnectionCount;
-    final SplitResponses splitResponses = new SplitResponses();
+    final SplitResponses splitResponses;
+    final EvictionQueue evictionQueue = new EvictionQueue();
     volatile @Nullable String nodeId;
     private final Map<TrafficClass, Counters> counters = new EnumMap<>(TrafficClass.class);
     private final AtomicLong nextErrorLogNanos = new AtomicLong(System.nanoTime());
@@ -63,6 +66,8 @@ public final class Dispatcher {
             Metrics metrics) {
         this.dateHeader = new DateHeader(clock);
         this.trafficMeter = trafficMeter;
+        this.uplink = trafficMeter.getUplink();
+        this.splitResponses = new SplitResponses(admission.getMemoryBudget().getSplitQuota());
         this.router = router;
         this.admission = admission;
         this.forwardedHeader = config.forwardedHeader();

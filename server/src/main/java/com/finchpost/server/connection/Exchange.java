@@ -10,8 +10,10 @@ import com.finchpost.server.Request;
 import com.finchpost.server.Response;
 import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.server.admission.AdmissionListener;
 import com.finchpost.server.admission.MemoryBudget;
 import com.finchpost.server.admission.Rejection;
+import com.finchpost.server.admission.Ticket;
 import com.finchpost.transport.BodyBuffer;
 import com.finchpost.transport.MemoryAccount;
 import com.finchpost.transport.SplitHeader;
@@ -32,17 +34,16 @@ final class Exchange {
 
     private static final int SMALL_REQUEST_BYTES = 32 * 1024;
 
-    /** Refusing a response of this size would save nothing. */
-    private static final int SMALL_RESPONSE_BYTES = 256;
-
-    /** The usual size of an HTTP/1.1 status line and header fields. */
-    private static final int RESPONSE_HEAD_BYTES = 256;
+    /** TLS records and HTTP/2 frames add at most one byte to so many of a long body. */
+    private static final int BODY_BYTES_PER_FRAMING_BYTE = 512;
 
     /** The heap of an exchange, its stream, its futures and a blocked handler's stack. */
     static final int BASE_BYTES = 3 * 1024;
 
     private enum State {
         READING,
+        /** The request or its response waits for a scheduler. */
+        QUEUED,
         HANDLING,
         WRITING,
         AWAITING_CHUNK,
@@ -60,11 +61,20 @@ final class Exchange {
     private final ResponseWriter writer;
     private State state = State.READING;
     private TrafficClass trafficClass = TrafficClass.CLIENT;
-    private int clientSlot;
+    private int clientKey;
+    private Ticket ticket;
     private boolean forwarded;
     private boolean headOnly;
+
+    /** Whether the request counts towards max_concurrent_requests. */
+    private boolean hasPermit;
+
+    private boolean handlerCalled;
     private boolean handlerRunning;
     private boolean requestsPart;
+
+    /** A browser cannot close a connection that it opened for one request, so it asks the node to. */
+    private boolean closesConnection;
 
     /** Not null if the client accepts a split response. */
     private @Nullable CharSequence partBytesValue;
@@ -79,6 +89,10 @@ final class Exchange {
 
     private long transferStartNanos = System.nanoTime();
     private long transferBytes;
+
+    /** How long the request had waited when a scheduler refused it. */
+    private long refusedWaitNanos;
+
     private @Nullable Upload upload;
     private @Nullable BodyStream bodyStream;
     private @Nullable String altSvcValue;
@@ -90,7 +104,8 @@ final class Exchange {
         this.connection = connection;
         this.dispatcher = connection.dispatcher;
         this.writer = writer;
-        this.clientSlot = connection.peerSlot;
+        this.clientKey = connection.peerKey;
+        this.ticket = connection.latestTicket;
     }
 
     /**
@@ -128,7 +143,12 @@ final class Exchange {
         // The target is held again as the path and query.
         headBytes = BASE_BYTES + fieldBytes + 2L * target.length();
         InetAddress clientAddress = identifyClient(forwardedValues);
-        MemoryBudget.Account account = tryAdmit(clientAddress, now);
+        ticket = connection.createTicket(trafficClass, clientKey);
+        closesConnection = trafficClass.isUsedByBrowsers() && hasCloseParameter(target);
+        if (trafficClass != TrafficClass.TIME && !closesConnection) {
+            connection.endEvictability();
+        }
+        MemoryBudget.Account account = tryAdmit(clientAddress, contentLength != 0);
         if (account == null) {
             return;
         }
@@ -146,12 +166,16 @@ final class Exchange {
                 match.pathParameters(),
                 account);
         if (contentLength == 0) {
-            callHandler(match, request);
+            scheduleHandler(match, request);
         } else if (contentLength > match.route().maxBodyBytes()) {
             refuseLargeBody(match);
         } else {
             startUpload(match, request, account, contentLength);
         }
+    }
+
+    private static boolean hasCloseParameter(String target) {
+        return target.endsWith("?close=1") || target.endsWith("&close=1");
     }
 
     private void startUpload(Router.Match match, Request request, MemoryBudget.Account account, long contentLength) {
@@ -199,7 +223,7 @@ final class Exchange {
         } else if (last) {
             upload = null;
             transferStartNanos = System.nanoTime();
-            callHandler(
+            scheduleHandler(
                     current.match(), current.request().withBody(current.body().toByteArray()));
         }
     }
@@ -218,7 +242,9 @@ final class Exchange {
 
     /** Answers a waiting sync request, which would otherwise delay a drain until its own timeout. */
     void endLongPoll() {
-        if (state == State.HANDLING && trafficClass == TrafficClass.SYNC) {
+        if ((state == State.HANDLING || (state == State.QUEUED && !handlerCalled))
+                && trafficClass == TrafficClass.SYNC) {
+            releaseTicket();
             shedRequest(Rejection.DRAINING);
         }
     }
@@ -230,6 +256,7 @@ final class Exchange {
         }
         state = State.FINISHED;
         upload = null;
+        releaseTicket();
         connection.removeExchange(this);
         connection.shedExchangeCount -= memory == null ? 1 : 0;
         if (handlerRunning) {
@@ -240,7 +267,7 @@ final class Exchange {
                     .channel
                     .eventLoop()
                     .schedule(
-                            () -> dispatcher.admission.releaseRequest(trafficClass, clientSlot),
+                            () -> dispatcher.admission.releaseRequest(trafficClass, clientKey),
                             dispatcher.requestTimeoutNanos,
                             TimeUnit.NANOSECONDS);
         } else {
@@ -258,7 +285,7 @@ final class Exchange {
             InetAddress address = NetUtil.createInetAddressFromIpAddressString(
                     value.substring(value.lastIndexOf(',') + 1).strip());
             if (address != null) {
-                clientSlot = dispatcher.admission.computeClientSlot(address);
+                clientKey = dispatcher.admission.computeClientKey(address);
                 forwarded = true;
                 return address;
             }
@@ -267,7 +294,7 @@ final class Exchange {
     }
 
     /** Returns the account of the admitted request, or null after shedding it. */
-    private MemoryBudget.@Nullable Account tryAdmit(InetAddress clientAddress, long nowNanos) {
+    private MemoryBudget.@Nullable Account tryAdmit(InetAddress clientAddress, boolean hasBody) {
         dispatcher.getCounters(trafficClass).requests().increment();
         if (forwarded && !dispatcher.admission.mayStayConnected(clientAddress)) {
             connection.shedExchangeCount++;
@@ -275,22 +302,22 @@ final class Exchange {
             completeWrite(false);
             return null;
         }
-        Rejection rejection = connection.isDraining() && trafficClass == TrafficClass.SYNC
-                ? Rejection.DRAINING
-                : dispatcher.admission.admitRequest(
-                        trafficClass,
-                        clientSlot,
-                        connection.demand,
-                        connection.eventLoopDelay.measureLoad(nowNanos),
-                        nowNanos);
+        Rejection rejection = null;
+        if (connection.isDraining() && trafficClass == TrafficClass.SYNC) {
+            rejection = Rejection.DRAINING;
+        } else if (dispatcher.admission.isRefusedByMonthlyCap(trafficClass)) {
+            rejection = Rejection.MONTHLY_CAP;
+        } else if ((hasBody || !trafficClass.isUsedByBrowsers()) && !tryAcquirePermit()) {
+            // A lookup waits without a permit, because those of a flood would leave none to the other clients.
+            rejection = Rejection.CONCURRENCY;
+        }
         if (rejection == null) {
-            memory = dispatcher.admission.getRequestMemory(trafficClass).openAccount(clientSlot);
+            memory = dispatcher.admission.getRequestMemory(trafficClass).openAccount(clientKey);
             if (!memory.tryCharge(headBytes)) {
                 releaseQuotas();
                 rejection = Rejection.MEMORY;
             }
         }
-        connection.shedder.recordRequest(trafficClass, rejection);
         if (rejection != null) {
             connection.shedExchangeCount++;
             shedRequest(rejection);
@@ -298,12 +325,17 @@ final class Exchange {
         return memory;
     }
 
+    private boolean tryAcquirePermit() {
+        hasPermit = hasPermit || dispatcher.admission.tryAcquireRequest(trafficClass, clientKey);
+        return hasPermit;
+    }
+
     private void releaseQuotas() {
         if (memory != null) {
             memory.close();
             memory = null;
-            if (slotReleaseTask == null || slotReleaseTask.cancel(false)) {
-                dispatcher.admission.releaseRequest(trafficClass, clientSlot);
+            if (hasPermit && (slotReleaseTask == null || slotReleaseTask.cancel(false))) {
+                dispatcher.admission.releaseRequest(trafficClass, clientKey);
             }
             if (slotReleaseTask != null) {
                 connection.releaseMemoryCharge();
@@ -311,14 +343,15 @@ final class Exchange {
         }
     }
 
+    private void releaseTicket() {
+        connection.processor.releaseTicket(ticket);
+        dispatcher.uplink.releaseTicket(ticket);
+    }
+
     private void shedRequest(Rejection rejection) {
         dispatcher.admission.recordRejection(trafficClass, rejection);
-        if (forwarded && dispatcher.admission.causesExcessForwardedOverhead(clientSlot, System.nanoTime())) {
-            // The counterpart of closing a direct client's connections: the refusals themselves would fill the uplink.
-            completeWrite(false);
-        } else {
-            sendResponse(rejection.getResponse());
-        }
+        connection.processor.chargeRefusal(ticket);
+        sendResponse(rejection.getResponse());
     }
 
     private void refuseLargeBody(Router.Match match) {
@@ -326,12 +359,55 @@ final class Exchange {
                 Response.ofText(413, "request body exceeds " + match.route().maxBodyBytes() + " bytes\n"));
     }
 
-    private void callHandler(Router.Match match, Request request) {
-        callHandler(match, match.handler(), request);
+    private void scheduleHandler(Router.Match match, Request request) {
+        state = State.QUEUED;
+        AdmissionListener listener = admitted -> {
+            if (admitted) {
+                awaitUplink(match, request);
+            } else {
+                refuseAfterWait(Rejection.CPU);
+            }
+        };
+        if (connection.processor.submitWork(ticket, listener, transferStartNanos)) {
+            awaitUplink(match, request);
+        }
+    }
+
+    private void awaitUplink(Router.Match match, Request request) {
+        AdmissionListener listener = admitted -> resumeOnEventLoop(() -> {
+            if (admitted) {
+                transferStartNanos = System.nanoTime();
+                callHandler(match, match.handler(), request);
+            } else {
+                refuseAfterWait(Rejection.UPLINK);
+            }
+        });
+        if (dispatcher.uplink.submitRequest(ticket, listener)) {
+            callHandler(match, match.handler(), request);
+        }
+    }
+
+    /** Runs {@code task} unless the exchange has been cancelled or answered meanwhile. */
+    private void resumeOnEventLoop(Runnable task) {
+        connection.channel.eventLoop().execute(() -> {
+            if (state == State.QUEUED) {
+                task.run();
+            }
+        });
+    }
+
+    private void refuseAfterWait(Rejection rejection) {
+        refusedWaitNanos = System.nanoTime() - transferStartNanos;
+        shedRequest(rejection);
     }
 
     private void callHandler(Router.Match match, Handler handler, Request request) {
+        if (!tryAcquirePermit()) {
+            shedRequest(Rejection.CONCURRENCY);
+            return;
+        }
         state = State.HANDLING;
+        handlerCalled = true;
         CompletableFuture<Response> future;
         try {
             future = handler.handle(request);
@@ -375,15 +451,53 @@ final class Exchange {
             if (state == State.FINISHED) {
                 releaseQuotas();
             }
-        } else if (hasSideEffects
-                || response.getContentLength() <= SMALL_RESPONSE_BYTES
-                || dispatcher.admission.admitResponse(
-                        trafficClass, clientSlot, connection.demand, response.getContentLength(), transferStartNanos)) {
-            sendResponse(response);
-        } else {
-            closeBodyStream(response);
-            shedRequest(Rejection.UPLINK);
+            return;
         }
+        // The parts of a split response are charged with its first part. HEAD costs as much as GET, because the node
+        // may have fetched the body from another node.
+        int length = requestsPart && response.getStatus() == 200 ? 0 : response.getContentLength();
+        submitBody(length, hasSideEffects, () -> sendHandlerResponse(response, length));
+    }
+
+    /** Runs {@code sender} when the uplink admits {@code length} bytes. A {@code mandatory} body is never refused. */
+    private void submitBody(int length, boolean mandatory, Runnable sender) {
+        state = State.QUEUED;
+        long chargedBytes = addFraming(length);
+        AdmissionListener listener = admitted -> resumeOnEventLoop(() -> {
+            if (!admitted && !mandatory) {
+                refuseAfterWait(Rejection.UPLINK);
+                return;
+            }
+            if (!admitted) {
+                dispatcher.uplink.chargeBytes(ticket, chargedBytes);
+            }
+            transferStartNanos = System.nanoTime();
+            sender.run();
+        });
+        if (dispatcher.uplink.submitResponse(ticket, chargedBytes, listener)) {
+            sender.run();
+        }
+    }
+
+    private static long addFraming(int bodyLength) {
+        return (long) bodyLength + bodyLength / BODY_BYTES_PER_FRAMING_BYTE;
+    }
+
+    private void sendHandlerResponse(Response whole, int chargedLength) {
+        Response response = partBytesValue == null
+                ? whole
+                : dispatcher.splitResponses.splitResponse(
+                        whole,
+                        partBytesValue.toString(),
+                        clientKey,
+                        requireNonNull(memory),
+                        connection.channel.eventLoop(),
+                        dispatcher.computeTransferTimeoutNanos(chargedLength));
+        if (!headOnly) {
+            dispatcher.getCounters(trafficClass).responseBytes().add(chargedLength);
+            connection.meter.addPrepaidBytes(addFraming(response.getContentLength()));
+        }
+        writeResponse(response);
     }
 
     private void closeBodyStream(Response response) {
@@ -391,7 +505,20 @@ final class Exchange {
                 .ifPresent(stream -> connection.channel.eventLoop().execute(stream::close));
     }
 
-    private void sendResponse(Response original) {
+    /** Sends a response that no scheduler has admitted, unless the client has caused too many of those. */
+    private void sendResponse(Response response) {
+        if (!connection.causesExcessOverhead(ticket)) {
+            writeResponse(response);
+        } else if (connection.isReverseProxy) {
+            // The connection also carries other clients.
+            completeWrite(false);
+        } else {
+            finish();
+            connection.shed();
+        }
+    }
+
+    private void writeResponse(Response original) {
         // After status 503, Chromium delays an extension's further requests to the URL, also once the node has
         // recovered.
         Response response =
@@ -407,11 +534,9 @@ final class Exchange {
             response = response.withHeader("alt-svc", altSvcValue);
         }
         if (trafficClass.isUsedByBrowsers()) {
-            response = connection.queueTimeHeader.addHeader(
-                    response,
-                    Math.max(
-                            dispatcher.trafficMeter.getBacklogNanos(transferStartNanos),
-                            connection.eventLoopDelay.getDelayNanos()));
+            long queueNanos =
+                    Math.max(dispatcher.uplink.getQueueNanos(), connection.processor.getQueueNanos(transferStartNanos));
+            response = connection.queueTimeHeader.addHeader(response, Math.max(queueNanos, refusedWaitNanos));
         }
         upload = null;
         bodyStream = response.getBodyStream();
@@ -419,28 +544,7 @@ final class Exchange {
             dispatcher.getCounters(trafficClass).errors().increment();
         }
         boolean includeBody = !headOnly && response.getStatus() != 204;
-        if (forwarded) {
-            int unchargedBodyBytes = memory == null ? response.getContentLength() : 0;
-            dispatcher.admission.recordForwardedOverhead(
-                    clientSlot, RESPONSE_HEAD_BYTES + unchargedBodyBytes, transferStartNanos);
-        }
-        if (headOnly && memory != null) {
-            // The node may have fetched the body from another node, so HEAD must not be cheaper than GET.
-            dispatcher.admission.chargeResponse(
-                    trafficClass, clientSlot, connection.demand, response.getContentLength(), transferStartNanos);
-        }
-        // The parts of a split response are charged with its first part.
-        int chargedBytes =
-                !includeBody || (requestsPart && response.getStatus() == 200) ? 0 : response.getContentLength();
-        if (partBytesValue != null && memory != null) {
-            response = dispatcher.splitResponses.splitResponse(
-                    response,
-                    partBytesValue.toString(),
-                    memory,
-                    connection.channel.eventLoop(),
-                    dispatcher.computeTransferTimeoutNanos(chargedBytes));
-        }
-        startWrite(includeBody ? response.getContentLength() : 0, chargedBytes);
+        startWrite(includeBody ? response.getContentLength() : 0);
         if (bodyStream != null && includeBody) {
             writer.writeStreamHead(response).addListener(written -> continueStream(written.isSuccess()));
         } else {
@@ -448,21 +552,18 @@ final class Exchange {
         }
     }
 
-    private void startWrite(int byteCount, int chargedBytes) {
+    private void startWrite(int byteCount) {
         state = State.WRITING;
         transferBytes = byteCount;
-        dispatcher.getCounters(trafficClass).responseBytes().add(chargedBytes);
-        if (memory != null) {
-            dispatcher.admission.chargeResponse(
-                    trafficClass, clientSlot, connection.demand, chargedBytes, transferStartNanos);
-            connection.meter.addPrepaidBytes(byteCount);
-        }
     }
 
     private void completeWrite(boolean success) {
         finish();
         if (success) {
             writer.onResponseWritten();
+            if (closesConnection) {
+                connection.drainIfEvictable();
+            }
         } else {
             writer.abortResponse();
         }
@@ -482,7 +583,7 @@ final class Exchange {
                             if (failure != null || state == State.FINISHED) {
                                 completeWrite(false);
                             } else {
-                                sendChunk(chunk);
+                                submitBody(chunk.length, true, () -> sendChunk(chunk));
                             }
                         },
                         connection.channel.eventLoop());
@@ -490,7 +591,9 @@ final class Exchange {
 
     private void sendChunk(byte[] chunk) {
         transferStartNanos = System.nanoTime();
-        startWrite(chunk.length, chunk.length);
+        startWrite(chunk.length);
+        dispatcher.getCounters(trafficClass).responseBytes().add(chunk.length);
+        connection.meter.addPrepaidBytes(addFraming(chunk.length));
         writer.writeChunk(chunk).addListener(written -> {
             if (chunk.length == 0) {
                 completeWrite(written.isSuccess());

@@ -1,8 +1,10 @@
 package com.finchpost.server.connection;
 
 import com.finchpost.server.admission.AdmissionController;
-import com.finchpost.server.admission.EventLoopDelay;
 import com.finchpost.server.admission.MemoryBudget;
+import com.finchpost.server.admission.ProcessorScheduler;
+import com.finchpost.server.admission.ServiceClass;
+import com.finchpost.server.admission.Ticket;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.CloseOnException;
 import io.netty.bootstrap.Bootstrap;
@@ -27,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,7 @@ final class Http3Listener {
     private final Dispatcher dispatcher;
     private final AdmissionController admission;
     private final Predicate<Connection> registerConnection;
-    private final int unvalidatedSlot;
+    private final int unvalidatedKey;
     private final ConnectionMeter unvalidatedMeter;
     private final SequencedMap<QuicChannel, MemoryBudget.Account> pendingHandshakes = new LinkedHashMap<>();
     private final Map<InetSocketAddress, Http3Protocol> protocolsByAddress = new HashMap<>();
@@ -76,8 +77,9 @@ final class Http3Listener {
         this.dispatcher = dispatcher;
         this.admission = dispatcher.admission;
         this.registerConnection = registerConnection;
-        this.unvalidatedSlot = admission.computeClientSlot(UNVALIDATED_ADDRESS);
-        this.unvalidatedMeter = new ConnectionMeter(dispatcher, unvalidatedSlot);
+        this.unvalidatedKey = admission.computeClientKey(UNVALIDATED_ADDRESS);
+        Ticket unvalidatedTicket = new Ticket(ServiceClass.HANDSHAKE, unvalidatedKey, 0, false);
+        this.unvalidatedMeter = new ConnectionMeter(dispatcher, () -> unvalidatedTicket);
     }
 
     Bootstrap createBootstrap(EventLoopGroup group, Consumer<Channel> customizeSocket) {
@@ -107,25 +109,23 @@ final class Http3Listener {
     }
 
     private void admitHandshake(QuicChannel channel) {
-        OptionalLong delayNanos = admission.admitConnection(
-                UNVALIDATED_ADDRESS,
-                unvalidatedSlot,
-                tls.getHandshakeBytes(),
-                EventLoopDelay.of(channel.eventLoop()),
-                System.nanoTime());
-        if (delayNanos.isEmpty()) {
+        // Only TCP connections wait for their turn.
+        if (dispatcher.uplink.isBacklogged()
+                || ProcessorScheduler.of(channel.eventLoop()).isSaturated(System.nanoTime())) {
+            admission.recordRefusedConnection();
             channel.close();
             return;
         }
-        pendingHandshakes.put(channel, admission.getConnectionMemory().openAccount(unvalidatedSlot));
+        if (!admission.tryAcquireConnection(UNVALIDATED_ADDRESS, unvalidatedKey)) {
+            channel.close();
+            return;
+        }
+        pendingHandshakes.put(channel, admission.getConnectionMemory().openAccount(unvalidatedKey));
         Future<?> timeout = channel.eventLoop()
                 .schedule(() -> channel.close(), dispatcher.requestTimeoutNanos, TimeUnit.NANOSECONDS);
         channel.closeFuture().addListener(ignored -> endHandshake(channel, timeout));
         channel.pipeline().addLast(new ConnectionActivator(timeout), CloseOnException.INSTANCE);
-        if (delayNanos.getAsLong() > 0) {
-            // Only TCP connections wait for the uplink.
-            channel.close();
-        } else if (pendingHandshakes.size() > MAX_PENDING_HANDSHAKES) {
+        if (pendingHandshakes.size() > MAX_PENDING_HANDSHAKES) {
             pendingHandshakes.firstEntry().getKey().close();
         }
     }
@@ -135,7 +135,7 @@ final class Http3Listener {
         if (memory != null) {
             memory.close();
             timeout.cancel(false);
-            admission.getConnectionQuota().release(unvalidatedSlot, 1);
+            admission.getConnectionQuota().release(unvalidatedKey, 1);
         }
     }
 
@@ -165,13 +165,13 @@ final class Http3Listener {
             QuicChannel channel = (QuicChannel) context.channel();
             endHandshake(channel, handshakeTimeout);
             var peer = (InetSocketAddress) Objects.requireNonNull(channel.remoteSocketAddress());
-            int clientSlot = admission.computeClientSlot(peer.getAddress());
-            if (!admission.getConnectionQuota().tryAcquire(clientSlot, 1)) {
+            int clientKey = admission.computeClientKey(peer.getAddress());
+            if (!admission.getConnectionQuota().tryAcquire(clientKey, 1)) {
                 dispatcher.shedConnectionCount.increment();
                 channel.close();
                 return;
             }
-            Connection connection = new Connection(channel, dispatcher, peer.getAddress(), clientSlot);
+            Connection connection = new Connection(channel, dispatcher, peer.getAddress(), clientKey);
             Http3Protocol created = new Http3Protocol(connection);
             protocol = created;
             channel.closeFuture()

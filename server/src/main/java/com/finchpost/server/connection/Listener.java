@@ -2,7 +2,6 @@ package com.finchpost.server.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import com.finchpost.server.admission.EventLoopDelay;
 import com.finchpost.server.tls.ServerTls;
 import com.finchpost.transport.ChannelCustomizer;
 import com.finchpost.transport.CloseOnException;
@@ -27,7 +26,6 @@ import io.netty.util.NetUtil;
 import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -165,33 +163,29 @@ public final class Listener {
 
     private void acceptChannel(SocketChannel channel) {
         InetSocketAddress peer = channel.remoteAddress();
-        int clientSlot = dispatcher.admission.computeClientSlot(peer.getAddress());
-        OptionalLong delayNanos = dispatcher.admission.admitConnection(
-                peer.getAddress(),
-                clientSlot,
-                tls == null ? 0 : tls.getHandshakeBytes(),
-                EventLoopDelay.of(channel.eventLoop()),
-                System.nanoTime());
-        if (delayNanos.isEmpty()) {
+        int clientKey = dispatcher.admission.computeClientKey(peer.getAddress());
+        if (!dispatcher.admission.tryAcquireConnection(peer.getAddress(), clientKey)) {
             channel.close();
             return;
         }
-        Connection connection = new Connection(channel, dispatcher, peer.getAddress(), clientSlot);
+        Connection connection = new Connection(channel, dispatcher, peer.getAddress(), clientKey);
         if (!registerConnection(connection)) {
             return;
         }
-        if (delayNanos.getAsLong() > 0) {
-            channel.config().setAutoRead(false);
-            channel.eventLoop()
-                    .schedule(() -> channel.config().setAutoRead(true), delayNanos.getAsLong(), TimeUnit.NANOSECONDS);
-        }
+        int handshakeBytes = tls == null ? 0 : tls.getHandshakeBytes();
+        channel.pipeline()
+                .addLast(new HandshakeScheduler(connection, handshakeBytes, () -> installProtocol(connection)));
         customizer.customize(channel, peer);
         channel.pipeline().addLast(connection.meter, connection.shedder);
+        connection.updateMemoryCharge();
+    }
+
+    private void installProtocol(Connection connection) {
+        Channel channel = connection.channel;
         if (tls != null) {
             // Sends the session ticket, the HTTP/2 settings and the first response in one system call.
             channel.pipeline().addLast(new FlushConsolidationHandler(), tls.createHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new ProtocolDetector(connection), CloseOnException.INSTANCE);
-        connection.updateMemoryCharge();
     }
 }

@@ -9,6 +9,7 @@ import com.finchpost.server.Response;
 import com.finchpost.server.Route;
 import com.finchpost.server.Router;
 import com.finchpost.server.TrafficClass;
+import com.finchpost.server.admission.FairQuota;
 import com.finchpost.transport.MemoryAccount;
 import com.finchpost.transport.SplitHeader;
 import com.google.common.primitives.Ints;
@@ -36,12 +37,14 @@ final class SplitResponses {
 
     private static final class Entry {
         final Response response;
+        final int clientKey;
         final MemoryAccount memory;
         final Future<?> expiry;
         int unsentBytes;
 
-        Entry(Response response, MemoryAccount memory, Future<?> expiry, int unsentBytes) {
+        Entry(Response response, int clientKey, MemoryAccount memory, Future<?> expiry, int unsentBytes) {
             this.response = response;
+            this.clientKey = clientKey;
             this.memory = memory;
             this.expiry = expiry;
             this.unsentBytes = unsentBytes;
@@ -51,8 +54,14 @@ final class SplitResponses {
     /** Guarded by this. */
     private final Map<String, Entry> entriesById = new HashMap<>();
 
+    private final FairQuota quota;
+
+    SplitResponses(FairQuota quota) {
+        this.quota = quota;
+    }
+
     /**
-     * Returns the first part of {@code response}, or all of it if it is small or {@code clientMemory} cannot hold it.
+     * Returns the first part of {@code response}, or all of it if it is small or cannot be kept.
      *
      * @param partBytesValue the request's {@link SplitHeader#PART_BYTES_NAME}
      * @param timeoutNanos after which unfetched parts are dropped
@@ -60,6 +69,7 @@ final class SplitResponses {
     Response splitResponse(
             Response response,
             String partBytesValue,
+            int clientKey,
             MemoryAccount clientMemory,
             ScheduledExecutorService scheduler,
             long timeoutNanos) {
@@ -69,19 +79,21 @@ final class SplitResponses {
                 || length < SplitHeader.MIN_SPLIT_BYTES
                 || partBytes == null
                 || partBytes < SplitHeader.MIN_PART_BYTES
-                || partBytes >= length) {
+                || partBytes >= length
+                || !quota.tryAcquire(clientKey, length)) {
             return response;
         }
         MemoryAccount memory = clientMemory.fork();
         if (!memory.tryCharge(length)) {
             memory.close();
+            quota.release(clientKey, length);
             return response;
         }
         var remainder = new SplitHeader(UUID.randomUUID().toString(), partBytes, length - partBytes);
         synchronized (this) {
             Future<?> expiry =
                     scheduler.schedule(() -> removeEntry(remainder.id()), timeoutNanos, TimeUnit.NANOSECONDS);
-            entriesById.put(remainder.id(), new Entry(response, memory, expiry, remainder.length()));
+            entriesById.put(remainder.id(), new Entry(response, clientKey, memory, expiry, remainder.length()));
         }
         return response.withBody(response.copyRange(0, partBytes))
                 .withHeader(SplitHeader.NAME, remainder.formatValue());
@@ -121,6 +133,7 @@ final class SplitResponses {
         if (entry != null) {
             entry.expiry.cancel(false);
             entry.memory.close();
+            quota.release(entry.clientKey, entry.response.getContentLength());
         }
     }
 }

@@ -177,7 +177,6 @@ class ClientFloodTest {
             Thread.sleep(200);
             servedCount += countServedAddresses(mirror, 10);
         }
-        // One address in 512 shares the flooding client's slot.
         assertThat(servedCount).isGreaterThanOrEqualTo(90);
     }
 
