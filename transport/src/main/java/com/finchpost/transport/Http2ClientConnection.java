@@ -52,6 +52,8 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
     private final Channel channel;
     private final ConnectionPool pool;
     private final InputBudget inputBudget;
+    private final TokenBucket replyTokens =
+            new TokenBucket(MAX_REPLY_TOKENS, REPLY_TOKENS_PER_SECOND, System::nanoTime);
     private final AsciiString scheme;
     private final AsciiString authority;
     private final IntObjectMap<ActiveCall> callsByStreamId = new IntObjectHashMap<>();
@@ -63,8 +65,6 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
     private long lastSendNanos = lastReadNanos;
     private long busySinceNanos = lastReadNanos;
     private long pingSentNanos;
-    private double replyTokens = MAX_REPLY_TOKENS;
-    private long lastReplyNanos = lastReadNanos;
     private boolean pingPending;
     private boolean livenessCheckScheduled;
     private boolean hasCompletedCall;
@@ -151,7 +151,7 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
         }
         lastSendNanos = System.nanoTime();
         // Some proxies measure the bandwidth with a PING per request.
-        replyTokens++;
+        replyTokens.addTokens(1);
         inputBudget.creditRequest();
         if (callsByStreamId.isEmpty()) {
             busySinceNanos = lastSendNanos;
@@ -235,23 +235,15 @@ final class Http2ClientConnection extends Http2ConnectionHandler implements Clie
                 || (error.error() == Http2Error.STREAM_CLOSED && connection().stream(error.streamId()) == null)) {
             return;
         }
-        if (outbound || tryAcquireReplyToken()) {
+        if (outbound || replyTokens.tryAcquire(1)) {
             super.onStreamError(context, outbound, cause, error);
         } else {
             disconnect();
         }
     }
 
-    private boolean tryAcquireReplyToken() {
-        long now = System.nanoTime();
-        replyTokens =
-                Math.min(MAX_REPLY_TOKENS, replyTokens + (now - lastReplyNanos) / 1e9 * REPLY_TOKENS_PER_SECOND) - 1;
-        lastReplyNanos = now;
-        return replyTokens >= 0;
-    }
-
     private void acquireReplyToken() throws Http2Exception {
-        if (!tryAcquireReplyToken()) {
+        if (!replyTokens.tryAcquire(1)) {
             throw Http2Exception.connectionError(Http2Error.ENHANCE_YOUR_CALM, "too many PING or SETTINGS frames");
         }
     }

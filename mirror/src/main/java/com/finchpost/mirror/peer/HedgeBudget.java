@@ -1,6 +1,6 @@
 package com.finchpost.mirror.peer;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import com.finchpost.transport.TokenBucket;
 import java.util.function.LongSupplier;
 
 /**
@@ -16,31 +16,17 @@ final class HedgeBudget {
     /** Lets a mirror with little traffic hedge every request. */
     private static final double TOKENS_PER_SECOND = 10;
 
-    private final LongSupplier nanoTime;
-
-    @GuardedBy("this")
-    private double tokenCount = MAX_TOKENS;
-
-    @GuardedBy("this")
-    private long refillNanos;
+    private final TokenBucket tokens;
 
     HedgeBudget(LongSupplier nanoTime) {
-        this.nanoTime = nanoTime;
-        refillNanos = nanoTime.getAsLong();
+        tokens = new TokenBucket(MAX_TOKENS, TOKENS_PER_SECOND, nanoTime);
     }
 
-    synchronized void recordRequest() {
-        long nowNanos = nanoTime.getAsLong();
-        tokenCount = Math.min(
-                MAX_TOKENS, tokenCount + TOKENS_PER_REQUEST + TOKENS_PER_SECOND * (nowNanos - refillNanos) / 1e9);
-        refillNanos = nowNanos;
+    void recordRequest() {
+        tokens.addTokens(TOKENS_PER_REQUEST);
     }
 
-    synchronized boolean tryAcquireToken() {
-        if (tokenCount < 1) {
-            return false;
-        }
-        tokenCount--;
-        return true;
+    boolean tryAcquireToken() {
+        return tokens.tryAcquire(1);
     }
 }

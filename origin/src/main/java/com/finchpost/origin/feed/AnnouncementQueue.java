@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.finchpost.protocol.directory.DirectoryEntry;
 import com.finchpost.server.HttpException;
+import com.finchpost.transport.TokenBucket;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -40,18 +41,16 @@ final class AnnouncementQueue {
     /** The value of {@link #servedCount} at each mirror's last announcement. */
     private final Map<String, Long> sequencesByMirror = new HashMap<>();
 
+    private final TokenBucket budgetBytes = TokenBucket.ofCapacity(MAX_BUDGET_BYTES);
     private long servedCount;
-    private double budgetBytes = MAX_BUDGET_BYTES;
 
     AnnouncementQueue(ScheduledExecutorService scheduler) {
         this.scheduler = scheduler;
     }
 
     /** Returns the part of {@code offeredBytes} that the bucket has taken. */
-    synchronized double refillBudget(double offeredBytes) {
-        double takenBytes = Math.min(offeredBytes, MAX_BUDGET_BYTES - budgetBytes);
-        budgetBytes += takenBytes;
-        return takenBytes;
+    double refillBudget(double offeredBytes) {
+        return budgetBytes.addTokens(offeredBytes);
     }
 
     /** Queues a request until {@link #serveWaiters}. Refuses a second one of the same mirror. */
@@ -76,11 +75,11 @@ final class AnnouncementQueue {
     void serveWaiters(boolean includesDelisted) {
         List<Waiter> served = new ArrayList<>();
         synchronized (this) {
-            while (budgetBytes > 0
+            while (budgetBytes.getBalance() > 0
                     && !waiters.isEmpty()
                     && (includesDelisted || !waiters.element().isDelisted())) {
                 Waiter waiter = waiters.remove();
-                budgetBytes -= waiter.byteCount();
+                budgetBytes.forceAcquire(waiter.byteCount());
                 sequencesByMirror.put(waiter.mirrorId(), ++servedCount);
                 served.add(waiter);
             }

@@ -1,6 +1,6 @@
 package com.finchpost.replica.cache;
 
-import java.util.concurrent.atomic.AtomicLong;
+import com.finchpost.transport.TokenBucket;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
@@ -26,13 +26,11 @@ final class WriteBudget {
         DEFERRABLE
     }
 
-    private final long maxBalance;
-    private final AtomicLong balance;
+    private final TokenBucket balance;
     private final LongAdder requestCount = new LongAdder();
 
     WriteBudget(long fileBytes) {
-        maxBalance = Math.max(fileBytes, Priority.values().length * RESERVE_BYTES);
-        balance = new AtomicLong(maxBalance);
+        balance = TokenBucket.ofCapacity((double) Math.max(fileBytes, Priority.values().length * RESERVE_BYTES));
     }
 
     void recordRequest() {
@@ -41,16 +39,15 @@ final class WriteBudget {
 
     void endSecond() {
         long earnedBytes = BYTES_PER_SECOND + BYTES_PER_REQUEST * requestCount.sumThenReset();
-        balance.updateAndGet(bytes -> bytes + Math.min(earnedBytes, maxBalance - bytes));
+        balance.addTokens((double) earnedBytes);
     }
 
     boolean tryAcquire(int byteCount, Priority priority) {
-        long minBalance = byteCount + getReserveBytes(priority);
-        return balance.getAndUpdate(bytes -> bytes >= minBalance ? bytes - byteCount : bytes) >= minBalance;
+        return balance.tryAcquire(byteCount, (double) getReserveBytes(priority));
     }
 
     boolean hasBalance(Priority priority) {
-        return balance.get() > getReserveBytes(priority);
+        return balance.getBalance() > getReserveBytes(priority);
     }
 
     private static long getReserveBytes(Priority priority) {

@@ -1,12 +1,12 @@
 package com.finchpost.replica.time;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.time.NonceBatch;
 import com.finchpost.protocol.time.TimeProof;
 import com.finchpost.server.Metrics;
+import com.finchpost.transport.TokenBucket;
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.util.ArrayList;
@@ -32,12 +32,8 @@ public final class NonceBatcher {
     @GuardedBy("this")
     private List<PendingNonce> pending = new ArrayList<>();
 
-    /** Negative while the pending batch waits for its token. */
-    @GuardedBy("this")
-    private double tokenCount = BURST_SIZE;
-
-    @GuardedBy("this")
-    private long refillNanos = System.nanoTime();
+    /** In debt while the pending batch waits for its token. The source sets the rate. */
+    private final TokenBucket tokens = new TokenBucket(BURST_SIZE, 0, System::nanoTime);
 
     private record PendingNonce(Hash nonce, CompletableFuture<TimeProof> proof) {}
 
@@ -57,7 +53,8 @@ public final class NonceBatcher {
             if (pending.size() > 1) {
                 return proof;
             }
-            delayNanos = reserveToken();
+            tokens.setRate(source.getMaxBatchesPerSecond());
+            delayNanos = tokens.forceAcquire(1);
         }
         if (delayNanos <= 0) {
             sendBatch();
@@ -65,16 +62,6 @@ public final class NonceBatcher {
             var _ = scheduler.schedule(this::sendBatch, delayNanos, NANOSECONDS);
         }
         return proof;
-    }
-
-    /** Takes a token and returns the nanoseconds until it has accrued. */
-    @GuardedBy("this")
-    private long reserveToken() {
-        double tokensPerNano = source.getMaxBatchesPerSecond() / SECONDS.toNanos(1);
-        long nowNanos = System.nanoTime();
-        tokenCount = Math.min(BURST_SIZE, tokenCount + (nowNanos - refillNanos) * tokensPerNano) - 1;
-        refillNanos = nowNanos;
-        return (long) (-tokenCount / tokensPerNano);
     }
 
     private void sendBatch() {
