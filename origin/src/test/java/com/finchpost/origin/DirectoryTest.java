@@ -155,6 +155,25 @@ class DirectoryTest {
     }
 
     @Test
+    void busyMirrorPassesItsAuditsAndOneThatOnlyRefusesGoesOffline() throws Exception {
+        Response refusal = Response.ofRetryAfter(429, 1, "overloaded");
+        var requestCount = new AtomicInteger();
+        mirrorBehavior = answer -> requestCount.incrementAndGet() % 4 == 0 ? Response.ofBinary(answer) : refusal;
+        try (OriginCluster cluster = OriginCluster.start(directory, 1);
+                HttpServer mirror = startMirror(cluster)) {
+            enrolMirror(cluster, mirror);
+            awaitStatus(cluster, Status.ONLINE);
+            await().atMost(TIMEOUT).pollInterval(Duration.ofMillis(10)).until(() -> {
+                assertThat(readDirectory(cluster).getFirst().status()).isEqualTo(Status.ONLINE);
+                return requestCount.get() > 24;
+            });
+
+            mirrorBehavior = _ -> refusal;
+            awaitStatus(cluster, Status.OFFLINE);
+        }
+    }
+
+    @Test
     void auditFailsForAMirrorThatRefusesOnlyNewConnections() throws Exception {
         try (OriginCluster cluster = OriginCluster.start(directory, 1);
                 HttpServer mirror = startMirror(cluster)) {

@@ -23,6 +23,8 @@ import com.finchpost.transport.HttpResponse;
 import com.finchpost.transport.HttpTransport;
 import com.finchpost.transport.TransportException;
 import com.google.common.base.Ascii;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
@@ -34,6 +36,13 @@ final class MirrorProbe {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** About 25 attempts, of which a mirror at eight times its capacity answers one with a probability of 96%. */
+    private static final Duration BUSY_RETRY_DELAY = Duration.ofMillis(150);
+
+    /** No attempt starts with less of {@link #TIMEOUT} left, so that a refusal is not reported as a timeout. */
+    private static final Duration MIN_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+
     private static final String STATUS_PATH = "/v1/status";
     private static final int MAX_STATUS_BYTES = 256 * 1024;
 
@@ -70,8 +79,7 @@ final class MirrorProbe {
         HttpResponse response;
         NodeIdentity identity = null;
         try (HttpTransport transport = transports.get()) {
-            response = transport.fetchResponse(
-                    HttpRequest.get(url).withTimeout(TIMEOUT).withMaxResponseBytes(query.getMaxAnswerBytes()));
+            response = fetchUnlessBusy(transport, HttpRequest.get(url).withMaxResponseBytes(query.getMaxAnswerBytes()));
             if (response.status() == 200) {
                 sendNotice(transport, mirror);
                 identity = fetchIdentity(transport, mirror);
@@ -99,6 +107,35 @@ final class MirrorProbe {
         return response.status() == 200
                 ? checkAnswer(mirror, response.body(), query, control, nowMillis)
                 : createResult(mirror, DirectoryEntry.Status.OFFLINE, "lookup ended with status " + response.status());
+    }
+
+    /**
+     * Repeats a refused lookup within {@link #TIMEOUT}. A busy mirror answers one of the attempts, and one that only says
+     * that it is busy fails as soon as a silent one.
+     */
+    private static HttpResponse fetchUnlessBusy(HttpTransport transport, HttpRequest request)
+            throws InterruptedException, TransportException {
+        Stopwatch stopwatch = Stopwatch.createStarted();
+        Duration retryPeriod = TIMEOUT.minus(MIN_ATTEMPT_TIMEOUT).minus(BUSY_RETRY_DELAY);
+        for (Duration timeout = TIMEOUT;
+                ;
+                timeout = Comparators.max(TIMEOUT.minus(stopwatch.elapsed()), MIN_ATTEMPT_TIMEOUT)) {
+            try {
+                HttpResponse response = transport.fetchResponse(request.withTimeout(timeout));
+                boolean isBusy = response.getRetryAfter()
+                        .filter(delay -> delay.compareTo(TIMEOUT) < 0)
+                        .isPresent();
+                if (response.status() == 200 || !isBusy || stopwatch.elapsed().compareTo(retryPeriod) > 0) {
+                    return response;
+                }
+            } catch (TransportException e) {
+                if (e.getReason() != TransportException.Reason.HANDSHAKE_CLOSED
+                        || stopwatch.elapsed().compareTo(retryPeriod) > 0) {
+                    throw e;
+                }
+            }
+            Thread.sleep(BUSY_RETRY_DELAY);
+        }
     }
 
     /** Returns null if a reverse proxy hides both the status and the header of a refused lookup. */
