@@ -184,6 +184,11 @@ public final class HttpServer implements AutoCloseable {
         admission.useLastResortHandshakeShare();
     }
 
+    /** Returns whether the node has refused many requests within the last minute. */
+    public boolean isOverloaded() {
+        return admission.isOverloaded();
+    }
+
     public MemoryBudget getMemoryBudget() {
         return admission.getMemoryBudget();
     }

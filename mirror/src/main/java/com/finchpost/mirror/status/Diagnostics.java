@@ -34,7 +34,8 @@ final class Diagnostics {
             MirrorStatus status,
             @Nullable String enrolmentFailure,
             @Nullable String forkAlert,
-            @Nullable String diskFailure) {
+            @Nullable String diskFailure,
+            boolean isOverloaded) {
         Diagnostics diagnostics = new Diagnostics(status);
         if (status.traffic().monthlyCapExhausted()) {
             // Every other symptom follows from this one.
@@ -67,7 +68,7 @@ final class Diagnostics {
                     "Correct the named setting and restart. The mirror retries by itself.");
         }
         diagnostics.checkShield();
-        diagnostics.checkCapacity();
+        diagnostics.checkCapacity(isOverloaded);
         return diagnostics.problems;
     }
 
@@ -170,7 +171,7 @@ final class Diagnostics {
         }
     }
 
-    private void checkCapacity() {
+    private void checkCapacity(boolean isOverloaded) {
         MirrorStatus.Storage storage = status.storage();
         if (!storage.readyShards().containsAll(storage.heldShards())) {
             addProblem(
@@ -179,11 +180,10 @@ final class Diagnostics {
                             + " buckets remain to be downloaded.",
                     "Wait; the mirror answers by forwarding meanwhile.");
         }
-        MirrorStatus.Traffic traffic = status.traffic();
-        if (traffic.shedRequestCount() > 100 + traffic.clientRequestCount() / 20) {
+        if (isOverloaded) {
             addProblem(
                     "overloaded",
-                    traffic.shedRequestCount() + " requests were shed since the start.",
+                    "The mirror has refused many requests within the last minute.",
                     "Set server.uplink_mbps to the rate that the line sustains, or provide more processor time.");
         }
     }

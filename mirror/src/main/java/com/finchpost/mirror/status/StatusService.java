@@ -135,7 +135,11 @@ public final class StatusService {
                 server.getCertificateExpiry().map(Instant::toEpochMilli).orElse(null),
                 List.of());
         return status.withProblems(Diagnostics.findProblems(
-                status, enroller.getLastFailure(), replica.getForkDetector().getAlert(), ownership.getDiskFailure()));
+                status,
+                enroller.getLastFailure(),
+                replica.getForkDetector().getAlert(),
+                ownership.getDiskFailure(),
+                server.isOverloaded()));
     }
 
     private boolean isFresh() {

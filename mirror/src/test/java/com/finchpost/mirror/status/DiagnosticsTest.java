@@ -118,6 +118,7 @@ class DiagnosticsTest {
                 new SyncStatus(7L, signedAtMillis, overdue, List.of(), List.of(), 0, null, null),
                 null,
                 List.of());
-        return StatusFormatter.formatPage(status.withProblems(Diagnostics.findProblems(status, null, null, null)));
+        return StatusFormatter.formatPage(
+                status.withProblems(Diagnostics.findProblems(status, null, null, null, false)));
     }
 }

@@ -43,6 +43,7 @@ public final class AdmissionController {
     private final Cache<Integer, Boolean> knownClients =
             CacheBuilder.newBuilder().maximumSize(MAX_KNOWN_CLIENT_COUNT).build();
     private final Map<TrafficClass, ClassState> states = new EnumMap<>(TrafficClass.class);
+    private final OverloadDetector overloadDetector = new OverloadDetector(System::nanoTime);
     private final FairQuota connections;
     private final MemoryBudget memoryBudget = new MemoryBudget(MemoryBudget.computeLimit(0));
     private final MemoryBudget.Pool connectionMemory = memoryBudget.new Pool();
@@ -167,7 +168,13 @@ public final class AdmissionController {
         getState(trafficClass).requests().release(clientKey, 1);
     }
 
+    /** Returns whether the node has refused many requests within the last minute. */
+    public boolean isOverloaded() {
+        return overloadDetector.isOverloaded();
+    }
+
     public void recordRejection(TrafficClass trafficClass, Rejection rejection) {
+        overloadDetector.recordRefusal();
         getState(trafficClass)
                 .shedCounts()
                 .computeIfAbsent(
