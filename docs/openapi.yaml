@@ -876,7 +876,7 @@ components:
       properties:
         results: {type: array, items: {$ref: '#/components/schemas/WriteResult'}}
     WriteResult:
-      description: An acknowledged result has a version, the others a reason. After unknown, retry with the same id.
+      description: An acknowledged result has a version, the others a reason. So has an acknowledged one with a review that cannot be indexed. After unknown, retry with the same id.
       type: object
       required: [id, outcome]
       properties:

@@ -55,6 +55,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Proof format](proof-format.md)
 - [Storage engine](storage-engine.md)
 - [Bulk import](import.md)
+- [Filters with proofs](filters.md)
 
 ## The origin
 

@@ -4,6 +4,12 @@ import { decodeUtf8, utf8ToBytes } from './protocol/bytes.js';
 import { normalizeCompanyHost } from './protocol/company-host.js';
 import type { RangeResult } from './protocol/proof-verifier.js';
 import { createPrefixRange, hashPartitionKey, type Range } from './protocol/query.js';
+import {
+  createSummaryRange,
+  decodeSummary,
+  findCounts,
+  type ReviewCounts,
+} from './review-index.js';
 
 export const DEFAULT_REVIEW_LIMIT = 20;
 
@@ -16,6 +22,8 @@ export interface CompanyRecords {
   readonly reviews: readonly { readonly key: string; readonly value: string }[];
   /** Pass it to the next lookup for the following page. */
   readonly cursor: Uint8Array | undefined;
+  /** Of all the company's reviews. Present only if they were requested and the answer proves them. */
+  readonly counts?: ReviewCounts | undefined;
 }
 
 /** @throws RangeError if `input` names no valid company host */
@@ -47,6 +55,26 @@ export function createCompanyRanges(
   return reviewLimit === 0
     ? [scoreRange]
     : [scoreRange, createPrefixRange(partitionHash, 'review/', reviewLimit, cursor)];
+}
+
+/** The ranges of one company in a batch, and the conversion of their results. */
+export function createCompanyRequest(
+  company: string,
+  reviewLimit: number,
+  cursor: Uint8Array | undefined,
+  includeCounts: boolean,
+): { ranges: Range[]; convertResults: (results: readonly RangeResult[]) => CompanyRecords } {
+  const ranges = createCompanyRanges(company, reviewLimit, cursor);
+  if (!includeCounts)
+    return { ranges, convertResults: (results) => toCompanyRecords(company, results) };
+  return {
+    ranges: [...ranges, createSummaryRange(hashPartitionKey(company))],
+    convertResults: (results) => {
+      const page = results.slice(0, -1);
+      const counts = findCounts(decodeSummary(results.at(-1)), cursor ? undefined : page[1]);
+      return { ...toCompanyRecords(company, page), counts };
+    },
+  };
 }
 
 export function toCompanyRecords(

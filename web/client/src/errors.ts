@@ -59,3 +59,14 @@ export class StorageError extends Error {
 export function getErrorMessage(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
 }
+
+/** The signed data shows that the origin has not indexed a company yet, so its matches are unknown. */
+export class NotIndexedError extends Error {
+  override readonly name = 'NotIndexedError';
+
+  constructor(company: string, version: bigint) {
+    super(
+      `the origin has not indexed the reviews of ${company} at version ${version}; look them up without a filter, or try later`,
+    );
+  }
+}

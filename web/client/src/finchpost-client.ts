@@ -1,13 +1,13 @@
 import {
   type CompanyRecords,
-  createCompanyRanges,
+  createCompanyRequest,
   decodeCursor,
   DEFAULT_REVIEW_LIMIT,
   requireCompanyHost,
-  toCompanyRecords,
 } from './company.js';
 import { type ClientConfig, parseClientConfig } from './config.js';
 import type { AttemptFailure } from './errors.js';
+import { type FilteredAnswer, FilteredLookup } from './filtered-lookup.js';
 import { addJsonConversion } from './json.js';
 import type { FetchFunction } from './network/node-connection.js';
 import {
@@ -29,6 +29,7 @@ import { parseTrustRoot } from './protocol/trust-root.js';
 import { MAX_ROOT_AGE_MS } from './protocol/verifier.js';
 import { warmUpVerifier } from './protocol/warm-up.js';
 import { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
+import type { ReviewFilter } from './review-index.js';
 import { BackgroundRequests, createProbeQuery } from './selection/background-requests.js';
 import { DirectoryCache, type DirectoryState } from './selection/directory-cache.js';
 import { type Attempt, Searcher } from './selection/searcher.js';
@@ -99,6 +100,8 @@ export interface LookupOptions {
    * page is verified at its own, current version.
    */
   readonly cursor?: Uint8Array | string;
+  /** Adds `counts`, for one more record per company and no further request. */
+  readonly includeCounts?: boolean;
   readonly signal?: AbortSignal;
 }
 
@@ -260,17 +263,36 @@ export class FinchpostClient {
     const { reviewLimit = DEFAULT_REVIEW_LIMIT, signal } = options;
     const cursor = decodeCursor(options.cursor);
     const hosts = companies.map(requireCompanyHost);
-    const query = new Query(
-      hosts.flatMap((host) => createCompanyRanges(host, reviewLimit, cursor)),
+    const requests = hosts.map((host) =>
+      createCompanyRequest(host, reviewLimit, cursor, options.includeCounts ?? false),
     );
+    const query = new Query(requests.flatMap(({ ranges }) => ranges));
     const { results, ...metadata } = await this.lookupRanges(query, signal);
     const rangeCount = results.length / hosts.length;
     return addJsonConversion({
       ...metadata,
-      companies: hosts.map((host, index) =>
-        toCompanyRecords(host, results.slice(index * rangeCount, (index + 1) * rangeCount)),
+      companies: requests.map(({ convertResults }, index) =>
+        convertResults(results.slice(index * rangeCount, (index + 1) * rangeCount)),
       ),
     });
+  }
+
+  /**
+   * Returns the score, the counts and a page of at most 63 reviews that match `filter`, all from one
+   * version. Rejects with NotIndexedError if the matches cannot be determined yet.
+   */
+  async lookupFiltered(
+    company: string,
+    filter: ReviewFilter,
+    {
+      reviewLimit = DEFAULT_REVIEW_LIMIT,
+      cursor,
+      signal,
+    }: Omit<LookupOptions, 'includeCounts'> = {},
+  ): Promise<FilteredAnswer> {
+    const host = requireCompanyHost(company);
+    const lookup = new FilteredLookup(host, filter, reviewLimit, decodeCursor(cursor));
+    return addJsonConversion(await lookup.fetchPage((query) => this.lookupRanges(query, signal)));
   }
 
   async lookupRanges(query: Query, signal?: AbortSignal): Promise<AcceptedAnswer> {

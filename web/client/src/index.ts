@@ -6,7 +6,14 @@ export {
   type NodeAddress,
   parseClientConfig,
 } from './config.js';
-export { type AttemptFailure, getErrorMessage, LookupError, StorageError } from './errors.js';
+export {
+  type AttemptFailure,
+  getErrorMessage,
+  LookupError,
+  NotIndexedError,
+  StorageError,
+} from './errors.js';
+export type { FilteredAnswer } from './filtered-lookup.js';
 export {
   type ClientOptions,
   type ClientStatus,
@@ -30,6 +37,7 @@ export {
 export { type RejectionReason, VerificationError } from './protocol/verification-error.js';
 export { MAX_ROOT_AGE_MS, Verifier } from './protocol/verifier.js';
 export { findRegionPrior, readSystemTimeZone } from './region/region-prior.js';
+export { countReviews, type ReviewCounts, type ReviewFilter } from './review-index.js';
 export { IndexedDbStateStore } from './state/indexed-db-state-store.js';
 export {
   MemoryStateStore,

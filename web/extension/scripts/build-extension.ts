@@ -4,6 +4,7 @@ import { basename, dirname, join } from 'node:path';
 import { encodeCompactConfig, parseClientConfig } from '@finchpost/client';
 import { build } from 'esbuild';
 import { zipSync } from 'fflate';
+import { checkReviewLinks, type ReviewLinks } from '../src/review-links.js';
 import { createManifest, ICON_PATHS, type TargetBrowser } from './manifest.js';
 import { STYLE_PLUGIN } from './style-plugin.js';
 
@@ -21,6 +22,7 @@ export interface BuildOptions {
   readonly outputDirectory: string;
   readonly isRelease?: boolean;
   readonly isForWebStore?: boolean;
+  readonly reviewLinks?: ReviewLinks;
 }
 
 /** Returns the path of the unpacked extension or, for a release, of its zip file. */
@@ -56,6 +58,7 @@ async function bundleScripts(
   options: BuildOptions,
 ): Promise<Record<string, Uint8Array>> {
   const { config, trustRoot } = await parseClientConfig(options.configJson);
+  checkReviewLinks(options.reviewLinks ?? {});
   // A release keeps its floor across updates. Local clusters may share a network id but not keys,
   // so a development build has separate state for each trust root.
   const stateId = options.isRelease
@@ -76,6 +79,7 @@ async function bundleScripts(
     plugins: [STYLE_PLUGIN],
     define: {
       COMPACT_CONFIG: JSON.stringify(encodeCompactConfig(config)),
+      REVIEW_LINKS: JSON.stringify(options.reviewLinks ?? {}),
       STATE_DATABASE_NAME: JSON.stringify(`finchpost/${stateId}`),
       TARGET_BROWSER: JSON.stringify(browser),
     },

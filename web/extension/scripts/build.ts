@@ -13,7 +13,7 @@ import { buildExtension } from './build-extension.js';
 import { TARGET_BROWSERS } from './manifest.js';
 
 const USAGE =
-  'usage: npm run build -- --config client.json --output DIRECTORY [--release] [--web-store] [--fetch-directory]';
+  'usage: npm run build -- --config client.json --output DIRECTORY [--release] [--web-store] [--fetch-directory] [--write-review-url URL] [--report-review-url URL]';
 
 /** npm runs scripts in the package's directory; paths are relative to where it was invoked. */
 function resolveUserPath(path: string): string {
@@ -45,6 +45,8 @@ try {
       release: { type: 'boolean' },
       'web-store': { type: 'boolean' },
       'fetch-directory': { type: 'boolean' },
+      'write-review-url': { type: 'string' },
+      'report-review-url': { type: 'string' },
     },
   });
   if (!values.config || !values.output) throw new Error('--config and --output are required');
@@ -56,6 +58,7 @@ try {
     outputDirectory: resolveUserPath(values.output),
     isRelease: values.release,
     isForWebStore: values['web-store'],
+    reviewLinks: { write: values['write-review-url'], report: values['report-review-url'] },
   };
   for (const browser of TARGET_BROWSERS) console.log(await buildExtension(browser, options));
 } catch (error) {

@@ -1,15 +1,17 @@
 /** Messages to the background worker. They travel as JSON, so they hold no bigint or Uint8Array. */
-import type { AttemptFailure, CompanyRecords, TimeSource } from '@finchpost/client';
+import type { AttemptFailure, CompanyRecords, ReviewFilter, TimeSource } from '@finchpost/client';
 import type { LookupMode } from './settings.js';
 import { waitForTimeout } from './timers.js';
 
 /** Ends a search through a large directory. The next one resumes it. */
 export const LOOKUP_TIMEOUT_MS = 60_000;
 
-/** The start of a page of one company's reviews, after the first. */
+/** The start of a page of one company's reviews, other than the first without a filter. */
 export interface PageCursor {
   readonly company: string;
-  readonly sortKey: readonly number[];
+  /** Absent for the first page of `filter`. */
+  readonly sortKey?: readonly number[];
+  readonly filter?: ReviewFilter | undefined;
 }
 
 export interface AnswerVersion {
@@ -20,6 +22,8 @@ export interface AnswerVersion {
 /** A score and a page of reviews from one verified answer, and so from one version. */
 export interface SiteAnswer extends Omit<CompanyRecords, 'cursor'>, AnswerVersion {
   readonly kind: 'verified';
+  /** What `reviews` match. `counts` covers all reviews. */
+  readonly filter?: ReviewFilter | undefined;
   readonly nextPage?: PageCursor;
   readonly signedAt: number;
   readonly ageMs: number;
@@ -63,8 +67,8 @@ export interface LookupSource {
   readonly supersededRecords?: string | undefined;
 }
 
-export function serializeRecords({ company, score, reviews }: SiteAnswer): string {
-  return JSON.stringify([company, score, reviews]);
+export function serializeRecords({ company, score, reviews, counts }: SiteAnswer): string {
+  return JSON.stringify([company, score, reviews, counts]);
 }
 
 export interface LookupRequest extends LookupSource {

@@ -28,6 +28,10 @@ export class ByteReader {
 
   constructor(private readonly bytes: Uint8Array) {}
 
+  get isAtEnd(): boolean {
+    return this.#offset === this.bytes.length;
+  }
+
   /** Returns a view, not a copy. */
   readBytes(length: number): Uint8Array {
     const start = this.#advanceOffset(length);

@@ -1,16 +1,19 @@
 import {
   type AnswerMetadata,
+  type CompanyRecords,
   DEFAULT_REVIEW_LIMIT,
   type FinchpostClient,
   MAX_RECORD_COUNT,
   normalizeCompanyHost,
+  NotIndexedError,
+  type ReviewFilter,
 } from '@finchpost/client';
 import { getDomain } from 'tldts';
 import { LOOKUP_TIMEOUT_MS, type PageCursor, type SiteAnswer } from '../messages.js';
 import { coversSubdomains } from '../ui/record-format.js';
 
-/** Each candidate needs a score and at least one review. */
-const MAX_CANDIDATE_COUNT = MAX_RECORD_COUNT / 2;
+/** Each candidate needs a score, its counts and at least one review. */
+const MAX_CANDIDATE_COUNT = Math.floor(MAX_RECORD_COUNT / 3);
 
 export interface SiteResult {
   readonly answer: SiteAnswer;
@@ -34,7 +37,8 @@ export function listCandidateHosts(host: string): string[] {
 /**
  * Looks up `host`. A host without records gets those of its nearest parent that has any, but only
  * if that parent's score covers subdomains: a platform's tenants are other companies. Every page is
- * requested together with the scores, because the version usually changes between pages.
+ * requested together with the scores, because the version usually changes between pages. A filter
+ * applies to the company that is shown; if that has no index, the result is the unfiltered first page.
  */
 export async function lookupSite(
   client: FinchpostClient,
@@ -42,27 +46,56 @@ export async function lookupSite(
   page?: PageCursor,
   signal?: AbortSignal,
 ): Promise<SiteResult> {
+  const options = {
+    signal: AbortSignal.any([AbortSignal.timeout(LOOKUP_TIMEOUT_MS), ...(signal ? [signal] : [])]),
+    cursor: page?.sortKey && Uint8Array.from(page.sortKey),
+  };
   const candidates = listCandidateHosts(host);
+  if (page?.filter && candidates.includes(page.company)) {
+    try {
+      const { company, score, reviews, cursor, counts, ...metadata } = await client.lookupFiltered(
+        page.company,
+        page.filter,
+        options,
+      );
+      const isApplicable = company === host || coversSubdomains(score);
+      const match = isApplicable ? { company, score, reviews, cursor, counts } : undefined;
+      return createResult(host, match, metadata, page.filter);
+    } catch (error) {
+      if (!(error instanceof NotIndexedError)) throw error;
+      return lookupSite(client, host, undefined, signal);
+    }
+  }
   const { companies, ...metadata } = await client.lookupCompanies(candidates, {
+    ...options,
     reviewLimit: Math.min(
       DEFAULT_REVIEW_LIMIT,
-      Math.floor(MAX_RECORD_COUNT / candidates.length) - 1,
+      Math.floor(MAX_RECORD_COUNT / candidates.length) - 2,
     ),
-    signal: AbortSignal.any([AbortSignal.timeout(LOOKUP_TIMEOUT_MS), ...(signal ? [signal] : [])]),
-    cursor: page && Uint8Array.from(page.sortKey),
+    includeCounts: true,
   });
   const nearest = companies.find(({ score, reviews }) => score !== null || reviews.length > 0);
   const isApplicable =
     nearest &&
     (nearest.company === host || coversSubdomains(nearest.score)) &&
     (!page || page.company === nearest.company);
-  const match = isApplicable ? nearest : undefined;
+  return createResult(host, isApplicable ? nearest : undefined, metadata);
+}
+
+function createResult(
+  host: string,
+  match: CompanyRecords | undefined,
+  metadata: AnswerMetadata,
+  filter?: ReviewFilter,
+): SiteResult {
   const answer: SiteAnswer = {
     kind: 'verified',
     company: match?.company ?? host,
     score: match?.score ?? null,
     reviews: match?.reviews ?? [],
-    nextPage: match?.cursor && { company: match.company, sortKey: [...match.cursor] },
+    counts: match?.counts,
+    filter,
+    nextPage: match?.cursor && { company: match.company, sortKey: [...match.cursor], filter },
     keyEpoch: String(metadata.keyEpoch),
     version: String(metadata.version),
     signedAt: metadata.signedAt,

@@ -21,6 +21,7 @@ import {
   createStars,
   setChildren,
 } from '../ui/dom.js';
+import { formatHost } from '../ui/host-format.js';
 import { formatCompactCount, parseScore } from '../ui/record-format.js';
 import { ReviewPanel } from '../ui/review-panel.js';
 import { attachHost } from './badge-host.js';
@@ -254,7 +255,11 @@ class BadgeOverlay {
       createElement(
         'span',
         { class: 'badge-text' },
-        createElement('span', { class: 'badge-company muted' }, createElement('bdi', {}, company)),
+        createElement(
+          'span',
+          { class: 'badge-company muted' },
+          createElement('bdi', { dir: 'ltr' }, formatHost(company)),
+        ),
         createHiddenLabel(', '),
         createElement('span', { class: 'badge-status' }, ...createStatus(state)),
       ),
@@ -266,11 +271,15 @@ function createStatus(state: ViewState): Child[] {
   if (state.kind === 'idle') return ['Show reviews', createIcon('comment')];
   if (state.kind === 'loading') return ['Checking', createIcon('spinner')];
   if (state.kind === 'unavailable') return ['Cannot verify right now', createIcon('warning')];
-  // A shield beside an unknown shop would read as an endorsement.
   if (isAbsence(state.answer)) return ['No reviews', createIcon('comment')];
-  const verifiedMark = [createHiddenLabel(', verified'), createIcon('shield')];
-  const { rating, reviewCount } = parseScore(state.answer.score);
-  if (rating === undefined) return ['Reviews', ...verifiedMark];
+  const { rating, reviewCount, warning } = parseScore(state.answer.score);
+  // A visible mark of verification beside the score would read as an endorsement of the company.
+  const mark = [
+    warning && createHiddenLabel(', with a moderator’s warning'),
+    createHiddenLabel(', verified'),
+    createIcon(warning ? 'warning' : 'comment'),
+  ];
+  if (rating === undefined) return ['Reviews', ...mark];
   return [
     createElement('span', { class: 'rating', 'aria-hidden': 'true' }, rating.toFixed(1)),
     createStars(rating),
@@ -281,7 +290,7 @@ function createStatus(state: ViewState): Child[] {
         formatCompactCount(reviewCount),
         createHiddenLabel(' reviews'),
       ),
-    ...verifiedMark,
+    ...mark,
   ];
 }
 

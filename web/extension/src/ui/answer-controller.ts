@@ -5,6 +5,7 @@ import {
   haveClocksDiverged,
   MAX_ROOT_AGE_MS,
   readSystemClock,
+  type ReviewFilter,
 } from '@finchpost/client';
 import {
   addNotificationListener,
@@ -66,8 +67,8 @@ interface RequestStart {
   readonly interruptionCount: number;
 }
 
-export function isAbsence({ score, reviews }: SiteAnswer): boolean {
-  return score === null && reviews.length === 0;
+export function isAbsence({ score, reviews, counts = [] }: SiteAnswer): boolean {
+  return score === null && reviews.length === 0 && counts.length === 0;
 }
 
 /**
@@ -80,7 +81,7 @@ export class AnswerController {
   readonly #stopController = new AbortController();
   #current: (RequestStart & { readonly answer: SiteAnswer }) | undefined;
   #failure: SiteFailure | undefined;
-  /** The cursors that lead to the current page; empty on the first page. */
+  /** The cursors that lead to the current page; empty on the first page without a filter. */
   #pages: readonly PageCursor[] = [];
   /** The one request whose response counts. */
   #pendingRequest: (RequestStart & { readonly trigger: Trigger }) | undefined;
@@ -155,6 +156,12 @@ export class AnswerController {
     this.#showPage(this.#pages.slice(0, -1));
   }
 
+  applyFilter(filter: ReviewFilter): void {
+    const company = this.#current?.answer.company;
+    const isEmpty = filter.rating === undefined && filter.language === undefined;
+    if (company !== undefined) this.#showPage(isEmpty ? [] : [{ company, filter }]);
+  }
+
   retryLookup(): void {
     this.#showPage(this.#pages);
   }
@@ -203,7 +210,7 @@ export class AnswerController {
             kind: 'verified',
             answer: this.#current.answer,
             ageMs,
-            pageIndex: this.#pages.length,
+            pageIndex: this.#pages.filter(({ sortKey }) => sortKey).length,
             isBusy: !!this.#pendingRequest,
           }
         : (this.#failure ?? this.#getWaitingState(now, isPaused)),
@@ -275,7 +282,8 @@ export class AnswerController {
       return this.#requestPage([], trigger);
     } else {
       this.#current = { ...start, answer: response };
-      this.#pages = pages;
+      // The worker drops a filter that it cannot apply.
+      this.#pages = pages.at(-1)?.filter && !response.filter ? [] : pages;
       this.#failure = undefined;
       this.#retryDelayMs = INITIAL_RETRY_MS;
     }

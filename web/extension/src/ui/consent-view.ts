@@ -2,7 +2,7 @@ import { type LookupMode, lookupMode } from '../settings.js';
 import { createButton, createElement } from './dom.js';
 
 const DISCLOSURES = [
-  'A lookup goes to one or more servers, most of them run by volunteers. They can see which shop you visit and when, your IP address and your browser’s version.',
+  'A lookup goes to one or more servers, most of them run by volunteers. They can see which shop you visit and when, which filters you use, your IP address and your browser’s version.',
   'Shops are recognised on this device. A page’s path and content, your cookies and your visits to other sites are not sent.',
   'Once you agree, the extension also asks these servers for the time, for signing keys and for the list of servers.',
 ];

@@ -10,7 +10,7 @@ const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 const ICON_PATHS = {
   finch:
     'M15.5 4a4 4 0 0 1 3.8 2.7L23 8.2l-3.5 1.5C19.5 15.5 16 19 11 19c-1.8 0-3.2-.4-4.4-1.1L2 19.5l-1-2.3C5.5 15 9 12 11.6 7.1A4 4 0 0 1 15.5 4zm.7 2.7a1 1 0 1 0 0 2 1 1 0 0 0 0-2zM7.5 15.6c4 .9 7-.8 7.3-4.6-1.8 2.6-4 4-7.3 4.6z',
-  shield: 'M12 3l7.5 3v5.5c0 4.5-3 7.8-7.5 9.5-4.5-1.7-7.5-5-7.5-9.5V6zM8.8 12l2.3 2.3 4.2-4.6',
+  signature: 'M4 20h16M5 16l1-4 9.5-9 3.5 3.5L9.5 15z',
   warning: 'M12 4l9.5 16h-19zM12 10.5v4M12 17.3v.1',
   comment: 'M4 5h16v11.5h-8.5L7 20.5v-4H4z',
   spinner: 'M12 3a9 9 0 1 1-9 9',
@@ -50,6 +50,12 @@ export function createButton(
   const button = createElement('button', { type: 'button', ...attributes }, ...children);
   button.addEventListener('click', onClick);
   return button;
+}
+
+/** The operator's page opens in a new tab, and does not learn the shop's URL. */
+export function createLink(className: string, url: string, text: string): HTMLElement {
+  const attributes = { class: className, href: url, target: '_blank', rel: 'noopener noreferrer' };
+  return createElement('a', attributes, text);
 }
 
 /** Firefox applies the page's content security policy to a style element, but not to this. */

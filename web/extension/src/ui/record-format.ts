@@ -7,6 +7,8 @@ export interface Score {
   readonly name?: string;
   readonly rating?: number;
   readonly reviewCount?: number;
+  /** A moderator's warning about the company. */
+  readonly warning?: string;
   /** The whole value, if it has no rating. */
   readonly text?: string;
 }
@@ -17,6 +19,8 @@ export interface Review {
   readonly date?: string;
   readonly title?: string;
   readonly text?: string;
+  /** The company's reply. */
+  readonly reply?: string;
 }
 
 export const MAX_RATING = 5;
@@ -34,10 +38,17 @@ export function parseScore(value: string | null): Score {
   const json = parseObject(value);
   // A score may be a rating alone.
   const rating = toRating(json.rating ?? (DECIMAL_PATTERN.test(value) ? value : parseJson(value)));
-  if (rating === undefined) return { text: value };
+  const warning = toText(json.warning)?.trim() || undefined;
+  if (rating === undefined)
+    return warning === undefined ? { text: value } : { name: toText(json.name), warning };
   const count = toNumber(json.review_count);
   const isCount = count !== undefined && Number.isSafeInteger(count) && count >= 0;
-  return { name: toText(json.name), rating, reviewCount: isCount ? count : undefined };
+  return {
+    name: toText(json.name),
+    rating,
+    reviewCount: isCount ? count : undefined,
+    ...(warning && { warning }),
+  };
 }
 
 /** Whether the score `value` declares that it also applies to the company's subdomains. */
@@ -49,12 +60,14 @@ export function coversSubdomains(value: string | null): boolean {
 
 export function parseReview(value: string): Review {
   const json = parseObject(value);
+  const reply = toText(json.reply);
   const review = {
     author: toText(json.author),
     rating: toRating(json.rating),
     date: toDate(json.date),
     title: toText(json.title),
     text: toText(json.text),
+    ...(reply && { reply }),
   };
   return review.rating === undefined && review.text === undefined ? { text: value } : review;
 }

@@ -1,14 +1,18 @@
-import type { SiteAnswer, SiteFailure } from '../messages.js';
+import { serializeRecords, type SiteAnswer, type SiteFailure } from '../messages.js';
+import { expandTemplate } from '../review-links.js';
 import { waitForTimeout } from '../timers.js';
 import { type AnswerController, isAbsence, type ViewState } from './answer-controller.js';
 import {
   createButton,
   createElement,
   createIcon,
+  createLink,
   createStars,
   type IconName,
   setChildren,
 } from './dom.js';
+import { createFilterControls } from './filter-controls.js';
+import { formatHost } from './host-format.js';
 import { formatAge, formatReviewCount, parseReview, parseScore } from './record-format.js';
 
 const FAILURE_TEXTS: Record<SiteFailure['cause'], string> = {
@@ -36,8 +40,8 @@ export class ReviewPanel {
   readonly #age = createElement('span', {});
   readonly #verification = createElement(
     'span',
-    { class: 'verification' },
-    createIcon('shield'),
+    { class: 'verification muted' },
+    createIcon('signature'),
     this.#age,
   );
   readonly #announcement = createElement('span', { class: 'visually-hidden', role: 'status' });
@@ -69,32 +73,27 @@ export class ReviewPanel {
     const verified = state.kind === 'verified' ? state : undefined;
     this.#verification.hidden = !verified;
     this.#verification.title = verified
-      ? `Checked on this device, version ${verified.answer.version}`
+      ? `This is about the data, not the company: it is Finchpost’s, complete and current. Checked on this device, version ${verified.answer.version}`
       : '';
-    // A shield beside an unknown shop would read as an endorsement.
-    const isUnknownShop = verified !== undefined && isAbsence(verified.answer);
-    this.#verification.classList.toggle('neutral', isUnknownShop);
-    this.#age.textContent = verified
-      ? `${isUnknownShop ? 'Data' : 'Verified,'} signed ${formatAge(verified.ageMs)}`
-      : '';
+    this.#age.textContent = verified ? `Data signed ${formatAge(verified.ageMs)}` : '';
     this.#content.ariaBusy = String(verified?.isBusy ?? false);
 
     const contentKey = JSON.stringify(
       verified
-        ? [
-            verified.pageIndex,
-            verified.answer.company,
-            verified.answer.score,
-            verified.answer.reviews,
-          ]
+        ? [verified.pageIndex, verified.answer.filter, serializeRecords(verified.answer)]
         : state,
     );
     if (contentKey === this.#contentKey) return;
     if (this.#lastAnswer?.key === this.#contentKey)
       this.#lastAnswer.scrollTop = this.#content.scrollTop;
     this.#contentKey = contentKey;
+    const control = this.#content.querySelector<HTMLElement>(':focus')?.dataset.control;
     if (this.#content.matches(':focus-within')) this.focusContent();
     this.#renderContent(state);
+    if (control) {
+      const replacement = this.#content.querySelector<HTMLElement>(`[data-control="${control}"]`);
+      replacement?.focus({ preventScroll: true });
+    }
   }
 
   #renderContent(state: ViewState): void {
@@ -115,7 +114,8 @@ export class ReviewPanel {
       this.#renderNotice(
         'comment',
         'No reviews',
-        `Finchpost’s signed data proves that it has no reviews of ${state.answer.company}. This says nothing about the company.`,
+        `Finchpost’s signed data proves that it has no reviews of ${formatHost(state.answer.company)}. This says nothing about the company.`,
+        createWriteLink(state.answer.company),
       );
     } else {
       this.#renderAnswer(state.answer, state.pageIndex);
@@ -152,15 +152,21 @@ export class ReviewPanel {
 
   #renderPage(answer: SiteAnswer, pageIndex: number): void {
     const { controller } = this;
-    const emptyText = pageIndex > 0 ? 'No older reviews.' : 'No written reviews.';
+    const { company, counts, filter } = answer;
+    const noReviewsText = filter ? 'No review matches this filter.' : 'No written reviews.';
+    const emptyText = pageIndex > 0 ? 'No older reviews.' : noReviewsText;
+    const { warning } = parseScore(answer.score);
     setChildren(
       this.#content,
       createSummary(answer),
+      warning && createWarning(warning),
+      counts &&
+        createFilterControls(counts, filter ?? {}, (changed) => controller.applyFilter(changed)),
       answer.reviews.length > 0
         ? createElement(
             'ol',
             { class: 'reviews' },
-            ...answer.reviews.map(({ value }) => createReview(value)),
+            ...answer.reviews.map(({ key, value }) => createReview(company, key, value)),
           )
         : createElement('p', { class: 'empty muted' }, emptyText),
       createElement(
@@ -185,15 +191,19 @@ export class ReviewPanel {
 
 function createSummary({ company, score }: SiteAnswer): HTMLElement {
   const { name, rating, reviewCount, text } = parseScore(score);
+  const hostName = formatHost(company);
   return createElement(
     'div',
     { class: 'summary' },
     createElement(
       'div',
       { class: 'company' },
-      createElement('h2', { dir: 'auto' }, name ?? company),
-      name && createElement('p', { class: 'muted' }, company),
+      createElement('h2', { dir: 'auto' }, name ?? hostName),
+      name && createElement('p', { class: 'muted' }, hostName),
+      // Only this form tells two names apart that look alike.
+      hostName !== company && createElement('p', { class: 'muted' }, company),
       text && createElement('p', { dir: 'auto' }, text),
+      createWriteLink(company),
     ),
     rating !== undefined &&
       createElement(
@@ -207,8 +217,29 @@ function createSummary({ company, score }: SiteAnswer): HTMLElement {
   );
 }
 
-function createReview(value: string): HTMLElement {
-  const { author, rating, date, title, text = '' } = parseReview(value);
+function createWriteLink(company: string): HTMLElement | undefined {
+  const { write } = REVIEW_LINKS;
+  return write
+    ? createLink('link write-review', expandTemplate(write, company), 'Write a review')
+    : undefined;
+}
+
+function createWarning(warning: string): HTMLElement {
+  return createElement(
+    'div',
+    { class: 'moderator-warning', role: 'note' },
+    createIcon('warning'),
+    createElement('h3', {}, 'Warning from Finchpost’s moderators'),
+    createElement('p', { class: 'text', dir: 'auto', tabindex: '0' }, warning),
+  );
+}
+
+function createReview(company: string, key: string, value: string): HTMLElement {
+  const { author, rating, date, title, text = '', reply } = parseReview(value);
+  const replyParagraph = reply
+    ? createElement('p', { class: 'text', dir: 'auto' }, reply)
+    : undefined;
+  const { report } = REVIEW_LINKS;
   const heading = title ? createElement('h3', { dir: 'auto' }, title) : undefined;
   const paragraph = createElement('p', { class: 'text', dir: 'auto' }, text);
   const toggle = createButton(
@@ -232,13 +263,25 @@ function createReview(value: string): HTMLElement {
     ),
     heading,
     paragraph,
-    toggle,
+    replyParagraph &&
+      createElement(
+        'div',
+        { class: 'reply' },
+        createElement('p', { class: 'muted' }, 'Reply from the company'),
+        replyParagraph,
+      ),
+    createElement(
+      'div',
+      { class: 'review-actions' },
+      toggle,
+      report && createLink('report-review muted', expandTemplate(report, company, key), 'Report'),
+    ),
   );
   // Only layout tells whether lines were cut off: the character count does not.
   const observer = new ResizeObserver(() => {
     if (item.clientHeight === 0) return;
     observer.disconnect();
-    const isCutOff = [heading, paragraph].some(
+    const isCutOff = [heading, paragraph, replyParagraph].some(
       (part) => part && part.scrollHeight > part.clientHeight + 1,
     );
     void waitForTimeout(0).then(() => (toggle.hidden = !isCutOff));

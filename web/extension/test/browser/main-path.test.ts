@@ -2,7 +2,8 @@
 import assert from 'node:assert/strict';
 import { after, before, describe, it } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
-import { createCompanyRanges, Query } from '@finchpost/client';
+import { Query } from '@finchpost/client';
+import { createCompanyRequest } from '../../../client/src/company.js';
 import { startServer } from '../../../client/test/support/fixtures.js';
 import { TestCluster } from '../../../client/test/support/test-cluster.js';
 import { waitUntil } from '../../../client/test/support/wait.js';
@@ -58,7 +59,7 @@ describe('the extension', () => {
         assert.deepEqual(await readBounds(), loadingBounds);
         assert.deepEqual(await badge.readTexts('.dialog'), []);
         await badge.clickElement('.badge');
-        await badge.waitForText('.verification', /^Verified, signed \d+ s ago$/);
+        await badge.waitForText('.verification', /^Data signed \d+ s ago$/);
         assert.equal((await badge.readTexts('.review')).length, 20);
         await badge.clickElement('.next-page');
         await badge.waitForText('[role=status]', /Page 2, 6 reviews/);
@@ -141,7 +142,10 @@ describe('the extension', () => {
           ]);
         const { keyboard } = badge.page;
         await badge.page.focus('main button');
-        for (const key of ['Tab', 'Enter', 'Tab', 'Enter'] as const) await keyboard.press(key);
+        for (const key of ['Tab', 'Enter'] as const) await keyboard.press(key);
+        // The five bars and the language menu precede the pager.
+        for (let count = 0; count < 7; count++) await keyboard.press('Tab');
+        await keyboard.press('Enter');
         await badge.waitForText('[role=status]', /Page 2/);
         assert.deepEqual(await readFocus(), ['content', 'true']);
         await keyboard.press('Escape');
@@ -152,7 +156,9 @@ describe('the extension', () => {
         for (const name of ['first-visit', 'second-visit'])
           await session.openVerifiedShop(name, createPagePath('<button name="add-to-cart">'));
         const query = Buffer.from(
-          new Query(createCompanyRanges('second-visit.localhost', 20)).toBytes(),
+          new Query(
+            createCompanyRequest('second-visit.localhost', 20, undefined, true).ranges,
+          ).toBytes(),
         );
         assert.match(
           proxy.lookups.at(-1)?.url ?? '',

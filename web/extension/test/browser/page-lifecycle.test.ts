@@ -256,7 +256,7 @@ describe('the badge', () => {
           const badge = await renderPage(page, script);
           await badge.waitForText('.rating', /4\.5/);
           await badge.clickElement('.badge');
-          await badge.waitForText('.verification', /^Verified/);
+          await badge.waitForText('.verification', /^Data signed/);
         }
         assert.equal(proxy.countLookups('rendered.localhost'), expectedCount);
       });

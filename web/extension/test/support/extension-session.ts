@@ -12,6 +12,7 @@ import { waitUntil } from '../../../client/test/support/wait.js';
 import { buildExtension } from '../../scripts/build-extension.js';
 import type { TargetBrowser } from '../../scripts/manifest.js';
 import type { Diagnostics } from '../../src/messages.js';
+import type { ReviewLinks } from '../../src/review-links.js';
 import type { LookupMode } from '../../src/settings.js';
 import { BadgeDriver } from './badge-driver.js';
 import { launchChromium, launchFirefox, type LaunchOptions } from './browser.js';
@@ -29,6 +30,7 @@ export interface SessionOptions extends LaunchOptions {
   /** The choice on the consent page: `automatic` by default, and none if null. */
   readonly lookupMode?: LookupMode | null;
   readonly profileDirectory?: string;
+  readonly reviewLinks?: ReviewLinks;
 }
 
 /** A browser with a fresh profile and a freshly built extension, and the sample shops. */
@@ -59,6 +61,7 @@ export class ExtensionSession {
     const directory = await buildExtension(target, {
       configJson: proxies.length > 0 ? { ...config, region: 'test', origins: [], mirrors } : config,
       outputDirectory: createTemporaryDirectory(),
+      reviewLinks: options.reviewLinks,
     });
     if (options.editManifest) {
       const manifestPath = join(directory, 'manifest.json');

@@ -5,7 +5,8 @@ import {
   type ServerResponse,
 } from 'node:http';
 import { pipeline } from 'node:stream';
-import { createCompanyRanges, DEFAULT_REVIEW_LIMIT, Query } from '@finchpost/client';
+import { DEFAULT_REVIEW_LIMIT, Query } from '@finchpost/client';
+import { createCompanyRequest } from '../../../client/src/company.js';
 import { startServer, type TestServer } from '../../../client/test/support/fixtures.js';
 
 /**
@@ -24,7 +25,7 @@ export class MirrorProxy {
   extraHeaders: Record<string, string> = {};
 
   constructor(
-    readonly targetUrl: string,
+    public targetUrl: string,
     private readonly listen: (listener: RequestListener) => Promise<TestServer> = startServer,
   ) {}
 
@@ -54,7 +55,8 @@ export class MirrorProxy {
 
   /** Counts the lookups of the first page of `company`, which must have no parent domain. */
   countLookups(company: string): number {
-    const query = new Query(createCompanyRanges(company, DEFAULT_REVIEW_LIMIT)).toBytes();
+    const { ranges } = createCompanyRequest(company, DEFAULT_REVIEW_LIMIT, undefined, true);
+    const query = new Query(ranges).toBytes();
     const parameter = `q=${Buffer.from(query).toString('base64url')}`;
     return this.lookups.filter(({ url }) => url?.includes(parameter)).length;
   }

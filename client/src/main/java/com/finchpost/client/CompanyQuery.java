@@ -54,19 +54,23 @@ public final class CompanyQuery {
         for (CompanyId host : hosts) {
             RangeResult score = ranges.next();
             RangeResult reviews = reviewCount > 0 ? ranges.next() : NO_REVIEWS;
-            pages.add(new CompanyPage(
-                    host.toString(),
-                    result.root().getVersion(),
-                    Instant.ofEpochMilli(result.root().header().timestampMillis()),
-                    score.findFirstValue().map(Bytes::toUtf8).orElse(null),
-                    reviews.records().stream()
-                            .map(leaf -> new CompanyPage.Review(
-                                    leaf.key().sortKey().toUtf8(), leaf.value().toUtf8()))
-                            .toList(),
-                    reviews.cursor(),
-                    result.servedBy(),
-                    result.timeSource()));
+            pages.add(createPage(host, result, score, reviews));
         }
         return pages;
+    }
+
+    static CompanyPage createPage(CompanyId host, QueryResult result, RangeResult score, RangeResult reviews) {
+        return new CompanyPage(
+                host.toString(),
+                result.root().getVersion(),
+                Instant.ofEpochMilli(result.root().header().timestampMillis()),
+                score.findFirstValue().map(Bytes::toUtf8).orElse(null),
+                reviews.records().stream()
+                        .map(leaf -> new CompanyPage.Review(
+                                leaf.key().sortKey().toUtf8(), leaf.value().toUtf8()))
+                        .toList(),
+                reviews.cursor(),
+                result.servedBy(),
+                result.timeSource());
     }
 }

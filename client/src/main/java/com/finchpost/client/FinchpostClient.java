@@ -16,6 +16,7 @@ import com.finchpost.client.time.TimeSynchronizer;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.Query;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.transport.ChannelCustomizer;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -145,6 +147,16 @@ public final class FinchpostClient implements Closeable {
         return startSearch(TreeId.DATA, query.getQuery(), query::extractPages);
     }
 
+    /**
+     * Looks up the score, the counts by rating and language, and {@code reviewCount} (0 to 63) of the reviews that match
+     * {@code filter}, all at one version. Fails with {@link NotIndexedException} if they cannot be determined yet.
+     */
+    public CompletableFuture<FilteredPage> lookupFiltered(
+            String company, ReviewFilter filter, int reviewCount, @Nullable Bytes cursor) {
+        FilteredLookup lookup = new FilteredLookup(company, filter, reviewCount, cursor);
+        return startLookup(() -> lookup.fetchPage(query -> runSearch(TreeId.DATA, query)));
+    }
+
     /** Evaluates any query on the data tree or the directory tree. */
     public CompletableFuture<QueryResult> executeQuery(TreeId tree, Query query) {
         return startSearch(tree, query, Function.identity());
@@ -184,12 +196,16 @@ public final class FinchpostClient implements Closeable {
     }
 
     private <T> CompletableFuture<T> startSearch(TreeId tree, Query query, Function<QueryResult, T> converter) {
+        return startLookup(() -> converter.apply(runSearch(tree, query)));
+    }
+
+    private <T> CompletableFuture<T> startLookup(Callable<T> lookup) {
         CompletableFuture<T> result = new CompletableFuture<>();
         // Only the thread that sets this may end the search, so that cancel never interrupts a callback.
         var hasEnded = new AtomicBoolean();
         Runnable task = () -> {
             try {
-                T value = converter.apply(runSearch(tree, query));
+                T value = lookup.call();
                 if (!hasEnded.getAndSet(true)) {
                     result.complete(value);
                 }

@@ -88,6 +88,10 @@ final class OriginMonitor {
                 "This node's wall clock minus cluster time.",
                 () -> measureClockOffset().map(millis -> millis / 1e3).orElse(Double.NaN));
         metrics.registerGauge(
+                "finchpost_origin_index_backfill_ratio",
+                "The share of the companies whose reviews can be filtered.",
+                () -> state.machine().getBackfillProgress());
+        metrics.registerGauge(
                 "finchpost_origin_store_bytes",
                 "Disk usage of the store.",
                 () -> state.machine()

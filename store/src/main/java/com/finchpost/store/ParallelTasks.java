@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Spreads a transaction's work over the common pool. */
-final class ParallelTasks {
+public final class ParallelTasks {
     private static final int MIN_GROUP_COUNT = 32;
 
     private ParallelTasks() {}
@@ -20,7 +20,7 @@ final class ParallelTasks {
      * Runs {@code action} on each item, in parallel if there are at least {@code minParallelCount}. Throws a failure only
      * after all actions have ended, because the caller then closes the snapshot that they read.
      */
-    static <T> void processItems(Collection<T> items, int minParallelCount, Consumer<T> action) {
+    public static <T> void processItems(Collection<T> items, int minParallelCount, Consumer<T> action) {
         if (items.size() < minParallelCount || Runtime.getRuntime().availableProcessors() == 1) {
             items.forEach(action);
             return;

@@ -7,7 +7,10 @@ import com.finchpost.cli.terminal.PrintingCommand;
 import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.ClientBuilder;
 import com.finchpost.client.CompanyPage;
+import com.finchpost.client.FilteredLookup;
+import com.finchpost.client.FilteredPage;
 import com.finchpost.client.FinchpostClient;
+import com.finchpost.client.NotIndexedException;
 import com.finchpost.client.selection.AttemptException;
 import com.finchpost.client.selection.AttemptListener;
 import com.finchpost.client.time.TimeSource;
@@ -19,14 +22,18 @@ import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
 import com.finchpost.protocol.config.ClientConfig;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.index.ReviewCounts;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.RangeResult;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -57,6 +64,15 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
     @Option(names = "--after", paramLabel = "KEY", description = "Start after this review key. For one company.")
     private @Nullable String afterKey;
 
+    @Option(names = "--rating", paramLabel = "STARS", description = "Only reviews with 1 to 5 stars.")
+    private @Nullable Integer rating;
+
+    @Option(names = "--language", paramLabel = "CODE", description = "Only reviews in this language, such as de.")
+    private @Nullable String language;
+
+    @Option(names = "--counts", description = "Also print the counts by rating and language, as a filter does.")
+    private boolean printsCounts;
+
     @Option(names = "--json", description = "Print one JSON object per company.")
     private boolean json;
 
@@ -86,21 +102,39 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
             @JsonInclude @Nullable String score,
             List<CompanyPage.Review> reviews,
             @Nullable Boolean truncated,
-            String timeSource) {}
+            String timeSource,
+            @Nullable CountsLine counts) {}
+
+    /** All of a company's reviews, by language and for 1 to 5 stars. {@code matching} applies the filter. */
+    record CountsLine(int total, int matching, List<Integer> ratings, Map<String, Integer> languages) {
+        static CountsLine of(ReviewCounts counts, ReviewFilter filter) {
+            return new CountsLine(
+                    counts.countReviews(ReviewFilter.ALL),
+                    counts.countReviews(filter),
+                    counts.computeHistogram(null),
+                    Maps.toMap(counts.listLanguages(), code -> counts.countReviews(new ReviewFilter(null, code))));
+        }
+    }
 
     @Override
     public Integer call() throws IOException {
+        ReviewFilter filter = new ReviewFilter(rating, language);
+        boolean usesIndex = printsCounts || !filter.equals(ReviewFilter.ALL);
+        int maxReviewCount = usesIndex ? FilteredLookup.MAX_REVIEW_COUNT : MAX_REVIEW_COUNT;
         checkArgument(
-                reviewCount >= 0 && reviewCount <= MAX_REVIEW_COUNT,
+                reviewCount >= 0 && reviewCount <= maxReviewCount,
                 "--reviews is %s; expected 0 to %s (use --after for further pages)",
                 reviewCount,
-                MAX_REVIEW_COUNT);
+                maxReviewCount);
         Bytes cursor = parseCursor();
         List<String> hosts = companies.stream()
                 .map(company -> CompanyId.parse(company).toString())
                 .toList();
         int batchSize = Math.min(CompanyKeys.MAX_BATCH_COMPANIES, Limits.MAX_QUERY_RECORDS / (1 + reviewCount));
         try (FinchpostClient client = buildClient()) {
+            if (usesIndex) {
+                return printFilteredPages(client, hosts, filter, cursor);
+            }
             List<List<String>> batches = Lists.partition(hosts, batchSize);
             Queue<CompletableFuture<List<CompanyPage>>> pending = new ArrayDeque<>();
             long printedVersion = 0;
@@ -123,7 +157,7 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                         page = client.lookupPage(page.company(), MAX_REVIEW_COUNT, cursor)
                                 .join();
                     }
-                    printPage(page);
+                    printPage(page, null);
                     printedVersion = page.version();
                     pages = pages.subList(1, pages.size());
                 }
@@ -135,6 +169,31 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
             throw e;
         }
         return 0;
+    }
+
+    /** Returns the exit status. A company without an index is reported, and does not hide the others. */
+    private int printFilteredPages(
+            FinchpostClient client, List<String> hosts, ReviewFilter filter, @Nullable Bytes cursor) {
+        int status = 0;
+        for (String host : hosts) {
+            try {
+                FilteredPage result =
+                        client.lookupFiltered(host, filter, reviewCount, cursor).join();
+                ReviewCounts counts = result.counts();
+                printPage(result.page(), counts == null ? null : CountsLine.of(counts, filter));
+                if (counts == null) {
+                    printNotice("the origin has not counted the reviews of " + host + " yet");
+                    status = 1;
+                }
+            } catch (CompletionException e) {
+                if (!(e.getCause() instanceof NotIndexedException failure)) {
+                    throw e;
+                }
+                printNotice(String.valueOf(failure.getMessage()));
+                status = 1;
+            }
+        }
+        return status;
     }
 
     private CompletableFuture<List<CompanyPage>> lookupBatch(
@@ -180,7 +239,7 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
         return page.cursor() != null && page.reviews().size() < reviewCount;
     }
 
-    private void printPage(CompanyPage page) {
+    private void printPage(CompanyPage page, @Nullable CountsLine counts) {
         PrintWriter output = getOutput();
         if (json) {
             output.println(Json.encodeLine(new PageLine(
@@ -190,9 +249,10 @@ public final class LookupCommand extends PrintingCommand implements Callable<Int
                     page.score(),
                     page.reviews().stream().limit(reviewCount).toList(),
                     isTruncated(page) ? true : null,
-                    page.timeSource().getWireName())));
+                    page.timeSource().getWireName(),
+                    counts)));
         } else {
-            output.println(PageFormatter.formatPage(page, reviewCount, afterKey == null));
+            output.println(PageFormatter.formatPage(page, reviewCount, afterKey == null, counts));
         }
     }
 

@@ -4,6 +4,7 @@ import com.finchpost.cli.terminal.TerminalText;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.protocol.codec.Json;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
@@ -15,11 +16,12 @@ public final class PageFormatter {
 
     /** Formats the score and the first {@code reviewCount} reviews, ending with a line feed. */
     public static String formatPage(CompanyPage page, int reviewCount) {
-        return formatPage(page, reviewCount, true);
+        return formatPage(page, reviewCount, true, null);
     }
 
     /** Only a first page without reviews proves that the company has none. */
-    static String formatPage(CompanyPage page, int reviewCount, boolean isFirstPage) {
+    static String formatPage(
+            CompanyPage page, int reviewCount, boolean isFirstPage, LookupCommand.@Nullable CountsLine counts) {
         StringBuilder text = new StringBuilder("%s: verified at version %s, signed %s, from %s%n"
                 .formatted(
                         page.company(),
@@ -38,11 +40,15 @@ public final class PageFormatter {
         } else {
             appendRecord(text, "score", page.score());
         }
+        if (counts != null) {
+            appendCounts(text, counts);
+        }
         List<CompanyPage.Review> reviews =
                 page.reviews().stream().limit(reviewCount).toList();
         reviews.forEach(review -> appendRecord(text, review.key(), review.value()));
         if (reviews.isEmpty()) {
-            String absence = isFirstPage ? "  no reviews (proven absent)\n" : "  no further reviews\n";
+            String subject = counts == null || counts.total() == 0 ? "reviews" : "matching reviews";
+            String absence = (isFirstPage ? "  no %s (proven absent)\n" : "  no further %s\n").formatted(subject);
             text.append(reviewCount > 0 ? absence : "");
         } else if (page.cursor() != null || page.reviews().size() > reviews.size()) {
             text.append("  next page: --after ")
@@ -50,6 +56,16 @@ public final class PageFormatter {
                     .append('\n');
         }
         return text.toString();
+    }
+
+    private static void appendCounts(StringBuilder text, LookupCommand.CountsLine counts) {
+        text.append("  matching reviews: %d of %d\n".formatted(counts.matching(), counts.total()));
+        for (int rating = counts.ratings().size(); rating >= 1; rating--) {
+            text.append("%srating %d: %d\n"
+                    .formatted(VALUE_INDENT, rating, counts.ratings().get(rating - 1)));
+        }
+        counts.languages()
+                .forEach((code, count) -> text.append("%slanguage %s: %d\n".formatted(VALUE_INDENT, code, count)));
     }
 
     private static void appendRecord(StringBuilder text, String key, String value) {

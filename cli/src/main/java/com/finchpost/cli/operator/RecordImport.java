@@ -31,5 +31,10 @@ public interface RecordImport {
             output.printf(
                     "%d lines were replaced by a later line with the same company and key.%n", result.duplicateCount());
         }
+        if (result.unindexedCount() > 0) {
+            output.printf(
+                    "%d reviews are stored, but a filter can miss them: their JSON, rating or language is invalid.%n",
+                    result.unindexedCount());
+        }
     }
 }

@@ -131,11 +131,15 @@ public final class ReviewCommand extends PrintingCommand {
                                 .formatted(put.key(), CompanyId.parse(put.company()))))
                 .orElse(result.reason());
         switch (result.outcome()) {
-            case ACKNOWLEDGED ->
+            case ACKNOWLEDGED -> {
+                if (reason != null) {
+                    printNotice(reason);
+                }
                 getOutput()
                         .printf(
                                 "%s in version %d.%nFollow it with: finchpost review spread --config %s %2$d%n",
                                 confirmation, result.version(), admin.file);
+            }
             case REFUSED -> throw new IllegalArgumentException(reason + "; nothing was changed");
             case UNKNOWN -> throw new IOException("the edit may or may not apply; " + retryAdvice + ": " + reason);
         }

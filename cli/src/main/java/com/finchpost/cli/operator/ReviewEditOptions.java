@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -95,7 +96,7 @@ final class ReviewEditOptions {
                 preconditions.add(new Precondition(
                         company, CompanyKeys.SCORE, current.score() == null ? false : null, current.score()));
             }
-            operations.add(Operation.ofPut(company, CompanyKeys.SCORE, keepCoverage(score, current.score())));
+            operations.add(Operation.ofPut(company, CompanyKeys.SCORE, keepCompanyMembers(score, current.score())));
         }
         return reason.addReason(new Transaction(null, preconditions, operations));
     }
@@ -139,14 +140,16 @@ final class ReviewEditOptions {
         return count.canConvertToLong() && count.longValue() >= 0 ? count.longValue() : null;
     }
 
-    /** Whether subdomains inherit the score is a fact about the company, which only an explicit member changes. */
-    private static String keepCoverage(String newScore, @Nullable String oldScore) {
+    /** Whether subdomains inherit the score, and a warning, are about the company. Only an explicit member changes them. */
+    private static String keepCompanyMembers(String newScore, @Nullable String oldScore) {
         ObjectNode members = ValueForms.readScoreMembers(newScore);
-        boolean covered = ValueForms.readScoreMembers(oldScore)
-                .path(ValueForms.COVERS_SUBDOMAINS)
-                .booleanValue(false);
-        return covered && !members.isEmpty() && !members.hasNonNull(ValueForms.COVERS_SUBDOMAINS)
-                ? Json.encodeLine(members.put(ValueForms.COVERS_SUBDOMAINS, true))
-                : newScore;
+        ObjectNode oldMembers = ValueForms.readScoreMembers(oldScore);
+        List<String> keptNames = Stream.of(ValueForms.COVERS_SUBDOMAINS, ValueForms.WARNING)
+                .filter(name -> !members.isEmpty() && !members.hasNonNull(name))
+                .filter(name -> oldMembers.path(name).booleanValue(false)
+                        || !oldMembers.path(name).stringValue("").isBlank())
+                .toList();
+        keptNames.forEach(name -> members.set(name, oldMembers.get(name)));
+        return keptNames.isEmpty() ? newScore : Json.encodeLine(members);
     }
 }

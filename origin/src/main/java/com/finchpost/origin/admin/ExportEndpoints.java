@@ -10,6 +10,8 @@ import com.finchpost.origin.state.StateHead;
 import com.finchpost.protocol.Limits;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyId;
+import com.finchpost.protocol.index.IndexKeys;
+import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.server.Handler;
 import com.finchpost.server.HttpException;
@@ -106,6 +108,11 @@ public final class ExportEndpoints {
             List<TrieLeaf> leaves = new ArrayList<>();
             for (; bucket != null && rank < bucket.leafCount() && pageBytes < PAGE_BYTES; rank++) {
                 TrieLeaf leaf = TrieSearch.getLeaf(bucket, rank);
+                if (IndexKeys.isDerived(leaf.key().sortKey())) {
+                    var endKey = new RecordKey(leaf.key().partitionHash(), IndexKeys.DERIVED_END);
+                    rank = TrieSearch.findRank(bucket, endKey) - 1;
+                    continue;
+                }
                 leaves.add(leaf);
                 pageBytes += RECORD_OVERHEAD_BYTES + leaf.key().sortKey().length() + leaf.valueLength();
             }

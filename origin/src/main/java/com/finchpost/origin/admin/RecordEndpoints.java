@@ -3,6 +3,7 @@ package com.finchpost.origin.admin;
 import com.finchpost.origin.apply.ReplicatedState;
 import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.control.JsonBodies;
+import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.LogEntry;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.moderation.AuditTrail;
@@ -11,11 +12,9 @@ import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.write.SignedVersionWatch;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
-import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.company.CompanyHost;
 import com.finchpost.protocol.company.CompanyId;
 import com.finchpost.protocol.company.CompanyKeys;
-import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.server.Handler;
@@ -27,8 +26,6 @@ import com.finchpost.store.CompanyNames;
 import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.bulk.ReviewOrder;
 import com.finchpost.store.trie.TrieLeaf;
-import com.finchpost.store.trie.TrieNode;
-import com.finchpost.store.trie.TrieSearch;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -152,37 +149,24 @@ public final class RecordEndpoints {
 
     /** Returns null if {@code newKey} is stored. Unlike the first review, the median is rarely one of {@code review add}. */
     private static @Nullable ReviewOrder findMedianReview(StoreSnapshot snapshot, RecordKey newKey) {
-        TrieNode partition = snapshot.findPartition(TreeId.DATA, newKey.partitionHash());
-        if (partition == null
-                || TrieSearch.findClosestLeaf(partition, newKey).key().equals(newKey)) {
+        List<TrieLeaf> reviews = new CompanyRecords(snapshot, newKey.partitionHash()).listReviews();
+        if (reviews.isEmpty() || snapshot.findLeaf(TreeId.DATA, newKey) != null) {
             return null;
         }
-        // The score sorts after the reviews.
-        TrieLeaf median = TrieSearch.getLeaf(partition, (partition.leafCount() - 1) / 2);
+        TrieLeaf median = reviews.get(reviews.size() / 2);
         return ReviewOrder.of(median.key().sortKey().toUtf8(), snapshot.readValue(TreeId.DATA, median));
     }
 
     private static RecordApi.CompanySummary summarizeCompany(StoreSnapshot snapshot, CompanyId company) {
         long version = StateHead.read(snapshot).version();
-        Hash hash = company.partitionHash();
-        TrieNode partition = snapshot.findPartition(TreeId.DATA, hash);
-        if (partition == null) {
-            return new RecordApi.CompanySummary(version, 0, 0, null, null);
-        }
-        KeyRange reviews = CompanyKeys.createReviewRange(hash, 1);
-        int firstRank = TrieSearch.findRank(partition, reviews.getLowKey());
-        int reviewCount = TrieSearch.findRank(partition, reviews.getHighKey()) - firstRank;
+        CompanyRecords records = new CompanyRecords(snapshot, company.partitionHash());
+        List<TrieLeaf> reviews = records.listReviews();
         Bytes score = snapshot.getValue(TreeId.DATA, CompanyKeys.parseKey(company, CompanyKeys.SCORE));
         return new RecordApi.CompanySummary(
                 version,
-                partition.leafCount(),
-                reviewCount,
+                records.countWrittenRecords(),
+                reviews.size(),
                 score == null ? null : score.toUtf8(),
-                reviewCount == 0
-                        ? null
-                        : TrieSearch.getLeaf(partition, firstRank)
-                                .key()
-                                .sortKey()
-                                .toUtf8());
+                reviews.isEmpty() ? null : reviews.getFirst().key().sortKey().toUtf8());
     }
 }

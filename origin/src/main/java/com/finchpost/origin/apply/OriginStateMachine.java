@@ -55,6 +55,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     private volatile @Nullable StateHead head;
     private volatile ControlState control = ControlState.EMPTY;
     private volatile int logFormat = LogFormat.INITIAL;
+    private volatile double backfillProgress;
 
     /** The effects outside the replicated state. */
     public interface Listener {
@@ -92,6 +93,11 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     /** Returns the {@link LogFormat} after the latest applied entry. */
     public int getLogFormat() {
         return logFormat;
+    }
+
+    /** Returns the share of the companies that the index backfill has passed, from 0 to 1. */
+    public double getBackfillProgress() {
+        return backfillProgress;
     }
 
     ManifestHistory getHistory() {
@@ -284,6 +290,7 @@ public final class OriginStateMachine implements StateMachine, AutoCloseable {
     @GuardedBy("this")
     private void recordHead(StateHead latest) {
         head = latest;
+        backfillProgress = getBuilder().getBackfillProgress();
         history.addVersion(latest.version(), latest.manifestHash());
     }
 

@@ -4,6 +4,9 @@ import com.finchpost.consensus.LogPosition;
 import com.finchpost.origin.control.ControlCommand;
 import com.finchpost.origin.control.ControlState;
 import com.finchpost.origin.control.OnlineKeySource;
+import com.finchpost.origin.index.CompanyRecords;
+import com.finchpost.origin.index.IndexBackfill;
+import com.finchpost.origin.index.ReviewChanges;
 import com.finchpost.origin.journal.OutcomeJournal;
 import com.finchpost.origin.journal.RemovalJournal;
 import com.finchpost.origin.log.Annotation;
@@ -41,10 +44,9 @@ import com.finchpost.protocol.version.VersionManifest;
 import com.finchpost.protocol.version.VersionSummary;
 import com.finchpost.protocol.write.Guard;
 import com.finchpost.store.PurgeRequest;
+import com.finchpost.store.StoreSnapshot;
 import com.finchpost.store.TopTree;
 import com.finchpost.store.WriteTransaction;
-import com.finchpost.store.trie.TrieNode;
-import com.finchpost.store.trie.TrieSearch;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.primitives.Longs;
@@ -93,6 +95,8 @@ final class VersionBuilder {
     private final Set<RecordKey> unsealedDeletions = new HashSet<>();
 
     private final ModerationTables moderationTables = new ModerationTables();
+    private final ReviewChanges reviewChanges = new ReviewChanges();
+    private final IndexBackfill indexBackfill;
 
     private TreeLayout layout;
     private TopTree sealedTopTree;
@@ -119,6 +123,7 @@ final class VersionBuilder {
         signer = OnlineSigner.of(control, keySource);
         head = StateHead.read(committer.getTransaction());
         logFormat = LogFormat.read(committer.getTransaction());
+        indexBackfill = new IndexBackfill(committer.getTransaction());
         sealedTopTree = committer.getTransaction().computeTopTree(TreeId.DATA);
     }
 
@@ -148,6 +153,10 @@ final class VersionBuilder {
 
     void upgradeLogFormat(int format) {
         logFormat = Math.max(logFormat, format);
+    }
+
+    double getBackfillProgress() {
+        return indexBackfill.getProgress();
     }
 
     long getPendingBytes() {
@@ -218,12 +227,15 @@ final class VersionBuilder {
         }
         reinstatementDigests.clear();
         removalDigests = ImmutableLongArray.builder();
-        CompletableFuture<List<Bytes>> deltas = CompletableFuture.supplyAsync(this::encodeDeltas);
         CompletableFuture<Void> outcomesWritten = CompletableFuture.runAsync(() -> {
             head.outcomes().putEntries(transaction, pendingOutcomes);
             moderationTables.writeVersion(transaction, head, timestampMillis);
             commandLedger.writeVersion(transaction);
         });
+        if (logFormat >= LogFormat.REVIEW_INDEXES) {
+            deriveIndexes();
+        }
+        CompletableFuture<List<Bytes>> deltas = CompletableFuture.supplyAsync(this::encodeDeltas);
         CompletableFuture<List<PayloadDigest>> deltaDigests = deltas.thenApply(encoded -> encoded.parallelStream()
                 .map(delta -> PayloadDigest.of(delta.array()))
                 .toList());
@@ -260,6 +272,7 @@ final class VersionBuilder {
         head.write(transaction);
         LogIndexTable.recordSeal(transaction, position.index(), head.version());
         LogFormat.write(transaction, logFormat);
+        indexBackfill.writeCursor(transaction);
         RemovalIndex.recordVersion(transaction, head.version());
         SignedRoot root = SignedRoot.sign(header, signer.key());
         StoredVersion.write(transaction, root, manifest, encodedSummary);
@@ -271,6 +284,17 @@ final class VersionBuilder {
         deletionHeapBytes = 0;
         unsealedDeletions.clear();
         return new SealedVersion(manifest, root, summary, deltas.join(), control, signer);
+    }
+
+    private void deriveIndexes() {
+        try (StoreSnapshot previous = store.records().openSnapshot()) {
+            reviewChanges
+                    .deriveMutations(previous, readCurrentRecords(), indexBackfill)
+                    .forEach(this::addMutation);
+        }
+        if (!indexBackfill.isComplete()) {
+            indexBackfill.deriveMutations(readCurrentRecords()).forEach(this::addMutation);
+        }
     }
 
     private List<Bytes> encodeDeltas() {
@@ -319,6 +343,9 @@ final class VersionBuilder {
                 }
             });
             addMutation(mutation);
+            if (logFormat >= LogFormat.REVIEW_INDEXES) {
+                pendingBytes += reviewChanges.addMutation(mutation);
+            }
         }
         return new Outcome(Outcome.Kind.APPLIED, head.version() + 1);
     }
@@ -338,7 +365,7 @@ final class VersionBuilder {
             if (changedCompanies.add(mutation.partitionHash())
                     && annotation.guards().contains(Guard.EMPTY_COMPANIES)
                     && mutation instanceof Mutation.DeletePartition
-                    && readCurrentRecords().findPartition(TreeId.DATA, mutation.partitionHash()) == null) {
+                    && countCurrentRecords(mutation.partitionHash()) == 0) {
                 return new Outcome(Outcome.Kind.EMPTY_COMPANY, index);
             }
         }
@@ -373,6 +400,10 @@ final class VersionBuilder {
         return committer.getTransaction();
     }
 
+    private int countCurrentRecords(Hash company) {
+        return new CompanyRecords(readCurrentRecords(), company).countWrittenRecords();
+    }
+
     private void journalRemoval(RecordKey removed) {
         long digest = journalKey(removed);
         Hash company = removed.partitionHash();
@@ -385,8 +416,7 @@ final class VersionBuilder {
         } else if (logFormat >= LogFormat.GUARDS) {
             unsealedDeletions.add(removed);
             // Otherwise a reinstated company would count as deleted again once it loses its last record.
-            if (RemovedKeys.containsCompany(committer.getTransaction(), company)
-                    && readCurrentRecords().findPartition(TreeId.DATA, company) != null) {
+            if (RemovedKeys.containsCompany(committer.getTransaction(), company) && countCurrentRecords(company) > 0) {
                 Bytes companyDigest = RemovedKeys.digestKey(new RecordKey(company, Bytes.EMPTY));
                 RemovedKeys.recordReinstatement(committer.getTransaction(), companyDigest);
                 reinstatementDigests.add(Longs.fromByteArray(companyDigest.array()));
@@ -397,15 +427,16 @@ final class VersionBuilder {
     /** The keys of a deleted company are recorded too, since it may be given new records later. */
     private void journalCompanyKeys(Hash company) {
         WriteTransaction transaction = readCurrentRecords();
-        TrieNode records = transaction.findPartition(TreeId.DATA, company);
-        if (records == null) {
+        CompanyRecords records = new CompanyRecords(transaction, company);
+        int recordCount = records.countWrittenRecords();
+        if (recordCount == 0) {
             return;
         }
         LongStream.Builder digests = LongStream.builder();
-        if (logFormat >= LogFormat.GUARDS && records.leafCount() > DeletionLimits.MAX_JOURNALED_KEY_COUNT) {
+        if (logFormat >= LogFormat.GUARDS && recordCount > DeletionLimits.MAX_JOURNALED_KEY_COUNT) {
             digests.add(journalKey(RemovedKeys.createWildcardKey(company)));
         } else {
-            TrieSearch.visitLeaves(records, leaf -> {
+            records.visitWrittenRecords(leaf -> {
                 digests.add(journalKey(leaf.key()));
                 pendingBytes += Hash.BYTES + leaf.key().sortKey().length();
             });

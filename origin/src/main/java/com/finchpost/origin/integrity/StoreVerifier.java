@@ -6,6 +6,7 @@ import com.finchpost.origin.state.StateHead;
 import com.finchpost.origin.state.StateStore;
 import com.finchpost.origin.state.StoredVersion;
 import com.finchpost.protocol.VerificationException;
+import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.protocol.trust.TrustChain;
 import com.finchpost.protocol.trust.TrustRoot;
@@ -120,7 +121,9 @@ public final class StoreVerifier {
         for (int rank = 0; root != null && rank < root.leafCount(); rank++) {
             TrieLeaf leaf = TrieSearch.getLeaf(root, rank);
             snapshot.readValue(tree, leaf);
-            recordCount += JournalPartitions.isJournalPartition(leaf.key().partitionHash()) ? 0 : 1;
+            boolean isWritten = !JournalPartitions.isJournalPartition(leaf.key().partitionHash())
+                    && !IndexKeys.isDerived(leaf.key().sortKey());
+            recordCount += isWritten ? 1 : 0;
             if ((rank + 1) % LEAF_BATCH_SIZE == 0) {
                 root = snapshot.getTrie(tree, bucketIndex);
             }

@@ -9,6 +9,7 @@ import com.finchpost.protocol.codec.ByteReader;
 import com.finchpost.protocol.codec.ByteWriter;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.index.IndexKeys;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
@@ -133,6 +134,7 @@ public final class RemovalJournal {
         TrieSearch.visitLeaves(earlier, leaf -> {
             RecordKey key = leaf.key();
             if (!JournalPartitions.isJournalPartition(key.partitionHash())
+                    && !IndexKeys.isDerived(key.sortKey())
                     && (later == null
                             || !TrieSearch.findClosestLeaf(later, key).key().equals(key))) {
                 recorder.accept(RemovedKeys.digestKey(key));

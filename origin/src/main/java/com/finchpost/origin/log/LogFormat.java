@@ -43,6 +43,9 @@ public final class LogFormat {
     /** From this format, a split may lead to over 128 shards. */
     public static final int MANY_SHARDS = ARCHIVE;
 
+    /** From this format, each version derives the review indexes, and the backfill runs. */
+    public static final int REVIEW_INDEXES = ARCHIVE;
+
     /** The format of a new or restored network. */
     public static final int LATEST = ARCHIVE;
 

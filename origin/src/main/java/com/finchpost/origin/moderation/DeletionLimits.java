@@ -1,11 +1,9 @@
 package com.finchpost.origin.moderation;
 
+import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.protocol.tree.Mutation;
-import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreReader;
-import com.finchpost.store.trie.TrieNode;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
@@ -34,9 +32,7 @@ public final class DeletionLimits {
                 .filter(Mutation.DeletePartition.class::isInstance)
                 .map(Mutation::partitionHash)
                 .distinct()
-                .map(company -> records.get().findPartition(TreeId.DATA, company))
-                .filter(Objects::nonNull)
-                .mapToLong(TrieNode::leafCount)
+                .mapToLong(company -> new CompanyRecords(records.get(), company).countWrittenRecords())
                 .map(count -> Math.min(
                         MAX_TRANSACTION_HEAP_BYTES,
                         BYTES_PER_RECORD * count

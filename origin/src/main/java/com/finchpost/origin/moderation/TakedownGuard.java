@@ -1,5 +1,6 @@
 package com.finchpost.origin.moderation;
 
+import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
@@ -33,7 +34,7 @@ public record TakedownGuard(
     public boolean isTakenDown(RecordKey key) {
         Hash company = key.partitionHash();
         if (RemovedKeys.containsCompany(metadata.get(), company)
-                && records.get().findPartition(TreeId.DATA, company) == null) {
+                && new CompanyRecords(records.get(), company).countWrittenRecords() == 0) {
             return true;
         }
         String sortKey = key.sortKey().toUtf8();

@@ -1,13 +1,12 @@
 package com.finchpost.origin.revert;
 
+import com.finchpost.origin.index.CompanyRecords;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.tree.Mutation;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.protocol.tree.TreeId;
 import com.finchpost.store.StoreReader;
-import com.finchpost.store.trie.TrieNode;
-import com.finchpost.store.trie.TrieSearch;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -52,9 +51,8 @@ final class UnsealedRecords {
     void visitRecords(Hash company, BiConsumer<RecordKey, Bytes> visitor) {
         Map<RecordKey, Optional<Bytes>> changes = changesByCompany.getOrDefault(company, Map.of());
         changes.forEach((key, change) -> change.ifPresent(value -> visitor.accept(key, value)));
-        TrieNode records = deletedCompanies.contains(company) ? null : previous.findPartition(TreeId.DATA, company);
-        if (records != null) {
-            TrieSearch.visitLeaves(records, leaf -> {
+        if (!deletedCompanies.contains(company)) {
+            new CompanyRecords(previous, company).visitWrittenRecords(leaf -> {
                 if (!changes.containsKey(leaf.key())) {
                     visitor.accept(leaf.key(), previous.readValue(TreeId.DATA, leaf));
                 }

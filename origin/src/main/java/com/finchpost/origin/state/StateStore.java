@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.finchpost.consensus.LogPosition;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.origin.control.ControlState;
+import com.finchpost.origin.index.IndexBackfill;
 import com.finchpost.origin.log.LogFormat;
 import com.finchpost.origin.outcome.OutcomeTable;
 import com.finchpost.protocol.config.ConfigFormat;
@@ -110,6 +111,8 @@ public record StateStore(MerkleStore records, TreeLayout initialLayout, ShardSiz
                     .write(transaction);
             LogIndexTable.clear(transaction, version);
             LogFormat.write(transaction, LogFormat.LATEST);
+            // An import indexes every company. A restore can have records from after the stored cursor's version.
+            IndexBackfill.resetCursor(transaction, /* isComplete= */ version == 0);
             transaction.commit(Durability.SYNC);
         }
     }

@@ -8,7 +8,10 @@ import com.finchpost.origin.control.Credential;
 import com.finchpost.origin.log.Annotation;
 import com.finchpost.origin.log.EncodedTransaction;
 import com.finchpost.origin.outcome.Outcome;
+import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.index.ReviewFacets;
 import com.finchpost.protocol.write.Guard;
+import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import com.finchpost.protocol.write.WriteRequest;
 import com.finchpost.protocol.write.WriteResult;
@@ -40,6 +43,7 @@ final class WriteExecution {
     private final SignedVersionWatch signedVersions;
     private final List<String> ids = new ArrayList<>();
     private final Map<Integer, String> validationErrors = new HashMap<>();
+    private final Map<Integer, String> indexWarnings = new HashMap<>();
     private final List<EncodedTransaction> validTransactions = new ArrayList<>();
     private final List<Outcome> outcomes = new ArrayList<>();
     private final Stopwatch stopwatch = Stopwatch.createStarted();
@@ -64,12 +68,28 @@ final class WriteExecution {
             try {
                 validTransactions.add(EncodedTransaction.of(id, transaction)
                         .withAnnotation(Annotation.of(transaction).withGuards(guards)));
+                checkIndexable(transaction, ids.size());
             } catch (IllegalArgumentException e) {
                 validationErrors.put(ids.size(), String.valueOf(e.getMessage()));
             }
             ids.add(id);
         }
         proposalTimeout = WriteRequest.computeProposalTimeout(EncodedTransaction.sumEncodedBytes(validTransactions));
+    }
+
+    /** Keeps a warning about the first review of {@code transaction} that a filter will miss. */
+    private void checkIndexable(Transaction transaction, int transactionIndex) {
+        for (Operation operation : transaction.operations()) {
+            if (operation.op() == Operation.Kind.PUT
+                    && requireNonNull(operation.key()).startsWith(CompanyKeys.REVIEW_PREFIX)) {
+                var _ = ReviewFacets.parse(
+                        requireNonNull(operation.value()),
+                        problem -> indexWarnings.putIfAbsent(
+                                transactionIndex,
+                                "'%s' of %s is stored, but a filter can miss it: %s"
+                                        .formatted(operation.key(), operation.company(), problem)));
+            }
+        }
     }
 
     boolean isBulk() {
@@ -150,7 +170,9 @@ final class WriteExecution {
             if (validationError != null) {
                 results.add(WriteResult.ofRefused(id, validationError));
             } else if (remainingOutcomes.hasNext()) {
-                results.add(convertOutcome(id, remainingOutcomes.next(), signedVersion));
+                WriteResult result = convertOutcome(id, remainingOutcomes.next(), signedVersion);
+                String warning = indexWarnings.get(results.size());
+                results.add(warning != null && result.version() != null ? result.withReason(warning) : result);
             } else {
                 results.add(WriteResult.ofUnknown(id, appendFailure));
             }

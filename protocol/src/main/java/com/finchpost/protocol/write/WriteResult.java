@@ -2,7 +2,8 @@ package com.finchpost.protocol.write;
 
 import org.jspecify.annotations.Nullable;
 
-/** How a transaction ended. Only an acknowledged one has a {@code version}; the others have a {@code reason}. */
+/** How a transaction ended. Only an acknowledged one has a {@code version}. The others have a {@code reason}, and so has
+ * an acknowledged one with a review that cannot be indexed. */
 public record WriteResult(
         String id,
         Outcome outcome,
@@ -19,6 +20,10 @@ public record WriteResult(
 
     public static WriteResult ofAcknowledged(String id, long version) {
         return new WriteResult(id, Outcome.ACKNOWLEDGED, version, null);
+    }
+
+    public WriteResult withReason(String newReason) {
+        return new WriteResult(id, outcome, version, newReason);
     }
 
     public static WriteResult ofRefused(String id, String reason) {

@@ -3,6 +3,7 @@ package com.finchpost.store.bulk;
 import com.finchpost.protocol.tree.RecordKey;
 import com.finchpost.store.engine.Engine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The second pass: each worker merges a group of adjacent spill files and writes their buckets. */
 final class BuildPhase {
     private static final int PROGRESS_INTERVAL_RECORDS = 10_000;
+    private static final int MAX_BUFFERED_INDEX_BYTES = 8 << 20;
 
     private final Engine engine;
     private final int bucketBits;
@@ -24,6 +26,7 @@ final class BuildPhase {
     private final LongAdder recordCount = new LongAdder();
     private final LongAdder duplicateCount = new LongAdder();
     private final LongAdder valueBytes = new LongAdder();
+    private final LongAdder unindexedCount = new LongAdder();
 
     BuildPhase(
             Engine engine,
@@ -46,7 +49,8 @@ final class BuildPhase {
             }
         });
         reportProgress();
-        return new ImportResult(bucketBits, recordCount.sum(), duplicateCount.sum(), valueBytes.sum());
+        return new ImportResult(
+                bucketBits, recordCount.sum(), duplicateCount.sum(), valueBytes.sum(), unindexedCount.sum());
     }
 
     /** A group ends at a bucket boundary, and is large enough that a small import yields few table files. */
@@ -69,11 +73,17 @@ final class BuildPhase {
     private void buildGroup(List<SpillFile> group) throws IOException {
         try (var writer =
                 new SortedRecordWriter(engine, bucketBits, Files.createTempDirectory(temporaryDirectory, "tables"))) {
-            Deduplicator deduplicator = new Deduplicator(writer);
+            IndexWriter indexWriter =
+                    new IndexWriter(writer::appendRecord, temporaryDirectory, MAX_BUFFERED_INDEX_BYTES);
+            Deduplicator deduplicator = new Deduplicator(writer, indexWriter);
             for (SpillFile file : group) {
                 file.drainRecords(deduplicator);
             }
+            indexWriter.finishCompany();
+            unindexedCount.add(indexWriter.getUnindexedCount());
             writer.finishFiles();
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
         }
     }
 
@@ -88,11 +98,13 @@ final class BuildPhase {
     /** Writes the first record of each key, which is the one from the last line. */
     private final class Deduplicator implements Consumer<ImportRecord> {
         private final SortedRecordWriter writer;
+        private final IndexWriter indexWriter;
         private @Nullable RecordKey previousKey;
         private String previousName = "";
         private long consumedCount;
 
-        Deduplicator(SortedRecordWriter writer) {
+        Deduplicator(SortedRecordWriter writer, IndexWriter indexWriter) {
+            this.indexWriter = indexWriter;
             this.writer = writer;
         }
 
@@ -106,7 +118,7 @@ final class BuildPhase {
                 duplicateCount.increment();
             } else {
                 previousKey = record.key();
-                writer.appendRecord(record.key(), record.value());
+                indexWriter.appendRecord(record.key(), record.value());
                 recordCount.increment();
                 valueBytes.add(record.value().length());
             }

@@ -19,6 +19,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** Checks values against the forms that the extension displays; see docs/moderator.md. */
 public final class ValueForms {
     public static final String COVERS_SUBDOMAINS = "covers_subdomains";
+    public static final String WARNING = "warning";
     public static final String REVIEW_COUNT = "review_count";
     private static final String RATING = "rating";
 
@@ -38,8 +39,21 @@ public final class ValueForms {
     private static final MemberType RATING_NUMBER = new MemberType(
             "a number from 0 to " + MAX_RATING,
             node -> node.isNumber() && node.doubleValue() >= 0 && node.doubleValue() <= MAX_RATING);
-    private static final Map<String, MemberType> REVIEW_MEMBERS =
-            ImmutableMap.of("author", STRING, RATING, RATING_NUMBER, "date", STRING, "title", STRING, "text", STRING);
+    private static final Map<String, MemberType> REVIEW_MEMBERS = ImmutableMap.of(
+            "author",
+            STRING,
+            RATING,
+            RATING_NUMBER,
+            "date",
+            STRING,
+            "title",
+            STRING,
+            "text",
+            STRING,
+            "language",
+            STRING,
+            "reply",
+            STRING);
     private static final Map<String, MemberType> SCORE_MEMBERS = ImmutableMap.of(
             "name",
             STRING,
@@ -50,7 +64,9 @@ public final class ValueForms {
                     "an integer of at least 0",
                     node -> node.isNumber() && node.canConvertToInt() && node.intValue() >= 0),
             COVERS_SUBDOMAINS,
-            new MemberType("true or false", JsonNode::isBoolean));
+            new MemberType("true or false", JsonNode::isBoolean),
+            WARNING,
+            STRING);
 
     private record MemberType(String description, Predicate<JsonNode> matcher) {}
 

@@ -8,6 +8,10 @@ import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
 import com.finchpost.protocol.codec.Json;
 import com.finchpost.protocol.company.CompanyRecord;
+import com.finchpost.protocol.index.IndexKeys;
+import com.finchpost.protocol.index.IndexSummary;
+import com.finchpost.protocol.index.ReviewCounts;
+import com.finchpost.protocol.index.ReviewFacets;
 import com.finchpost.protocol.proof.BucketSection;
 import com.finchpost.protocol.proof.KeyRange;
 import com.finchpost.protocol.proof.Query;
@@ -27,6 +31,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -68,11 +73,21 @@ class BulkImportTest {
         ImportResult result = importText(input.toString(), bucketBits);
 
         long valueBytes = model.values().stream().mapToLong(Bytes::length).sum();
-        assertThat(result).isEqualTo(new ImportResult(bucketBits, model.size(), lineCount - model.size(), valueBytes));
+        assertThat(result)
+                .isEqualTo(new ImportResult(bucketBits, model.size(), lineCount - model.size(), valueBytes, 0));
         assertThat(result.duplicateCount()).isPositive();
         assertThat(progressReports.getLast())
                 .isEqualTo(new ImportProgress(ImportProgress.Phase.BUILDING, lineCount, lineCount, input.length()));
         assertThat(StoreFixtures.listFiles(directory)).containsExactly(getStoreDirectory());
+        // No value has a rating or a language, so an index is only its summary.
+        model.keySet().stream()
+                .collect(Collectors.groupingBy(RecordKey::partitionHash, Collectors.summingInt(_ -> 1)))
+                .forEach((company, reviewCount) -> {
+                    if (reviewCount >= 20) {
+                        var counts = ReviewCounts.of(Collections.nCopies(reviewCount, ReviewFacets.NONE));
+                        model.put(IndexKeys.createSummaryKey(company), new IndexSummary(counts, null).encode());
+                    }
+                });
         assertThat(readRootHash(bucketBits)).isEqualTo(new ReferenceTree(bucketBits, model).getRoot());
         StoreFixtures.assertCanonicalEntries(getStoreDirectory(), bucketBits, model);
     }
@@ -97,7 +112,8 @@ class BulkImportTest {
             assertThat(logBytes).isBetween(1L, 20_000L);
             try (StoreSnapshot snapshot = store.openSnapshot()) {
                 assertThat(snapshot.readRecords(TreeId.DATA, bucketIndex).size())
-                        .isEqualTo(reviewCount);
+                        .as("the reviews and their index summary")
+                        .isEqualTo(reviewCount + 1);
                 Query query = Query.of(KeyRange.ofPoint(key));
                 byte[] section = BucketSection.encode(snapshot.prove(TreeId.DATA, bucketIndex, query.ranges()), query);
                 assertThat(BucketSection.verify(section, query, snapshot.getBucketHash(TreeId.DATA, bucketIndex))
@@ -125,7 +141,7 @@ class BulkImportTest {
 
     @Test
     void emptyInputCreatesAnEmptyStore() throws IOException {
-        assertThat(importText("", 6)).isEqualTo(new ImportResult(6, 0, 0, 0));
+        assertThat(importText("", 6)).isEqualTo(new ImportResult(6, 0, 0, 0, 0));
         assertThat(readRootHash(6)).isEqualTo(new ReferenceTree(6, Map.of()).getRoot());
     }
 

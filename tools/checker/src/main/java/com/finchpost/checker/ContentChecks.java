@@ -72,6 +72,9 @@ record ContentChecks(History history, RootRegistry roots, Replay replay, StolenK
         for (Event.Range actual : answer.lookup().ranges()) {
             findings.addCount("records compared", actual.rows().size());
             findings.addCount("absences compared", actual.rows().isEmpty() ? 1 : 0);
+            boolean isDerived = actual.low().startsWith(IndexReplay.DERIVED_PREFIX);
+            findings.addCount(
+                    "index records compared", isDerived ? actual.rows().size() : 0);
             Event.Range expected = replay.evaluateRange(actual, version);
             if (!expected.equals(actual)) {
                 findings.addViolation("%s, version %d, %s: %s"

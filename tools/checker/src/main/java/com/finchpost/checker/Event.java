@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Trust.class, name = "trust"),
     @JsonSubTypes.Type(value = Event.Origins.class, name = "origins"),
     @JsonSubTypes.Type(value = Event.Import.class, name = "import"),
+    @JsonSubTypes.Type(value = Event.Facets.class, name = "facets"),
     @JsonSubTypes.Type(value = Event.JournalRead.class, name = "journal_read"),
     @JsonSubTypes.Type(value = Event.Write.class, name = "write"),
     @JsonSubTypes.Type(value = Event.Reply.class, name = "reply"),
@@ -57,6 +58,9 @@ public sealed interface Event {
 
     /** A record that exists before the first version. */
     record Import(String company, String key, Value value) implements Event {}
+
+    /** The rating, or 0, and the language, or "", of the value with {@code digest}. Any other value has neither. */
+    record Facets(String digest, int rating, String language) implements Event {}
 
     /**
      * New records of the origin's journals, which no write determines, but the data root covers. Together, these

@@ -2,13 +2,14 @@ package com.finchpost.checker;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Every version's records, from the imports and the acknowledged writes alone. No answer influences it. */
@@ -18,13 +19,14 @@ final class Replay {
 
     private final History history;
     private final List<Event.Write> writes;
+    private final IndexReplay index;
     private final Map<String, Event.Reply> decisionById = new HashMap<>();
     private final Map<String, NavigableMap<String, NavigableMap<Long, Change>>> changesByCompany = new HashMap<>();
     private final List<Change> changes = new ArrayList<>();
     private final List<Event.Write> writesWithUnmetConditions = new ArrayList<>();
     private final Map<String, Long> lastCertainVersionByCompany = new HashMap<>();
 
-    /** One record's new {@code value}, null for a deletion. {@code writeId} is null for an import. */
+    /** One record's new {@code value}, null for a deletion. {@code writeId} is null for an import or a derived record. */
     record Change(
             long version,
             String company,
@@ -34,6 +36,7 @@ final class Replay {
 
     Replay(History history) {
         this.history = history;
+        index = new IndexReplay(history);
         writes = history.listEvents(Event.Write.class);
         for (Event.Reply reply : history.listValidReplies()) {
             if (reply.outcome() != Event.Outcome.UNKNOWN) {
@@ -43,10 +46,15 @@ final class Replay {
         for (Event.Import record : history.listEvents(Event.Import.class)) {
             addChange(new Change(0, record.company(), record.key(), record.value(), null));
         }
-        // The sort is stable, so the writes of one version keep their file order.
+        deriveRecords(0, 0);
+        // The writes of one version keep their file order.
         listWrites(Event.Outcome.ACKNOWLEDGED).stream()
-                .sorted(Comparator.comparingLong(this::getVersion))
-                .forEachOrdered(this::applyWrite);
+                .collect(Collectors.groupingBy(this::getVersion, TreeMap::new, Collectors.toList()))
+                .forEach((version, versionWrites) -> {
+                    int firstChangeIndex = changes.size();
+                    versionWrites.forEach(this::applyWrite);
+                    deriveRecords(version, firstChangeIndex);
+                });
         listWrites(Event.Outcome.UNKNOWN).forEach(this::markUncertain);
     }
 
@@ -136,6 +144,35 @@ final class Replay {
                 }
             }
         }
+    }
+
+    /** Updates the derived records of the companies that the changes from {@code firstChangeIndex} affect. */
+    private void deriveRecords(long version, int firstChangeIndex) {
+        List<String> companies = changes.subList(firstChangeIndex, changes.size()).stream()
+                .filter(change -> change.key().startsWith(IndexReplay.REVIEW_PREFIX))
+                .map(Change::company)
+                .distinct()
+                .toList();
+        for (String company : companies) {
+            Map<String, Value> stored = readCurrentRecords(company, IndexReplay.DERIVED_PREFIX);
+            Map<String, Value> expected = index.deriveRecords(
+                    readCurrentRecords(company, IndexReplay.REVIEW_PREFIX),
+                    stored.containsKey(IndexReplay.SUMMARY_KEY));
+            Stream.concat(stored.keySet().stream(), expected.keySet().stream())
+                    .distinct()
+                    .filter(key -> !Objects.equals(stored.get(key), expected.get(key)))
+                    .forEach(key -> addChange(new Change(version, company, key, expected.get(key), null)));
+        }
+    }
+
+    private Map<String, Value> readCurrentRecords(String company, String prefix) {
+        Map<String, Value> records = new HashMap<>();
+        for (Change change : listLatestChanges(company, prefix, prefix + "\u00ff", Long.MAX_VALUE)) {
+            if (change.value() != null) {
+                records.put(change.key(), change.value());
+            }
+        }
+        return records;
     }
 
     private boolean isMet(Event.Condition condition) {

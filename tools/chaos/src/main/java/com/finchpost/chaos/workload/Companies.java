@@ -69,13 +69,13 @@ public final class Companies {
                 createRange("lost-versions", "", LAST_KEY_BYTE, lostVersionsLimit));
     }
 
-    /** Returns a page, a later page, an absent company, a ledger, or a batch that shows one writer's transactions whole. */
+    /** Returns a page, a later page with and without a filter, an absent company, a ledger, or a batch that shows one writer's transactions whole. */
     public List<Event.Range> generateQuery(RandomGenerator random) {
         int writerIndex = random.nextInt(ORDERED_WRITER_COUNT);
         String shop = formatShop(writerIndex, random.nextInt(SHOPS_PER_WRITER));
         return switch (random.nextInt(8)) {
             case 0 -> createPageRanges(formatShop(writerIndex, random.nextInt(SHOPS_PER_WRITER, 1_000_000)), 20);
-            case 1 -> List.of(createReviewRange(shop, formatReviewKey(random.nextInt(REVIEWS_PER_SHOP)), 5));
+            case 1 -> createLaterPageRanges(shop, formatReviewKey(random.nextInt(REVIEWS_PER_SHOP)), random);
             case 2 -> List.of(createAuditRange(selectRecentLedger(random), ""));
             case 3, 4 ->
                 IntStream.range(0, SHOPS_PER_WRITER)
@@ -89,6 +89,15 @@ public final class Companies {
     private String selectRecentLedger(RandomGenerator random) {
         int count = ledgers.size();
         return count == 0 ? registerLedger(0, 0) : ledgers.get(random.nextInt(Math.max(0, count - 16), count));
+    }
+
+    /** Has the index summary, a filter's entries and reviews at one version, like the last query of a filtered page. */
+    private static List<Event.Range> createLaterPageRanges(String company, String low, RandomGenerator random) {
+        String entries = "r\u00ffi" + ReviewValues.drawFilter(random);
+        return List.of(
+                createReviewRange(company, low, 5),
+                createRange(company, "r\u00ffc", "r\u00ffc", 1),
+                createRange(company, entries, entries + LAST_KEY_BYTE, 5));
     }
 
     private static List<Event.Range> createPageRanges(String company, int reviewCount) {

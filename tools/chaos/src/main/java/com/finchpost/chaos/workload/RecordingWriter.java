@@ -133,6 +133,9 @@ final class RecordingWriter implements AutoCloseable {
             batch.add(transaction);
             undecidedById.put(id, transaction.withId(id));
             submitted.add(transaction.withId(id));
+            transaction.operations().stream()
+                    .flatMap(operation -> ReviewValues.findFacets(requireNonNullElse(operation.value(), "")).stream())
+                    .forEach(history::appendEvent);
             history.appendEvent(convertTransaction(id, transaction));
         }
         long start = HistoryWriter.readTime();

@@ -55,8 +55,8 @@ final class TransactionGenerator {
                 // The rare large values make pages end at their byte budget.
                 byte[] padding = new byte[choice < 104 ? 90_000 : random.nextInt(1_000)];
                 random.nextBytes(padding);
-                operations.add(Operation.ofPut(
-                        shop, reviewKey, id + " é " + Base64.getEncoder().encodeToString(padding)));
+                String text = id + " é " + Base64.getEncoder().encodeToString(padding);
+                operations.add(Operation.ofPut(shop, reviewKey, ReviewValues.formatReview(text, padding.length)));
             }
         }
     }

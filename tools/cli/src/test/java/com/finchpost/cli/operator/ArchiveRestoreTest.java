@@ -122,6 +122,19 @@ class ArchiveRestoreTest {
         assertThat(output).contains(isRecovery ? "are void" : "stay valid: kept, operator.");
     }
 
+    @Test
+    void replayedIndexFollowsTakedownsBeforeAndAfterTheRestore() throws Exception {
+        Files.writeString(directory.resolve("reviews.jsonl"), FilterTest.formatPuts("indexed.test"));
+        runCommand("write @reviews.jsonl" + ADMIN);
+        runCommand("review takedown indexed.test 105" + ADMIN);
+        createArchive(stopOrigin()).close();
+
+        runCommand(CONFIRMED_RESTORE);
+        startRestoredOrigin();
+
+        FilterTest.checkRestoredIndex(directory, "restored/client.json");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void gapInTheLogIsNamedAndPassedOnlyExplicitly(boolean isFileMissing) throws Exception {

@@ -174,6 +174,20 @@ class RestoreTest {
     }
 
     @Test
+    void indexFromAMirrorFollowsTakedownsBeforeAndAfterTheRestore() throws Exception {
+        runCommand("backup --output @backup" + ADMIN);
+        Files.writeString(directory.resolve("reviews.jsonl"), FilterTest.formatPuts("indexed.test"));
+        runCommand("write @reviews.jsonl" + ADMIN);
+        awaitMirror("first", parseVersion(runCommand("review takedown indexed.test 105" + ADMIN)));
+        origin.stopNodes();
+
+        runCommand(CONFIRMED_RESTORE);
+        startRestoredOriginAndLookUp();
+
+        FilterTest.checkRestoredIndex(directory, "lookup.json");
+    }
+
+    @Test
     void mirrorThatEnrolledAfterTheBackupAndRestartsLateSuppliesAnUnreleasedTakedown() throws Exception {
         runCommand("backup --output @backup" + ADMIN);
         joinMirror("current", ADMIN);

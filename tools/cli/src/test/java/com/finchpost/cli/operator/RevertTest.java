@@ -99,6 +99,24 @@ class RevertTest {
     }
 
     @Test
+    void revertRestoresTheIndexOfADeletedCompany() throws IOException {
+        writeEdits(origin.getConfigFile(), FilterTest.formatPuts("indexed.test"));
+        long firstVersion = writeAsWorker(formatEdit(ofDeleteCompany("indexed.test")));
+
+        CommandResult revert = revertWorker(firstVersion);
+        origin.runSuccessfully("write", origin.writeFile(revert.output()));
+        origin.lookupCompany("indexed.test");
+        // The other tests expect the deletion in waitForArchive to change nothing.
+        writeAsOperator(ofDelete("barrier.test", "score"));
+
+        assertThat(revert.errors()).contains("restores 30 records");
+        String page = CommandResult.runSuccessfully(
+                ObjectArrays.concat(origin.listLookupArguments("indexed.test"), "--rating=1"));
+        assertThat(FilterTest.listIds(Json.MAPPER.readTree(page)))
+                .containsExactly("100", "105", "110", "115", "120", "125");
+    }
+
+    @Test
     void editsOfOthersAndOutsideTheRangeStay() throws IOException {
         writeAsOperator(Stream.of("corrected", "removed", "removed-twice", "between", "17", "after-range")
                 .map(id -> ofPut("others.test", "review/" + id, "original"))

@@ -11,11 +11,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 
 /** A lookup by the real client that asks one mirror first and has only the origin to fail over to. */
 public record MirrorAttempt(CompanyPage page, List<AttemptException> failures) {
     /** Looks up {@code company} with the version floor of {@code stateFile}, and records the mirror's failures. */
     public static MirrorAttempt lookupCompany(ClientConfig config, ClusterNode mirror, Path stateFile, String company)
+            throws IOException {
+        return runLookup(
+                config,
+                mirror,
+                stateFile,
+                client -> client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE)
+                        .join());
+    }
+
+    public static MirrorAttempt runLookup(
+            ClientConfig config, ClusterNode mirror, Path stateFile, Function<FinchpostClient, CompanyPage> lookup)
             throws IOException {
         List<AttemptException> failures = new CopyOnWriteArrayList<>();
         AttemptListener listener = new AttemptListener() {
@@ -31,8 +43,7 @@ public record MirrorAttempt(CompanyPage page, List<AttemptException> failures) {
                 .stateFile(stateFile)
                 .listener(listener)
                 .build()) {
-            return new MirrorAttempt(
-                    client.lookupCompany(company, CompanyKeys.DEFAULT_PAGE_SIZE).join(), List.copyOf(failures));
+            return new MirrorAttempt(lookup.apply(client), List.copyOf(failures));
         }
     }
 }

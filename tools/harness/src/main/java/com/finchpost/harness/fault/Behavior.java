@@ -52,6 +52,8 @@ public enum Behavior {
     DELAY_DIFFERENCES,
     /** Ignores the base of a section request and has no route for batches, as release 0.4.0 does. */
     IGNORE_BASE,
+    /** Hides a one-star review behind its correct hash, and is honest otherwise, also about the index. */
+    HIDE_ONE_STAR,
     /** Runs, but all its packets are lost. */
     UNREACHABLE,
     /** Does not run. Connections to it time out and are not refused. */

@@ -68,6 +68,10 @@ final class FaultDecorator implements HandlerDecorator {
                 case HONEST, VANISH, CHURN, UNREACHABLE, OFFLINE -> honest.handle(request);
                 case TAMPER -> forgeResponse(request, Forgery.CHANGED_VALUE);
                 case OMIT -> forgeResponse(request, Forgery.OMITTED_RECORD);
+                case HIDE_ONE_STAR ->
+                    path.equals(ReadPaths.LOOKUP)
+                            ? forgeResponse(request, Forgery.OMITTED_ONE_STAR_REVIEW)
+                            : honest.handle(request);
                 case FORGE_ABSENCE -> forgeResponse(request, Forgery.FORGED_ABSENCE);
                 case INTERMITTENT ->
                     requestCount.incrementAndGet() % 5 == 0

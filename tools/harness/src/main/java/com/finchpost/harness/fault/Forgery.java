@@ -3,6 +3,9 @@ package com.finchpost.harness.fault;
 import com.finchpost.protocol.VerificationException;
 import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.codec.Hash;
+import com.finchpost.protocol.index.IndexKeys;
+import com.finchpost.protocol.index.ReviewFacets;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.proof.Answer;
 import com.finchpost.protocol.proof.AnswerEncoder;
 import com.finchpost.protocol.proof.AnswerProof;
@@ -17,6 +20,7 @@ import java.util.List;
 enum Forgery {
     CHANGED_VALUE,
     OMITTED_RECORD,
+    OMITTED_ONE_STAR_REVIEW,
     FORGED_ABSENCE;
 
     private static final Bytes FORGED_VALUE = Bytes.ofUtf8("{\"rating\":5,\"text\":\"forged by a mirror\"}");
@@ -42,7 +46,7 @@ enum Forgery {
 
     private ProofNode forgeProof(ProofNode proof, Query subQuery) {
         List<ProofNode> records = proof.listItems().stream()
-                .filter(ProofNode.ValueLeaf.class::isInstance)
+                .filter(item -> item instanceof ProofNode.ValueLeaf leaf && isTarget(leaf))
                 .toList();
         if (records.isEmpty()) {
             return this == CHANGED_VALUE
@@ -50,6 +54,12 @@ enum Forgery {
                     : proof;
         }
         return replaceRecords(proof, this == FORGED_ABSENCE ? records : List.of(records.get((records.size() - 1) / 2)));
+    }
+
+    private boolean isTarget(ProofNode.ValueLeaf leaf) {
+        return this != OMITTED_ONE_STAR_REVIEW
+                || (IndexKeys.isReview(leaf.key().sortKey())
+                        && new ReviewFilter(1, null).matchesReview(ReviewFacets.parse(leaf.value())));
     }
 
     private ProofNode replaceRecords(ProofNode node, List<ProofNode> targets) {
@@ -69,7 +79,7 @@ enum Forgery {
         return switch (this) {
             case CHANGED_VALUE -> new ProofNode.ValueLeaf(leaf.key(), FORGED_VALUE);
             // Both forms keep the bucket hash, and a different check of the verifier rejects each.
-            case OMITTED_RECORD ->
+            case OMITTED_RECORD, OMITTED_ONE_STAR_REVIEW ->
                 leaf.valueHash().hashCode() % 2 == 0
                         ? new ProofNode.HashLeaf(leaf.key(), leaf.valueHash())
                         : new ProofNode.Pruned(leaf.computeHash());

@@ -87,7 +87,8 @@ public final class ReadLoad {
             load.finishedLookups.acquire(load.scheduleLookups(
                     population, new ArrivalThrottle(traffic.computeMaxRate(), eventLoops.getGroup())));
         }
-        return LoadResult.ofReads(dataset, load.recorder, load.answers.compact(dataset, editLimit));
+        return LoadResult.ofReads(
+                dataset, load.recorder, load.answers.compact(dataset, editLimit, clients.getFilter()));
     }
 
     private int scheduleLookups(ClientPopulation population, ArrivalThrottle throttle)

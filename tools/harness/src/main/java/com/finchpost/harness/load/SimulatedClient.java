@@ -1,6 +1,7 @@
 package com.finchpost.harness.load;
 
 import com.finchpost.client.CompanyPage;
+import com.finchpost.protocol.index.ReviewFilter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,5 +42,10 @@ public record SimulatedClient(
     public interface Factory {
         /** Creates the client at {@code clientIndex} of the population, which counts its traffic in {@code recorder}. */
         SimulatedClient createClient(int clientIndex, LoadRecorder recorder) throws IOException;
+
+        /** Returns the filter of every lookup by these clients. */
+        default ReviewFilter getFilter() {
+            return ReviewFilter.ALL;
+        }
     }
 }

@@ -12,6 +12,7 @@ import com.finchpost.harness.data.Dataset;
 import com.finchpost.origin.config.OriginSettings;
 import com.finchpost.protocol.RejectionReason;
 import com.finchpost.protocol.config.ClientConfig;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.Transaction;
 import java.io.IOException;
@@ -76,6 +77,34 @@ class BehaviorTest {
         await().atMost(TIMEOUT)
                 .until(() -> lookupThroughMirror(behavior, stateFile).failures().stream()
                         .anyMatch(failure -> failure.getRejection().equals(Optional.of(expectedReason))));
+    }
+
+    /** The first hides an entry of the index, and the last answers that query honestly but hides a review in the next. */
+    @ParameterizedTest
+    @EnumSource(names = {"OMIT", "FORGE_ABSENCE", "HIDE_ONE_STAR"})
+    void hiddenOneStarReviewIsRejectedAndTheFilteredPageIsStillRight(Behavior behavior) throws Exception {
+        Path stateFile = activateAndEdit(behavior);
+        List<String> expected = IntStream.range(0, DATASET.getReviewCount(0))
+                .mapToObj(index -> DATASET.getReview(0, index))
+                .filter(review -> review.contains("\"rating\":1,"))
+                .limit(20)
+                .toList();
+
+        await().atMost(TIMEOUT).until(() -> {
+            MirrorAttempt attempt = MirrorAttempt.runLookup(
+                    cluster.getClientConfig(),
+                    cluster.getMirrors().getFirst(),
+                    stateFile,
+                    client -> client.lookupFiltered(COMPANY, new ReviewFilter(1, null), 20, null)
+                            .join()
+                            .page());
+            assertThat(attempt.page().reviews())
+                    .map(CompanyPage.Review::value)
+                    .isNotEmpty()
+                    .isEqualTo(expected);
+            return attempt.failures().stream()
+                    .anyMatch(failure -> failure.getRejection().equals(Optional.of(RejectionReason.BAD_PROOF)));
+        });
     }
 
     @ParameterizedTest

@@ -1,6 +1,7 @@
 package com.finchpost.tools.cli.demo;
 
 import com.finchpost.origin.setup.NetworkFiles;
+import com.google.common.net.HostAndPort;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
@@ -28,7 +29,10 @@ final class SampleShops {
 
     void startServing(NetworkFiles network, PrintWriter output) throws IOException, InterruptedException {
         output.println("\n6. The browser extension\nSample pages:");
-        servePages().forEach(authority -> output.println("  http://" + authority + "/"));
+        Set<String> authorities = servePages();
+        authorities.forEach(authority -> output.println("  http://" + authority + "/"));
+        String formUrl = "http://review-form.localhost:%d/?company={company}"
+                .formatted(HostAndPort.fromString(authorities.iterator().next()).getPort());
         Path extensionDirectory = network.directory().resolve("extension");
         try {
             if (!Files.exists(webDirectory.resolve("node_modules"))) {
@@ -40,6 +44,10 @@ final class SampleShops {
                     "--",
                     "--config",
                     network.getClientConfigFile().toString(),
+                    "--write-review-url",
+                    formUrl,
+                    "--report-review-url",
+                    formUrl + "&review={review}",
                     "--output",
                     extensionDirectory.toString());
         } catch (IOException e) {

@@ -6,8 +6,10 @@ import com.finchpost.client.NetworkProfile;
 import com.finchpost.files.JsonFiles;
 import com.finchpost.harness.load.ClientAddresses;
 import com.finchpost.harness.load.ClientProfile;
+import com.finchpost.harness.load.FilteringClientFactory;
 import com.finchpost.harness.load.ReadLoad;
 import com.finchpost.harness.load.ReadTraffic;
+import com.finchpost.harness.load.SimulatedClient;
 import com.finchpost.harness.load.TracingClientFactory;
 import com.finchpost.harness.load.VerifyingClientFactory;
 import com.finchpost.protocol.config.ClientConfig;
@@ -68,6 +70,9 @@ final class LoadReadCommand implements Callable<Integer> {
     @Option(names = "--hot-share", description = "Share of lookups that are redirected to the most popular company.")
     private double hotShare;
 
+    @Option(names = "--rating", description = "Look up only reviews with this rating. Not with --trace.")
+    private @Nullable Integer rating;
+
     @Option(names = "--edit-limit", description = "At least the number of edits that all writers will have written.")
     private long editLimit = 500_000;
 
@@ -99,6 +104,7 @@ final class LoadReadCommand implements Callable<Integer> {
                 stages.stream().map(LoadReadCommand::parseStage).toList(),
                 pattern);
         profile.checkTraffic(traffic);
+        checkArgument(rating == null || traceFile == null, "--trace records only lookups without --rating");
         var addresses =
                 sourcePrefixes.isEmpty() ? ClientAddresses.ofNetwork(config) : new ClientAddresses(sourcePrefixes);
         var dataset = options.createDataset();
@@ -108,7 +114,9 @@ final class LoadReadCommand implements Callable<Integer> {
             var clients =
                     new VerifyingClientFactory(network, eventLoops, addresses::bindNextAddress, (_, _) -> {}, profile);
             try (var tracer = traceFile == null ? null : new TracingClientFactory(clients, traceShare, traceFile)) {
-                ReadLoad.run(dataset, traffic, schedule, tracer == null ? clients : tracer, eventLoops, editLimit)
+                SimulatedClient.Factory untraced =
+                        rating == null ? clients : new FilteringClientFactory(clients, rating);
+                ReadLoad.run(dataset, traffic, schedule, tracer == null ? untraced : tracer, eventLoops, editLimit)
                         .writeTo(output);
             }
         }

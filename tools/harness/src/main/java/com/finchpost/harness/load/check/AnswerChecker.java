@@ -4,7 +4,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.write.WriteResult.Outcome;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +26,8 @@ public final class AnswerChecker {
      */
     public record Verdict(List<String> mismatches, long uncheckedCompanyCount) {}
 
+    private record Subject(int rank, ReviewFilter filter) {}
+
     private AnswerChecker() {}
 
     public static Verdict checkAnswers(Dataset dataset, List<WrittenEdit> edits, List<StoredAnswers> answers) {
@@ -36,20 +41,29 @@ public final class AnswerChecker {
         Map<Integer, List<WrittenEdit>> acknowledged = groupByRank(dataset, edits, Outcome.ACKNOWLEDGED);
         Set<Integer> uncertainRanks =
                 groupByRank(dataset, edits, Outcome.UNKNOWN).keySet();
-        Map<Integer, List<Observation>> observations = answers.stream()
-                .flatMap(stored -> stored.listObservations().stream())
-                .collect(Collectors.groupingBy(Observation::rank));
+        Map<Subject, List<Observation>> observations = new HashMap<>();
+        for (StoredAnswers stored : answers) {
+            stored.listObservations()
+                    .forEach(seen -> observations
+                            .computeIfAbsent(new Subject(seen.rank(), stored.filter()), _ -> new ArrayList<>())
+                            .add(seen));
+        }
         List<String> mismatches = observations.entrySet().parallelStream()
-                .filter(company -> !uncertainRanks.contains(company.getKey()))
-                .flatMap(company -> checkCompany(
+                .filter(pages -> !uncertainRanks.contains(pages.getKey().rank()))
+                .flatMap(pages -> checkCompany(
                         dataset,
-                        company.getKey(),
-                        acknowledged.getOrDefault(company.getKey(), List.of()),
-                        company.getValue()))
+                        pages.getKey().rank(),
+                        pages.getKey().filter(),
+                        acknowledged.getOrDefault(pages.getKey().rank(), List.of()),
+                        pages.getValue()))
                 .toList();
         return new Verdict(
                 mismatches,
-                uncertainRanks.stream().filter(observations::containsKey).count());
+                observations.keySet().stream()
+                        .map(Subject::rank)
+                        .filter(uncertainRanks::contains)
+                        .distinct()
+                        .count());
     }
 
     private static Map<Integer, List<WrittenEdit>> groupByRank(
@@ -60,9 +74,13 @@ public final class AnswerChecker {
     }
 
     private static Stream<String> checkCompany(
-            Dataset dataset, int rank, List<WrittenEdit> acknowledged, List<Observation> observations) {
-        NavigableMap<Long, Set<Integer>> expected = CompanyModel.replayEdits(dataset, rank, acknowledged);
-        int importedDigest = CompanyModel.digestImportedPage(dataset, rank);
+            Dataset dataset,
+            int rank,
+            ReviewFilter filter,
+            List<WrittenEdit> acknowledged,
+            List<Observation> observations) {
+        NavigableMap<Long, Set<Integer>> expected = CompanyModel.replayEdits(dataset, rank, filter, acknowledged);
+        int importedDigest = CompanyModel.digestImportedPage(dataset, rank, filter);
         return observations.stream()
                 .flatMap(seen -> LongStream.of(seen.firstVersion(), seen.lastVersion())
                         .filter(version -> !requireNonNull(expected.floorEntry(version))

@@ -2,6 +2,7 @@ package com.finchpost.harness.load.check;
 
 import com.finchpost.client.CompanyPage;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.protocol.index.ReviewFilter;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +30,16 @@ public final class AnswerLog {
                 VersionRange::mergeRange);
     }
 
-    /** Drops the pages that equal the import and that no edit below {@code editLimit} can have changed. */
     public StoredAnswers compact(Dataset dataset, long editLimit) {
+        return compact(dataset, editLimit, ReviewFilter.ALL);
+    }
+
+    /**
+     * Drops the pages that equal the import and that no edit below {@code editLimit} can have changed.
+     *
+     * @param filter that of every recorded page
+     */
+    public StoredAnswers compact(Dataset dataset, long editLimit, ReviewFilter filter) {
         Set<Integer> editedRanks = LongStream.range(0, editLimit)
                 .parallel()
                 .mapToObj(dataset::getEditedRank)
@@ -38,10 +47,12 @@ public final class AnswerLog {
         Map<Integer, Integer> importedDigests = new ConcurrentHashMap<>();
         return StoredAnswers.of(
                 editLimit,
+                filter,
                 versionsByPage.entrySet().parallelStream()
                         .map(entry -> {
                             int importedDigest = importedDigests.computeIfAbsent(
-                                    entry.getKey().rank(), rank -> CompanyModel.digestImportedPage(dataset, rank));
+                                    entry.getKey().rank(),
+                                    rank -> CompanyModel.digestImportedPage(dataset, rank, filter));
                             return new Observation(
                                     entry.getKey().rank(),
                                     entry.getKey().digest() ^ importedDigest,

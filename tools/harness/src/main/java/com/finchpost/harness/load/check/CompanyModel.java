@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.finchpost.harness.data.Dataset;
 import com.finchpost.protocol.company.CompanyKeys;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.write.Operation;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
@@ -16,35 +17,48 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replays one company's edits. Concurrent requests that write one key in one version have no known order, so a key has
- * a set of possible record digests, in which an empty element is a deletion.
+ * a set of possible record digests, in which an empty element is a deletion, or a review that the filter omits.
  */
 final class CompanyModel {
     private final NavigableMap<String, Collection<OptionalInt>> reviews = new TreeMap<>();
+    private final ReviewFilter filter;
     private Collection<OptionalInt> scores;
 
-    /** Loads the imported reviews that can reach the first page after {@code deletionCount} deletions. */
-    private CompanyModel(Dataset dataset, int rank, long deletionCount) {
-        scores = List.of(OptionalInt.of(PageDigest.digestRecord(CompanyKeys.SCORE, dataset.getScore(rank))));
-        long reviewCount = Math.min(dataset.getReviewCount(rank), CompanyKeys.DEFAULT_PAGE_SIZE + deletionCount);
-        for (int index = 0; index < reviewCount; index++) {
+    /** Loads the imported reviews that can reach the first page after {@code removalCount} of them have left it. */
+    private CompanyModel(Dataset dataset, int rank, ReviewFilter filter, long removalCount) {
+        this.filter = filter;
+        scores = List.of(digestRecord(CompanyKeys.SCORE, dataset.getScore(rank)));
+        int reviewCount = dataset.getReviewCount(rank);
+        for (int index = 0;
+                index < reviewCount && reviews.size() < CompanyKeys.DEFAULT_PAGE_SIZE + removalCount;
+                index++) {
             String key = Dataset.getReviewKey(index);
-            reviews.put(key, List.of(OptionalInt.of(PageDigest.digestRecord(key, dataset.getReview(rank, index)))));
+            OptionalInt digest = digestRecord(key, dataset.getReview(rank, index));
+            if (digest.isPresent()) {
+                reviews.put(key, List.of(digest));
+            }
         }
     }
 
-    static int digestImportedPage(Dataset dataset, int rank) {
-        return new CompanyModel(dataset, rank, 0).listPageDigests().iterator().next();
+    static int digestImportedPage(Dataset dataset, int rank, ReviewFilter filter) {
+        return new CompanyModel(dataset, rank, filter, 0)
+                .listPageDigests()
+                .iterator()
+                .next();
     }
 
     /** Returns the possible page digests from each version on that changes the company, and from 0 for the import. */
-    static NavigableMap<Long, Set<Integer>> replayEdits(Dataset dataset, int rank, List<WrittenEdit> acknowledged) {
-        long deletionCount = acknowledged.stream()
-                .filter(edit -> dataset.getEdit(edit.editIndex()).value() == null)
+    static NavigableMap<Long, Set<Integer>> replayEdits(
+            Dataset dataset, int rank, ReviewFilter filter, List<WrittenEdit> acknowledged) {
+        long removalCount = acknowledged.stream()
+                .map(edit -> dataset.getEdit(edit.editIndex()))
+                .filter(edit -> !isShown(filter, requireNonNull(edit.key()), edit.value()))
                 .count();
-        CompanyModel model = new CompanyModel(dataset, rank, deletionCount);
+        CompanyModel model = new CompanyModel(dataset, rank, filter, removalCount);
         NavigableMap<Long, Set<Integer>> digestsByVersion = new TreeMap<>();
         digestsByVersion.put(0L, model.listPageDigests());
         acknowledged.stream()
@@ -62,11 +76,7 @@ final class CompanyModel {
         for (WrittenEdit edit : edits) {
             Operation operation = dataset.getEdit(edit.editIndex());
             String key = requireNonNull(operation.key());
-            String value = operation.value();
-            lastWriteByKeyAndRequest.put(
-                    key,
-                    edit.requestId(),
-                    value == null ? OptionalInt.empty() : OptionalInt.of(PageDigest.digestRecord(key, value)));
+            lastWriteByKeyAndRequest.put(key, edit.requestId(), digestRecord(key, operation.value()));
         }
         lastWriteByKeyAndRequest.rowMap().forEach((key, writes) -> {
             if (key.equals(CompanyKeys.SCORE)) {
@@ -75,6 +85,20 @@ final class CompanyModel {
                 reviews.put(key, writes.values());
             }
         });
+    }
+
+    private OptionalInt digestRecord(String key, @Nullable String value) {
+        return isShown(filter, key, value)
+                ? OptionalInt.of(PageDigest.digestRecord(key, requireNonNull(value)))
+                : OptionalInt.empty();
+    }
+
+    /** Relies on the format of {@link Dataset}, whose reviews have no language, and not on the product's parser. */
+    private static boolean isShown(ReviewFilter filter, String key, @Nullable String value) {
+        return value != null
+                && (key.equals(CompanyKeys.SCORE)
+                        || (filter.language() == null
+                                && (filter.rating() == null || value.contains("\"rating\":" + filter.rating() + ","))));
     }
 
     private Set<Integer> listPageDigests() {

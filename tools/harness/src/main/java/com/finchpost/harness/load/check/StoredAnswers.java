@@ -1,5 +1,6 @@
 package com.finchpost.harness.load.check;
 
+import com.finchpost.protocol.index.ReviewFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,10 +12,16 @@ import java.util.stream.IntStream;
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record StoredAnswers(
-        long editLimit, int[] rankDeltas, int[] digestDifferences, long[] firstVersions, long[] versionSpans) {
-    static StoredAnswers of(long editLimit, List<Observation> sorted) {
+        long editLimit,
+        ReviewFilter filter,
+        int[] rankDeltas,
+        int[] digestDifferences,
+        long[] firstVersions,
+        long[] versionSpans) {
+    static StoredAnswers of(long editLimit, ReviewFilter filter, List<Observation> sorted) {
         return new StoredAnswers(
                 editLimit,
+                filter,
                 IntStream.range(0, sorted.size())
                         .map(index -> sorted.get(index).rank()
                                 - (index == 0 ? 0 : sorted.get(index - 1).rank()))

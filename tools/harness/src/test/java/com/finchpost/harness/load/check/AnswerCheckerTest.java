@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.finchpost.client.CompanyPage;
 import com.finchpost.client.time.TimeSource;
 import com.finchpost.harness.data.Dataset;
+import com.finchpost.protocol.codec.Bytes;
 import com.finchpost.protocol.directory.NodeAddress;
+import com.finchpost.protocol.index.ReviewFacets;
+import com.finchpost.protocol.index.ReviewFilter;
 import com.finchpost.protocol.write.Operation;
 import com.finchpost.protocol.write.WriteResult.Outcome;
 import com.google.common.collect.Table;
@@ -15,8 +18,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnswerCheckerTest {
     private static final Dataset DATASET = new Dataset(3, 500);
@@ -25,6 +32,7 @@ class AnswerCheckerTest {
     private final Table<String, String, String> records = TreeBasedTable.create();
     private final List<WrittenEdit> edits = new ArrayList<>();
     private final AnswerLog log = new AnswerLog();
+    private ReviewFilter filter = ReviewFilter.ALL;
 
     @BeforeEach
     void importRecords() {
@@ -33,8 +41,11 @@ class AnswerCheckerTest {
                 .forEach(record -> records.put(record.company(), record.key(), record.value()));
     }
 
-    @Test
-    void correctAnswersPassWhenRequestsOfOneVersionAreReordered() {
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(ints = 1)
+    void correctAnswersPassWhenRequestsOfOneVersionAreReordered(@Nullable Integer rating) {
+        filter = new ReviewFilter(rating, null);
         for (long version = 1; version <= 30; version++) {
             applyRequest(version, version * 40 - 20, 20);
             applyRequest(version, version * 40 - 40, 20);
@@ -69,6 +80,15 @@ class AnswerCheckerTest {
     }
 
     @Test
+    void filteredPageThatLacksAOneStarReviewIsWrong() {
+        filter = new ReviewFilter(1, null);
+        records.remove(DATASET.getCompany(0), readPage(0, 1).reviews().getLast().key());
+        log.recordAnswer(0, readPage(0, 1));
+
+        assertThat(checkLog(0).mismatches()).hasSize(1);
+    }
+
+    @Test
     void editsBeyondAReadersLimitAreRefused() {
         applyRequest(1, 0, 10);
         assertThatThrownBy(() -> checkLog(9)).hasMessageContaining("edit limit of 9");
@@ -90,6 +110,7 @@ class AnswerCheckerTest {
         String company = DATASET.getCompany(rank);
         List<CompanyPage.Review> reviews = records.row(company).entrySet().stream()
                 .filter(record -> record.getKey().startsWith("review/"))
+                .filter(record -> filter.matchesReview(ReviewFacets.parse(Bytes.ofUtf8(record.getValue()))))
                 .limit(20)
                 .map(record -> new CompanyPage.Review(record.getKey(), record.getValue()))
                 .toList();
@@ -98,6 +119,6 @@ class AnswerCheckerTest {
     }
 
     private AnswerChecker.Verdict checkLog(long editLimit) {
-        return AnswerChecker.checkAnswers(DATASET, edits, List.of(log.compact(DATASET, editLimit)));
+        return AnswerChecker.checkAnswers(DATASET, edits, List.of(log.compact(DATASET, editLimit, filter)));
     }
 }
