@@ -6,7 +6,7 @@ A warm lookup took 98 ms against a target of 50, and its p99 at 1% loss was 299 
 The [TCP settings](http3.md#tcp-settings) removed one round trip; `bench browser` then gave 53 and 220 ms (one run).
 
 ```sh
-cd web  # STOP_WORKER=1 stops the worker before each sample; OPEN_PAGE=1 opens a shop page.
+cd web  # MODES=stopped stops the worker before each sample; MODES=warm-shop opens a shop page.
 ../finchpost emulate-network --default-region 1 -- npx tsx ../experiments/extension-lookup/trace-phases.mts CHECKOUT...
 ```
 
@@ -63,3 +63,44 @@ We first blamed delayed acknowledgements, but limiting them to 8 ms (`experiment
 
 At commit `ab06fdac`, which has the credentialless frame and still the late probe, three runs gave a warm p50 of 52 ms and a lossy p99 of 179, 199 and 200 ms.
 The first badge after a browser restart rose from 108 ms (one run) to 164 to 171 ms. We suspect the frame, which must load before the first request, but did not isolate it.
+
+## Third pass: the frame, the floor and the reply
+
+With [64 real browsers](browser-benchmark.md), the extension was about 34 ms slower than the model, which alone would miss a p99 of 160 ms. The frame and a store that is safe
+among paused tabs had each been added since the first pass. These are medians of 15 samples, with both variants taking turns on 4 cores of a busy machine.
+
+| Warm worker, ms | Before | After | Change |
+|---|---|---|---|
+| The page's message reaches the worker | 3.4 | 3.2 | |
+| Until the frame calls `fetch` | 5.0 | 2.2 | One channel to the frame. Each request had searched for the document and passed through it |
+| `fetch`, with a round trip of 30 | 43.1 | 43.6 | |
+| Body and signature | 2.6 | 1.8 | Chunks as messages, with a window of 64 KiB, instead of a transferred stream |
+| Proof | 1.5 | 2.4 | |
+| The durable floor, until the reply | 11.1 | 5.1 | `WorkerStateStore`: one transaction, instead of a Web Lock and three. The clock reading, the diagnostics and the broadcast follow the reply |
+| Reply | 2.6 | 2.4 | |
+| **Total; outside `fetch`** | **69.3; 26.2** | **60.7; 17.1** | |
+
+A new client gains less: the time before its first `fetch` fell from 18.9 to 15.7 ms, and that after its time proof has verified from 23.2 to 19.6.
+That run had no delegated proof yet. A profile of 10 new clients with shields shows only cold code: 9.8 ms in the first verification, of which zstd takes 2.8, 1.6 ms in the first URL parse,
+and 2.4 ms in aborting the losers. A warm-up that verifies a whole sample answer might gain 5 ms, and was not tried.
+
+| Not done | Why |
+|---|---|
+| Connect to a mirror when a navigation starts | Other pages must cause no request |
+| Reply before the floor is durable, or with relaxed durability | A power loss could then lower the floor |
+| Write the floor while the proof is checked | A floor that no lookup has returned can exclude the only honest node |
+| Store "the floor may be rising" during the round trip, and the floor after the reply | It would hide about 4 ms. After a crash the client would need a root signed since, which an origin outage denies |
+
+### Opening a client with 14,000 mirrors
+
+`experiments/extension-lookup/open-client.mts 14000 OLD NEW` times a new Node process from the embedded text to an open client, on the same busy machine. Medians of 11, in ms:
+
+| | No state | With its region's entries stored |
+|---|---|---|
+| Before | 147 to 161 | 153 to 159 |
+| Build the directory once, and store only the entries that differ from the configuration | 45 | 47 |
+| Also embed the mirrors as columns | 42 | 51 |
+| **Instead, one text per region, decoded on demand** | **11** | **14** |
+
+**A wrong guess:** that parsing JSON was the cost. Columns gained nothing, because the time went to allocating 14,000 objects and indexing them by URL.
+Now a known mirror is found by a text search, and a draw decodes one region. A failover to other regions, a scan, a directory refresh and a key-epoch check without shields decode all.

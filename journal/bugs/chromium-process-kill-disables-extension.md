@@ -6,7 +6,9 @@ recovered.
 **Cause.** Chromium restarts a worker, but unloads an extension whose process dies with a document open. The offscreen document
 is never closed.
 
-**Not fixed.** The user must reload the extension or restart the browser.
+**Not fixed: Chromium does not allow it.** In its source, `ExtensionService::OnExtensionHostRenderProcessGone` terminates the extension whenever the process of a hosted document ends,
+deliberately, so that none is left half running. No event can start the worker afterwards, and `BackgroundContentsService` restarts only component and force-installed extensions by itself.
+The user must reload the extension or restart the browser.
 
 **Failed attempt.** `19ddc0c1` closed the document 1 s after the last request, and read the clocks of tabs instead. The extension then
 survived a kill while idle, but not during a request. It was undone, because it [accepted an expired

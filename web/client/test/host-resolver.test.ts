@@ -211,6 +211,25 @@ it("a slow answer has precedence over a search domain's wildcard", async (contex
   ]);
 });
 
+it('the addresses of both families alternate, IPv6 first, and the error names each failure', async (context) => {
+  const ipv4Addresses = [1, 2, 3, 4].map((index) => `127.0.0.${index}`);
+  mockRecords(context, 'node.example', ['::1']);
+  context.mock.method(dns.promises.Resolver.prototype, 'resolve4', () =>
+    Promise.resolve(ipv4Addresses),
+  );
+  // The mock opens no connection.
+  context.mock.method(Socket.prototype, 'connect', function (this: Socket, args: unknown) {
+    return this.destroy(new Error(`${(args as [TcpSocketConnectOpts])[0].host ?? ''} failed`));
+  });
+  const fetch = createNodeFetch({ ...new FakeFleet().config, allow_private_addresses: true });
+  context.after(() => fetch.closeConnections?.());
+  const error = await fetch('http://node.example', {}).catch((failure: unknown) => failure);
+  assert.equal(
+    ((error as Error).cause as Error).message,
+    ['::1', ...ipv4Addresses].map((address) => `${address} failed`).join(', '),
+  );
+});
+
 it('only the public addresses of a name with private ones are attempted', async (context) => {
   const [publicIpv6, publicIpv4] = ['2606:2800:220:1::1', '93.184.216.34'];
   mockRecords(context, 'node.example', ['::1', '::ffff:127.0.0.1', publicIpv6]);
