@@ -20,6 +20,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [A second verifier, in TypeScript](typescript-verifier.md)
 - [The client's time](time.md)
 - [Cluster time](cluster-time.md)
+- [Shields](shields.md)
 
 ## Serving
 
