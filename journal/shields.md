@@ -2,7 +2,7 @@
 
 ## Problem
 
-Every time proof ended at an origin node. With the [region prior](region-prior.md) in place, 87 to 90% of the slowest 1% of lookups waited for one: a new client's
+Every time proof ended at an origin node. With the [region prior](../docs/client.md#region-prior) in place, 87 to 90% of the slowest 1% of lookups waited for one: a new client's
 nonce went to a mirror, and from there 150 ms to another region. With the origin down, a new client waited 6 s to learn that nobody signs. And the origin's requests grew
 with the clients, since 1,400 mirrors may send 20,000 batches a second.
 
@@ -22,7 +22,7 @@ alternately on an idle machine of 32 cores, at `1fb00b05`. That is half of the d
 | The slowest 1% that another region answered | 23, 31, 25% | 30, 78, 72% |
 | Bytes per lookup | 10.6, 10.7, 11.6 KB | 9.9, 10.6, 10.0 KB |
 | The origin's egress in copies | 11.9, 6.9, 6.9 | 6.9, 6.7, 6.9 |
-| Wrong answers; failed lookups; lookups that a shield answered | 0; 0; none | 0; 0; 0 |
+| Wrong answers; failed lookups; lookups that a shield answered | 0; 0 | 0; 0; 0 |
 
 The runs have different seeds. In the two that miss 150 ms, the tail is mostly answers from other regions, which is the selection policy's choice and not a signer's.
 
