@@ -104,3 +104,10 @@ and 2.4 ms in aborting the losers. A warm-up that verifies a whole sample answer
 
 **A wrong guess:** that parsing JSON was the cost. Columns gained nothing, because the time went to allocating 14,000 objects and indexing them by URL.
 Now a known mirror is found by a text search, and a draw decodes one region. A failover to other regions, a scan, a directory refresh and a key-epoch check without shields decode all.
+
+### Page parsed to badge
+
+The target of 20 ms is still missed on the busy machine. With a running worker the answer arrives 80 ms before parsing ends, so the lookup is not the cause: the badge follows after 22 ms (30 before, within the noise).
+Building the host and the overlay takes 10 ms, and the first layout, which includes the page's own, 12. With a closed connection the answer arrives as parsing ends, waits 30 ms for the page's thread, and the badge follows after 55 ms (65 before).
+
+`early-overlay.patch` builds the overlay and loads its fonts while the page is parsed, which could hide up to the 10 ms and part of the layout. Its only run was void, at a load average of 120, and it has not passed the browser tests.
