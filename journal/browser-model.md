@@ -72,7 +72,7 @@ A median gap of 60 s with a heavy tail would need over 100,000 clients with open
 The first idea was to advance the client's `DeviceClock`. That cannot work: the bound on the present advances with it, and every real root has expired after 300 skipped seconds.
 `ClientBuilder.skippedTime` therefore advances only the timers of selection, the directory and the key-epoch check. `BrowserDevice` ages the time proof itself. After 22 minutes it makes
 the two clocks diverge, which voids the proof. After 270 s it sends the background renewal, as one request. A change of those two limits in the clients must be repeated there.
-Clients take turns, so each has about 2 real seconds for its background requests. The version floor is as recent as that, unlike a real browser's.
+(The proofs have since been [aged by the real rules](delegated-time.md#the-browser-model).) Clients take turns, so each has about 2 real seconds for its background requests. The version floor is as recent as that, unlike a real browser's.
 
 **Open: the model and the simulator disagree here,** with a p99 of 486 and 490 ms against 268. All of the model's slowest 1% are cold lookups in another region.
 That share was 13% after a warm-up of 50 s (about 13 lookups per client; p99 890 ms, on a machine that delivered 10% of the packets late), and 9 to 10% after 120 s (about 40 lookups).
