@@ -59,4 +59,6 @@ now moves each proof and its clock reading back by the same amount. The bound st
 ## The check
 
 `finchpost chaos --shields` ran its eight scenarios with both clients, 3 origin nodes, 6 mirrors and 3 shields on a busy machine: 323 s of history, and no violation. In `stolen-shield-key`,
-exactly the two devices that the limit describes accepted the expired root, one per language; the other 14 refused it.
+exactly the two devices that the limit describes accepted the expired root, one per language; the other 14 refused it. The checker reported each of the 18 mutants of the new guards.
+
+A new client also read from a cluster of release 0.6.0, one of whose mirrors it had listed as a shield, and shared its state files with a 0.6.0 command in between.
