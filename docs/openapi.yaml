@@ -70,6 +70,8 @@ paths:
       operationId: getRoot
       tags: [origin, mirror]
       summary: The signed root that the node serves
+      parameters:
+        - {$ref: '#/components/parameters/Close'}
       responses:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -94,6 +96,7 @@ paths:
         - {name: nonce, in: query, required: true, description: 32 random bytes, schema: {$ref: '#/components/schemas/Base64Url'}}
         - {$ref: '#/components/parameters/Delegated'}
         - {name: relayed, in: query, description: 1 marks a mirror's request to a shield, schema: {$ref: '#/components/schemas/Count'}}
+        - {$ref: '#/components/parameters/Close'}
       responses:
         '200': {$ref: '#/components/responses/Binary'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -103,7 +106,8 @@ paths:
       operationId: getConfirmedRoot
       tags: [mirror]
       summary: The signed root of a shield whose key epoch the origin has confirmed; other mirrors refuse (shields.md)
-      description: A query that ends with close=1 closes a connection that has carried no lookup (serving.md).
+      parameters:
+        - {$ref: '#/components/parameters/Close'}
       responses:
         '200': {$ref: '#/components/responses/Text'}
         4XX: {$ref: '#/components/responses/Refused'}
@@ -746,6 +750,7 @@ components:
     FloorRoot: {name: root, in: query, description: The floor's signed root, schema: {$ref: '#/components/schemas/Base64Url'}}
     Nonce: {name: nonce, in: query, description: 32 random bytes. The header Time-Proof may have their proof, schema: {$ref: '#/components/schemas/Base64Url'}}
     Delegated: {name: delegated, in: query, description: 1 accepts a shield's time proof as well as the origin's, schema: {$ref: '#/components/schemas/Count'}}
+    Close: {name: close, in: query, description: "1, as the last parameter, closes a connection that has carried no lookup (serving.md)", schema: {$ref: '#/components/schemas/Count'}}
     IdempotencyKey: {name: Idempotency-Key, in: header, description: A random text. A request that repeats it with the same body changes nothing and gets the first outcome, schema: {type: string}}
   requestBodies:
     QueryString: {required: true, description: The query string of the GET form, content: {text/plain: {}}}
