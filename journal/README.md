@@ -33,6 +33,8 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 - [Revalidation, refresh-ahead and the page file](page-file.md)
 - [Partial mirrors: cache and forwarding](partial-mirrors.md)
 - [CPU per lookup](mirror-cpu.md)
+- [A shield on several cores](shield-capacity.md)
+- [Bytes per lookup](lookup-bytes.md)
 - [A deadlock of virtual threads](virtual-threads.md)
 - [Hostile input](hostile-input.md)
 - [Start-up time](startup.md)
@@ -80,6 +82,7 @@ that time; [docs/performance.md](../docs/performance.md) has the current ones. [
 ## Measuring and testing
 
 - [The reference network](reference-network.md)
+- [Measuring an overload](overload-benchmark.md)
 - [The load generator's cost](load-generator.md)
 - [Scaling the cache with a benchmark's data](cache-scaling.md)
 - [Why this needs several machines](several-machines.md)
