@@ -57,6 +57,9 @@ thread, which the deferred mutations exist to avoid. Two consequences needed car
 
 A company's backfill position is in its summary, and so in the signed data. A restore from mirrors pairs new records with old metadata; only the cursor over the companies is metadata, and a restore resets it.
 
+The edit rate is the budget that this design strains. A new review with a language changes four paths of the trie instead of one, and the origin rewrites every page on a path, which doubles
+its disk writes. Chunked entries, or the mirrors' leaf log on the origin, are the two ways to reduce that; neither was tried.
+
 ## Repeating the second query
 
 A first draft allowed eight repetitions. A mirror that holds 300 fresh versions of a busy company could then fail a lookup without lying, by serving one version after the other. The limit is now above that number.
